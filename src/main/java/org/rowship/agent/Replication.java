@@ -1,0 +1,45 @@
+package org.rowship.agent;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.rowship.apply.LaneStatus;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.topology.Topology;
+import org.rowship.ship.PeerStatus;
+
+/** The progress of one office's replication. All methods are thread-safe and do not block. */
+public interface Replication {
+  int getOfficeId();
+
+  /** Returns the origin that this office's new changes carry. */
+  long getOrigin();
+
+  Topology getTopology();
+
+  /** Returns what this office has durably received or sealed. */
+  Knowledge getLoggedKnowledge();
+
+  /** Returns what is visible in this office's tables, unsealed local changes aside. */
+  Knowledge getAppliedKnowledge();
+
+  /** Completes once each local transaction that committed before the call is in the log. */
+  CompletableFuture<Void> sealCommitted();
+
+  /** Returns false until a new or rebuilt office has its first copy of the rows. */
+  boolean hasRows();
+
+  /**
+   * Returns the neighbors whose knowledge this office has not yet applied since its database
+   * started. While there is one, the office may be running from an old disk.
+   */
+  List<Integer> getUnmergedNeighborIds();
+
+  /** Returns one entry for each neighbor. */
+  List<PeerStatus> getPeerStatuses();
+
+  /** Returns one entry for each lane that cannot be applied at present. */
+  List<LaneStatus> getBlockedLanes();
+
+  /** Calls {@code listener}, which must not block, after each commit of received changes. */
+  void addApplyListener(Runnable listener);
+}

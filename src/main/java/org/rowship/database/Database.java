@@ -1,0 +1,142 @@
+package org.rowship.database;
+
+import com.google.common.base.Splitter;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.rowship.task.TaskGroup;
+
+/** Opens connections to one office's database. */
+public final class Database {
+  /** Settings that fix the text form of values, in the agent and in the capture trigger. */
+  public static final Map<String, String> TEXT_FORMAT_SETTINGS =
+      com.google.common.collect.ImmutableMap.of(
+          "DateStyle", "ISO,MDY",
+          "IntervalStyle", "postgres",
+          "TimeZone", "UTC",
+          "extra_float_digits", "3",
+          "bytea_output", "hex",
+          "lc_monetary", "C",
+          "array_nulls", "on",
+          "xmloption", "content");
+
+  private static final String SESSION_SETTINGS =
+      """
+      SET search_path = pg_catalog, pg_temp; SET jit = off; SET synchronous_commit = on;
+      SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+      SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed';
+      SET default_transaction_read_only = off; SET row_security = off;
+      SET standard_conforming_strings = on;
+      """;
+
+  private final String jdbcUrl;
+  private final Properties credentials = new Properties();
+
+  /** Takes a libpq URL: {@code postgresql://user:password@host:port/database?option=value}. */
+  public Database(String url) {
+    URI uri = parseUrl(url);
+    String authority = uri.getRawAuthority();
+    int hostIndex = authority.lastIndexOf('@') + 1;
+    if (hostIndex > 0) {
+      List<String> parts =
+          Splitter.on(':').limit(2).splitToList(authority.substring(0, hostIndex - 1));
+      credentials.setProperty("user", decodePercent(parts.get(0)));
+      if (parts.size() == 2) {
+        credentials.setProperty("password", decodePercent(parts.get(1)));
+      }
+    }
+    String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
+    String path = uri.getRawPath().isEmpty() ? "/" : uri.getRawPath();
+    jdbcUrl = "jdbc:postgresql://" + authority.substring(hostIndex) + path + query;
+  }
+
+  /** Opens a connection with the server's default settings, as an application would. */
+  public Connection connectWithDefaults() throws SQLException {
+    return connect(Map.of());
+  }
+
+  /** Opens an auto-commit connection whose settings do not depend on the server's defaults. */
+  public Connection connect() throws SQLException {
+    Connection connection =
+        connect(
+            Map.of(
+                "ApplicationName",
+                "rowship",
+                "prepareThreshold",
+                "1",
+                "binaryTransferEnable",
+                WireType.getArrayOids()));
+    StringBuilder script = new StringBuilder(SESSION_SETTINGS);
+    TEXT_FORMAT_SETTINGS.forEach(
+        (name, value) -> script.append("SET " + name + " = '" + value + "';"));
+    try {
+      Sql.execute(connection, script.toString());
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+    return connection;
+  }
+
+  /** Like {@link #connect()}; closing {@code tasks} aborts the connection, even in a statement. */
+  public Connection connect(TaskGroup tasks) throws SQLException {
+    return abortOnClose(connect(), tasks);
+  }
+
+  /** Opens a logical replication connection that closing {@code tasks} aborts. */
+  public Connection connectForReplication(TaskGroup tasks) throws SQLException {
+    return abortOnClose(
+        connect(
+            Map.of(
+                "ApplicationName",
+                "rowship",
+                "replication",
+                "database",
+                "assumeMinServerVersion",
+                "15",
+                "preferQueryMode",
+                "simple")),
+        tasks);
+  }
+
+  private Connection connect(Map<String, String> options) throws SQLException {
+    Properties properties = new Properties();
+    properties.putAll(credentials);
+    properties.putAll(options);
+    properties.setProperty("tcpKeepAlive", "true");
+    return DriverManager.getConnection(jdbcUrl, properties);
+  }
+
+  private static Connection abortOnClose(Connection connection, TaskGroup tasks) {
+    tasks.<AutoCloseable>register(() -> connection.abort(Runnable::run));
+    return connection;
+  }
+
+  /** The error omits the URL, which may hold a password. */
+  private static URI parseUrl(String url) {
+    String expected =
+        "the database URL must look like postgresql://user:password@host:port/database";
+    try {
+      URI uri = new URI(url);
+      if (!List.of("postgresql", "postgres").contains(String.valueOf(uri.getScheme()))
+          || uri.getRawAuthority() == null) {
+        throw new IllegalArgumentException(expected);
+      }
+      return uri;
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(
+          expected + ": " + e.getReason() + " at index " + e.getIndex());
+    }
+  }
+
+  private static String decodePercent(String text) {
+    return URLDecoder.decode(text.replace("+", "%2B"), StandardCharsets.UTF_8);
+  }
+}

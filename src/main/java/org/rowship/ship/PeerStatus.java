@@ -1,0 +1,34 @@
+package org.rowship.ship;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The link to one neighbor, as this office sees it.
+ *
+ * @param lastContact when the peer's last message arrived
+ * @param lastError why the last link closed
+ * @param backlogRows changes in this office's log that the peer has not acknowledged
+ * @param backlogBytes their stored size
+ * @param oldestUnshippedAt when the oldest of them entered this office's log
+ * @param sentRows changes sent since the agent connected to its database
+ * @param stateTransfer the state transfer from this peer, if one is running
+ */
+public record PeerStatus(
+    int peerId,
+    boolean connected,
+    @Nullable Instant lastContact,
+    @Nullable String lastError,
+    long backlogRows,
+    long backlogBytes,
+    @Nullable Instant oldestUnshippedAt,
+    long sentRows,
+    long sentBytes,
+    long receivedRows,
+    long receivedBytes,
+    @Nullable TransferProgress stateTransfer) {
+
+  /** Progress of a state transfer. {@code totalBytes} is 0 while the sender reads its snapshot. */
+  public record TransferProgress(
+      long totalBytes, long receivedBytes, long totalRows, long mergedRows) {}
+}
