@@ -1,17 +1,42 @@
 package org.rowship.cli;
 
+import com.google.common.net.HostAndPort;
+import org.rowship.config.OfficeSettings;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
 
-/** The {@code rowship} command. */
+/** The {@code rowship} command. Subcommands inherit {@code --help} and the error handling. */
 @Command(
     name = "rowship",
     mixinStandardHelpOptions = true,
-    description = "Replicates PostgreSQL tables between offices.")
+    scope = ScopeType.INHERIT,
+    version = "Rowship 0.1.0",
+    usageHelpWidth = 100,
+    description = "Replicates PostgreSQL tables between offices.",
+    footerHeading = "%nExample:%n",
+    footer = "  rowship demo",
+    subcommands = {
+      ConflictCommand.class,
+      TokenCommand.class,
+      OfficeCommand.class,
+      TableCommand.class,
+      SchemaCommand.class,
+    })
 public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Main()).execute(arguments));
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    ErrorHandler errorHandler = new ErrorHandler();
+    return new CommandLine(new Main())
+        .registerConverter(HostAndPort.class, OfficeSettings::parseAddress)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(errorHandler)
+        .setParameterExceptionHandler(errorHandler);
   }
 }

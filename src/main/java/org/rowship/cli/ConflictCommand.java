@@ -1,0 +1,11 @@
+package org.rowship.cli;
+
+import picocli.CommandLine.Command;
+
+/** The {@code rowship conflict} group. */
+@Command(
+    name = "conflict",
+    description = "Lists and resolves conflicts.",
+    footer = "  rowship conflict list",
+    subcommands = {})
+final class ConflictCommand {}

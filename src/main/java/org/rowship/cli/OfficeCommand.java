@@ -1,0 +1,11 @@
+package org.rowship.cli;
+
+import picocli.CommandLine.Command;
+
+/** The {@code rowship office} group. */
+@Command(
+    name = "office",
+    description = "Changes the membership of the network.",
+    footer = "  rowship office move depot-1 --parent hub-2",
+    subcommands = {})
+final class OfficeCommand {}
