@@ -1,0 +1,136 @@
+package org.rowship.link;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides which connections become links, and keeps at most one for each peer. */
+final class LinkRegistry {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LinkManager.class);
+  private static final Duration STATE_LOG_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration FAILURE_LOG_INTERVAL = Duration.ofHours(6);
+
+  private final int officeId;
+  private final Supplier<Topology> topology;
+  private final LinkAcceptor acceptor;
+  private final Set<Connection> connections = new HashSet<>();
+  private final Map<Integer, Connection> linksByPeerId = new HashMap<>();
+  private final Map<Integer, String> lastErrors = new ConcurrentHashMap<>();
+  private final Cache<String, Boolean> loggedStates = createLogCache(STATE_LOG_INTERVAL);
+  private final Cache<String, Boolean> loggedFailures = createLogCache(FAILURE_LOG_INTERVAL);
+
+  LinkRegistry(int officeId, Supplier<Topology> topology, LinkAcceptor acceptor) {
+    this.officeId = officeId;
+    this.topology = topology;
+    this.acceptor = acceptor;
+  }
+
+  @Nullable String getLastError(int peerId) {
+    return lastErrors.get(peerId);
+  }
+
+  @Nullable Connection findLink(int peerId) {
+    return linksByPeerId.get(peerId);
+  }
+
+  List<Connection> getConnections() {
+    return List.copyOf(connections);
+  }
+
+  void addConnection(Connection connection) {
+    connections.add(connection);
+  }
+
+  /** Closes {@code connection} and returns false unless its peer is the parent or a child. */
+  boolean checkAdmission(Connection connection) {
+    Topology current = topology.get();
+    int childId = connection.isDialed() ? officeId : connection.getPeerId();
+    int parentId = connection.isDialed() ? connection.getPeerId() : officeId;
+    Office child = current.findOffice(childId);
+    Office parent = current.findOffice(parentId);
+    if (child == null || parent == null) {
+      connection.closeNow(
+          "office " + (child == null ? childId : parentId) + " is not a member of the network");
+    } else if (child.retired() || parent.retired()) {
+      connection.closeNow((child.retired() ? child : parent).name() + " is retired");
+    } else if (child.parentId() != parentId) {
+      connection.closeNow(child.name() + " is not a child of " + parent.name());
+    }
+    return !connection.isClosed();
+  }
+
+  /** Makes {@code connection} its peer's link, in place of any older link or concurrent attempt. */
+  LinkListener openLink(Connection connection) {
+    int peerId = connection.getPeerId();
+    Connection previous = linksByPeerId.get(peerId);
+    if (previous != null) {
+      previous.closeNow("replaced by a newer link");
+    }
+    linksByPeerId.put(peerId, connection);
+    if (connection.isDialed()) {
+      cancelAttempts(connection);
+    }
+    lastErrors.remove(peerId);
+    logOnce(loggedStates, "Link to " + topology.get().getName(peerId) + " is up");
+    return acceptor.onOpen(connection);
+  }
+
+  /** Closes every dialed connection except {@code link}. */
+  void cancelAttempts(Connection link) {
+    for (Connection attempt : getConnections()) {
+      if (attempt.isDialed() && !attempt.isOpen() && !attempt.equals(link)) {
+        attempt.closeNow("another connection attempt succeeded");
+      }
+    }
+  }
+
+  void removeConnection(Connection connection, String reason) {
+    connections.remove(connection);
+    int peerId = connection.getPeerId();
+    if (linksByPeerId.remove(peerId, connection)) {
+      lastErrors.put(peerId, reason);
+      logOnce(loggedStates, "Link to " + topology.get().getName(peerId) + " is down: " + reason);
+    } else if (peerId != Office.NONE) {
+      recordFailure(peerId, reason);
+    } else if (reason.startsWith("TLS")
+        && connection.getChannel().remoteAddress() instanceof InetSocketAddress address) {
+      logOnce(
+          loggedFailures, "Refused a connection from " + address.getHostString() + ": " + reason);
+    }
+  }
+
+  /** Records why there is no link to {@code peerId}, unless there is one. */
+  void recordFailure(int peerId, String reason) {
+    if (!linksByPeerId.containsKey(peerId)) {
+      lastErrors.put(peerId, reason);
+      logOnce(loggedFailures, "No link to " + topology.get().getName(peerId) + ": " + reason);
+    }
+  }
+
+  private static Cache<String, Boolean> createLogCache(Duration interval) {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumSize(1000)
+        .expireAfterWrite(interval)
+        .build();
+  }
+
+  private static void logOnce(Cache<String, Boolean> loggedMessages, String message) {
+    if (loggedMessages.asMap().putIfAbsent(message, true) == null) {
+      LOGGER.info("{}", message);
+    }
+  }
+}
