@@ -3,29 +3,41 @@ package org.rowship.config;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
 
 /** Writes files that only their owner can read, atomically and durably. */
 public final class PrivateFiles {
   private PrivateFiles() {}
 
   public static void writeText(Path file, String text) throws IOException {
+    writeBytes(file, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Replaces {@code file}. Missing parent directories are created with mode 700. */
+  public static void writeBytes(Path file, byte[] content) throws IOException {
+    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
     // A temporary file is created with mode 600.
-    Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".new-", ".tmp");
+    Path temporaryFile = Files.createTempFile(directory, ".new-", ".tmp");
     try {
-      Files.writeString(
-          temporaryFile,
-          text,
-          StandardCharsets.UTF_8,
-          StandardOpenOption.WRITE,
-          StandardOpenOption.SYNC);
+      Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
+    }
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
     }
   }
 

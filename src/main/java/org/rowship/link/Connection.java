@@ -200,7 +200,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     byte type = frame.isReadable() ? frame.readByte() : 0;
     if (type == Frames.CLOSE) {
       finishClose("closed by the peer: " + Frames.decodeClose(frame));
-      var unused = channel.close();
+      closeChannel();
     } else if (listener == null && type == Frames.HELLO) {
       openLink(Frames.decodeHello(frame));
     } else if (listener != null && type == Frames.DATA) {
@@ -250,16 +250,19 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
           channel
               .writeAndFlush(Frames.encodeClose(reason))
               .addListener(ChannelFutureListener.CLOSE);
-      Runnable closeChannel = channel::close;
       var unusedTimeout =
           channel
               .eventLoop()
-              .schedule(closeChannel, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+              .schedule(this::closeChannel, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       finishClose(reason);
     } else {
       finishClose(reason);
-      var unused = channel.close();
+      closeChannel();
     }
+  }
+
+  private void closeChannel() {
+    var unused = channel.close();
   }
 
   private void finishClose(String reason) {

@@ -23,6 +23,7 @@ import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.rowship.config.PrivateFiles;
 import org.rowship.core.topology.Office;
 
 /** The network's certificate authority, stored in one directory at the head office. */
@@ -59,7 +60,7 @@ public final class CertificateAuthority {
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     X509Certificate certificate = signCertificate(builder, keys.getPrivate());
     Certificates.writeCertificate(directory.resolve(OfficeCredentials.AUTHORITY_FILE), certificate);
-    SecretFiles.writeFile(directory.resolve(KEY_FILE), keys.getPrivate().getEncoded());
+    PrivateFiles.writeBytes(directory.resolve(KEY_FILE), keys.getPrivate().getEncoded());
     return new CertificateAuthority(keys.getPrivate(), certificate);
   }
 

@@ -20,6 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.rowship.config.PrivateFiles;
 
 /** The formats of keys (P-256, PKCS #8 DER) and certificates (X.509 PEM). */
 public final class Certificates {
@@ -82,6 +83,6 @@ public final class Certificates {
     try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
       writer.writeObject(certificate);
     }
-    SecretFiles.writeFile(file, text.toString().getBytes(StandardCharsets.US_ASCII));
+    PrivateFiles.writeBytes(file, text.toString().getBytes(StandardCharsets.US_ASCII));
   }
 }

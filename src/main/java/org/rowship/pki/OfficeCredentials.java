@@ -10,6 +10,7 @@ import java.security.cert.X509Certificate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.rowship.config.PrivateFiles;
 
 /** The contents of an office's TLS directory. */
 public record OfficeCredentials(
@@ -32,7 +33,7 @@ public record OfficeCredentials(
 
   /** Writes the certificate last, so that its presence implies a complete directory. */
   public void write(Path tlsDirectory) throws IOException {
-    SecretFiles.writeFile(tlsDirectory.resolve(KEY_FILE), privateKey.getEncoded());
+    PrivateFiles.writeBytes(tlsDirectory.resolve(KEY_FILE), privateKey.getEncoded());
     Certificates.writeCertificate(tlsDirectory.resolve(AUTHORITY_FILE), authorityCertificate);
     Certificates.writeCertificate(tlsDirectory.resolve(CERTIFICATE_FILE), certificate);
   }
