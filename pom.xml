@@ -107,6 +107,7 @@
   </dependencies>
 
   <build>
+    <finalName>rowship</finalName>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
@@ -119,6 +120,93 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
+        <configuration>
+          <!-- bin/rowship compares the jar's modification time with that of the sources. -->
+          <forceCreation>true</forceCreation>
+          <archive>
+            <manifest>
+              <mainClass>org.rowship.cli.Main</mainClass>
+              <addClasspath>true</addClasspath>
+              <classpathPrefix>lib/</classpathPrefix>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.8.0</version>
+        <configuration>
+          <finalName>rowship-${project.version}</finalName>
+          <appendAssemblyId>false</appendAssemblyId>
+          <attach>false</attach>
+          <tarLongFileMode>posix</tarLongFileMode>
+          <overrideUid>0</overrideUid>
+          <overrideGid>0</overrideGid>
+          <overrideUserName>root</overrideUserName>
+          <overrideGroupName>root</overrideGroupName>
+          <descriptors>
+            <descriptor>packaging/assembly.xml</descriptor>
+          </descriptors>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- The Debian package holds the tarball's contents in /usr/share/rowship. -->
+      <plugin>
+        <groupId>org.vafer</groupId>
+        <artifactId>jdeb</artifactId>
+        <version>1.15</version>
+        <configuration>
+          <controlDir>${project.basedir}/packaging/debian</controlDir>
+          <deb>${project.build.directory}/rowship_${project.version}_all.deb</deb>
+          <attach>false</attach>
+          <dataSet>
+            <data>
+              <type>archive</type>
+              <src>${project.build.directory}/rowship-${project.version}.tar.gz</src>
+              <mapper>
+                <type>perm</type>
+                <strip>1</strip>
+                <prefix>/usr/share/rowship</prefix>
+              </mapper>
+            </data>
+            <data>
+              <type>file</type>
+              <src>${project.basedir}/packaging/rowship.service</src>
+              <dst>/lib/systemd/system/rowship.service</dst>
+            </data>
+            <data>
+              <type>file</type>
+              <src>${project.basedir}/packaging/completion.bash</src>
+              <dst>/usr/share/bash-completion/completions/rowship</dst>
+            </data>
+            <data>
+              <type>file</type>
+              <src>${project.basedir}/LICENSE</src>
+              <dst>/usr/share/doc/rowship/copyright</dst>
+            </data>
+            <data>
+              <type>link</type>
+              <linkName>/usr/bin/rowship</linkName>
+              <linkTarget>../share/rowship/bin/rowship</linkTarget>
+              <symlink>true</symlink>
+            </data>
+          </dataSet>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>jdeb</goal>
+            </goals>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       OfficeCommand.class,
       TableCommand.class,
       SchemaCommand.class,
+      CompletionCommand.class,
     })
 public final class Main {
   private Main() {}
