@@ -118,10 +118,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     return isDialed;
   }
 
-  boolean isAuthenticated() {
-    return isAuthenticated;
-  }
-
   boolean isOpen() {
     return listener != null && !isClosed;
   }
@@ -174,10 +170,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       return;
     }
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
-    int certifiedId =
-        Certificates.getOfficeId(
-            (X509Certificate) tlsHandler.engine().getSession().getPeerCertificates()[0]);
+    var certificate = (X509Certificate) tlsHandler.engine().getSession().getPeerCertificates()[0];
     isAuthenticated = true;
+    if (!isDialed && Certificates.isInvitation(certificate)) {
+      EnrolmentChannel enrolment =
+          new EnrolmentChannel(certificate, registry.getEnrolmentHandler());
+      finishClose("the peer is an invited office");
+      channel.pipeline().addLast(enrolment).remove(this);
+      return;
+    }
+    int certifiedId = Certificates.getOfficeId(certificate);
     if (isDialed && certifiedId != peerId) {
       closeNow(
           "the parent's address is served by office "

@@ -23,7 +23,10 @@ final class Frames {
   /** The last frame: the reason in UTF-8. */
   static final byte CLOSE = 5;
 
-  static final int MAX_REASON_CHARS = 2000;
+  /** An invited office's only frame: the 32-bit transport version and the request. */
+  static final byte ENROL = 6;
+
+  private static final int MAX_REASON_CHARS = 2000;
   private static final int HELLO_BYTES = Integer.BYTES + Long.BYTES;
   private static final int HEADER_BYTES = Integer.BYTES + 1;
 
@@ -50,18 +53,33 @@ final class Frames {
 
   /** Validates a hello's payload and returns its bandwidth cap. */
   static long decodeHello(ByteBuf payload) {
-    if (payload.readableBytes() >= Integer.BYTES) {
-      int version = payload.readInt();
-      if (version != TRANSPORT_VERSION) {
-        throw new IllegalArgumentException(
-            "received transport version " + version + ", expected " + TRANSPORT_VERSION);
-      }
-    }
+    checkVersion(payload);
     long maxBytesPerSecond = payload.readableBytes() == Long.BYTES ? payload.readLong() : -1;
     if (maxBytesPerSecond < 0) {
       throw new IllegalArgumentException("malformed hello frame");
     }
     return maxBytesPerSecond;
+  }
+
+  static ByteBuf encodeEnrolment(byte[] request) {
+    return encodeFrame(
+        ENROL,
+        ByteBuffer.allocate(Integer.BYTES + request.length)
+            .putInt(TRANSPORT_VERSION)
+            .put(request)
+            .array());
+  }
+
+  /** Consumes the transport version at the start of {@code payload}. */
+  static void checkVersion(ByteBuf payload) {
+    if (payload.readableBytes() < Integer.BYTES) {
+      throw new IllegalArgumentException("malformed hello frame");
+    }
+    int version = payload.readInt();
+    if (version != TRANSPORT_VERSION) {
+      throw new IllegalArgumentException(
+          "received transport version " + version + ", expected " + TRANSPORT_VERSION);
+    }
   }
 
   static ByteBuf encodeClose(String reason) {

@@ -75,6 +75,11 @@ public final class LinkManager implements AutoCloseable {
     return registry.getLastError(peerId);
   }
 
+  /** Sets the handler of connections that authenticate with an invitation. */
+  public void setEnrolmentHandler(EnrolmentHandler handler) {
+    registry.setEnrolmentHandler(handler);
+  }
+
   private void bindListener(InetSocketAddress address) {
     ChannelFuture bound =
         new ServerBootstrap()

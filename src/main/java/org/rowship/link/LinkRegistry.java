@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,11 @@ final class LinkRegistry {
   private final Cache<String, Boolean> loggedStates = createLogCache(STATE_LOG_INTERVAL);
   private final Cache<String, Boolean> loggedFailures = createLogCache(FAILURE_LOG_INTERVAL);
 
+  private volatile EnrolmentHandler enrolmentHandler =
+      (invitation, request) ->
+          CompletableFuture.failedFuture(
+              new IllegalStateException("the agent is starting; try again"));
+
   LinkRegistry(int officeId, Supplier<Topology> topology, LinkAcceptor acceptor) {
     this.officeId = officeId;
     this.topology = topology;
@@ -40,6 +46,14 @@ final class LinkRegistry {
 
   @Nullable String getLastError(int peerId) {
     return lastErrors.get(peerId);
+  }
+
+  EnrolmentHandler getEnrolmentHandler() {
+    return enrolmentHandler;
+  }
+
+  void setEnrolmentHandler(EnrolmentHandler handler) {
+    enrolmentHandler = handler;
   }
 
   @Nullable Connection findLink(int peerId) {

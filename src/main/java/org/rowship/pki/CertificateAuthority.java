@@ -98,10 +98,24 @@ public final class CertificateAuthority {
       throw new IllegalArgumentException(
           "officeId " + officeId + " is outside 1 to " + Office.MAX_ID);
     }
+    return certifySubject(Certificates.getSubject(officeId), publicKey, issuedAt);
+  }
+
+  /** Returns new credentials with which an invited office authenticates its enrolment request. */
+  public OfficeCredentials issueInvitationCredentials() throws IOException {
+    KeyPair keys = Certificates.generateKeyPair();
+    return new OfficeCredentials(
+        keys.getPrivate(),
+        certifySubject(Certificates.INVITATION_SUBJECT, keys.getPublic(), Instant.now()),
+        certificate);
+  }
+
+  private X509Certificate certifySubject(
+      X500Principal subject, PublicKey publicKey, Instant issuedAt) throws IOException {
     X509v3CertificateBuilder builder =
         createBuilder(
                 certificate.getSubjectX500Principal(),
-                Certificates.getSubject(officeId),
+                subject,
                 publicKey,
                 issuedAt,
                 OFFICE_LIFETIME)

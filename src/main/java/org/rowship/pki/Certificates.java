@@ -11,11 +11,13 @@ import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.X509EncodedKeySpec;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.security.auth.x500.X500Principal;
@@ -28,7 +30,16 @@ public final class Certificates {
   private static final Pattern OFFICE_SUBJECT =
       Pattern.compile(SUBJECT_PREFIX + "([1-9][0-9]{0,4})");
 
+  static final X500Principal INVITATION_SUBJECT = new X500Principal("CN=rowship-invitation");
+
   private Certificates() {}
+
+  /**
+   * Returns whether {@code certificate} is an invitation's, which admits its holder only to enrol.
+   */
+  public static boolean isInvitation(X509Certificate certificate) {
+    return certificate.getSubjectX500Principal().equals(INVITATION_SUBJECT);
+  }
 
   /** Returns the office ID that {@code certificate} is bound to. */
   public static int getOfficeId(X509Certificate certificate) {
@@ -61,6 +72,14 @@ public final class Certificates {
             .generateCertificate(new ByteArrayInputStream(encoded));
   }
 
+  public static PrivateKey parsePrivateKey(byte[] encoded) throws GeneralSecurityException {
+    return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(encoded));
+  }
+
+  public static PublicKey parsePublicKey(byte[] encoded) throws GeneralSecurityException {
+    return KeyFactory.getInstance("EC").generatePublic(new X509EncodedKeySpec(encoded));
+  }
+
   static X509Certificate readCertificate(Path file) throws IOException {
     try {
       return parseCertificate(Files.readAllBytes(file));
@@ -71,8 +90,7 @@ public final class Certificates {
 
   static PrivateKey readPrivateKey(Path file) throws IOException {
     try {
-      return KeyFactory.getInstance("EC")
-          .generatePrivate(new PKCS8EncodedKeySpec(Files.readAllBytes(file)));
+      return parsePrivateKey(Files.readAllBytes(file));
     } catch (GeneralSecurityException e) {
       throw new IOException(file + " is not a PKCS #8 EC private key", e);
     }

@@ -133,7 +133,7 @@ class LinkManagerTest {
   void refusesAnExpiredCertificateAndLoadsItsReplacement() throws Exception {
     writeCertificate(2, Instant.now().minus(CertificateAuthority.OFFICE_LIFETIME).minusSeconds(60));
     TestOffice head = network.startOffice(1);
-    network.startOffice(2).waitForError(1, "TLS failure");
+    network.startOffice(2).waitForError(1, "certificate expired");
     assertThat(head.links).isEmpty();
     // The issuer's clock is a month ahead.
     writeCertificate(2, Instant.now().plus(Duration.ofDays(30)));
