@@ -11,6 +11,7 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -138,8 +139,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     return liveness.hasReadBytes();
   }
 
-  Channel getChannel() {
-    return channel;
+  String getRemoteHost() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getHostString()
+        : "an unknown address";
   }
 
   /** Enforces the timeouts and sends a heartbeat if one is due. */
@@ -166,7 +169,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       return;
     }
     if (!completion.isSuccess()) {
-      closeNow(describeFailure(completion.cause()));
+      // The TLS handler sends its alert and closes the channel.
+      finishClose(describeFailure(completion.cause()));
       return;
     }
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
@@ -259,7 +263,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       finishClose(reason);
     } else {
       finishClose(reason);
-      closeChannel();
+      // Closes below TLS. An alert in mid-handshake would be logged by the peer as a failure.
+      ChannelHandlerContext rawContext = channel.pipeline().context(liveness);
+      var unused = rawContext == null ? channel.close() : rawContext.close();
     }
   }
 

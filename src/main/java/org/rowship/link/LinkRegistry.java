@@ -1,8 +1,5 @@
 package org.rowship.link;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,14 +12,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Decides which connections become links, and keeps at most one for each peer. */
 final class LinkRegistry {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LinkManager.class);
-  private static final Duration STATE_LOG_INTERVAL = Duration.ofSeconds(10);
-  private static final Duration FAILURE_LOG_INTERVAL = Duration.ofHours(6);
 
   private final int officeId;
   private final Supplier<Topology> topology;
@@ -30,8 +22,8 @@ final class LinkRegistry {
   private final Set<Connection> connections = new HashSet<>();
   private final Map<Integer, Connection> linksByPeerId = new HashMap<>();
   private final Map<Integer, String> lastErrors = new ConcurrentHashMap<>();
-  private final Cache<String, Boolean> loggedStates = createLogCache(STATE_LOG_INTERVAL);
-  private final Cache<String, Boolean> loggedFailures = createLogCache(FAILURE_LOG_INTERVAL);
+  private final ThrottledLog stateLog = new ThrottledLog(10, Duration.ofHours(1));
+  private final ThrottledLog failureLog = new ThrottledLog(1, Duration.ofHours(6));
 
   private volatile EnrolmentHandler enrolmentHandler =
       (invitation, request) ->
@@ -98,7 +90,7 @@ final class LinkRegistry {
       cancelAttempts(connection);
     }
     lastErrors.remove(peerId);
-    logOnce(loggedStates, "Link to " + topology.get().getName(peerId) + " is up");
+    stateLog.logMessage("Link to " + topology.get().getName(peerId) + " is up");
     return acceptor.onOpen(connection);
   }
 
@@ -116,13 +108,12 @@ final class LinkRegistry {
     int peerId = connection.getPeerId();
     if (linksByPeerId.remove(peerId, connection)) {
       lastErrors.put(peerId, reason);
-      logOnce(loggedStates, "Link to " + topology.get().getName(peerId) + " is down: " + reason);
+      stateLog.logMessage("Link to " + topology.get().getName(peerId) + " is down: " + reason);
     } else if (peerId != Office.NONE) {
       recordFailure(peerId, reason);
-    } else if (reason.startsWith("TLS")
-        && connection.getChannel().remoteAddress() instanceof InetSocketAddress address) {
-      logOnce(
-          loggedFailures, "Refused a connection from " + address.getHostString() + ": " + reason);
+    } else if (reason.startsWith("TLS")) {
+      failureLog.logMessage(
+          "Refused a connection from " + connection.getRemoteHost() + ": " + reason);
     }
   }
 
@@ -130,21 +121,7 @@ final class LinkRegistry {
   void recordFailure(int peerId, String reason) {
     if (!linksByPeerId.containsKey(peerId)) {
       lastErrors.put(peerId, reason);
-      logOnce(loggedFailures, "No link to " + topology.get().getName(peerId) + ": " + reason);
-    }
-  }
-
-  private static Cache<String, Boolean> createLogCache(Duration interval) {
-    return CacheBuilder.newBuilder()
-        .concurrencyLevel(1)
-        .maximumSize(1000)
-        .expireAfterWrite(interval)
-        .build();
-  }
-
-  private static void logOnce(Cache<String, Boolean> loggedMessages, String message) {
-    if (loggedMessages.asMap().putIfAbsent(message, true) == null) {
-      LOGGER.info("{}", message);
+      failureLog.logMessage("No link to " + topology.get().getName(peerId) + ": " + reason);
     }
   }
 }
