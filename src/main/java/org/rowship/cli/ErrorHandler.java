@@ -27,7 +27,7 @@ final class ErrorHandler implements IExecutionExceptionHandler, IParameterExcept
     if (isBug(cause) || System.getenv("ROWSHIP_DEBUG") != null) {
       exception.printStackTrace(commandLine.getErr());
     }
-    return CommandLine.ExitCode.SOFTWARE;
+    return commandLine.getCommandSpec().exitCodeOnExecutionException();
   }
 
   @Override
@@ -39,7 +39,7 @@ final class ErrorHandler implements IExecutionExceptionHandler, IParameterExcept
             "rowship: %s; see '%s --help'%n",
             exception.getMessage(), commandLine.getCommandSpec().qualifiedName());
     UnmatchedArgumentException.printSuggestions(exception, commandLine.getErr());
-    return CommandLine.ExitCode.USAGE;
+    return commandLine.getCommandSpec().exitCodeOnInvalidInput();
   }
 
   private static Throwable unwrapCause(Throwable error) {

@@ -1,6 +1,7 @@
 package org.rowship.cli;
 
 import com.google.common.net.HostAndPort;
+import java.time.Duration;
 import org.rowship.config.OfficeSettings;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,6 +18,8 @@ import picocli.CommandLine.ScopeType;
     footerHeading = "%nExample:%n",
     footer = "  rowship demo",
     subcommands = {
+      StatusCommand.class,
+      WaitCommand.class,
       ConflictCommand.class,
       TokenCommand.class,
       OfficeCommand.class,
@@ -35,6 +38,7 @@ public final class Main {
     ErrorHandler errorHandler = new ErrorHandler();
     return new CommandLine(new Main())
         .registerConverter(HostAndPort.class, OfficeSettings::parseAddress)
+        .registerConverter(Duration.class, new DurationConverter())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(errorHandler)

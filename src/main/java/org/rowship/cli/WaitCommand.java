@@ -1,0 +1,42 @@
+package org.rowship.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.rowship.admin.AdminClient;
+import org.rowship.convergence.Convergence;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code rowship wait} command. */
+@Command(
+    name = "wait",
+    description = {
+      "Waits until every office has applied what was saved anywhere before the call.",
+      "On timeout, it names the offices that are behind and exits with 1."
+    },
+    footer = "  rowship wait --timeout 5m")
+final class WaitCommand implements Callable<Integer> {
+  @Mixin private OfficeOptions office;
+  @Mixin private JsonOption json;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "2m",
+      description = "Seconds, or a number with ms, s, m, h or d. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Convergence.Result result = Convergence.tryAwait(new AdminClient(office.open()), timeout);
+    if (result.converged() || json.isEnabled()) {
+      json.print(result, result::formatText);
+    }
+    if (!result.converged()) {
+      System.err.println("rowship: " + result.formatText());
+    }
+    return result.converged() ? 0 : 1;
+  }
+}

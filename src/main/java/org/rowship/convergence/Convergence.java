@@ -1,0 +1,152 @@
+package org.rowship.convergence;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rowship.admin.AdminClient;
+import org.rowship.admin.AdminException;
+import org.rowship.config.OfficeDirectory;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.status.NetworkStatus;
+import org.rowship.status.OfficeStatus;
+import org.rowship.status.ProblemFinder;
+import org.rowship.status.StatusRequest;
+import org.rowship.status.StatusService;
+import org.rowship.text.TextTable;
+import org.rowship.text.Units;
+
+/**
+ * Waits until each active office has applied everything that was saved anywhere before the call.
+ * Later edits do not delay it. It works through any one agent, and outlasts that agent's restarts.
+ */
+public final class Convergence {
+  private static final Duration MIN_PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration FIRST_PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MAX_PROBE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(5);
+  private static final long RETRY_DELAY_MILLIS = 50;
+
+  private final AdminClient client;
+  private final Stopwatch stopwatch = Stopwatch.createStarted();
+  private final Set<Integer> sealedIds = new HashSet<>();
+  private final Set<Integer> appliedIds = new HashSet<>();
+  private Set<Integer> activeIds = Set.of();
+  private Knowledge target = Knowledge.EMPTY;
+  private @Nullable AdminException unavailability;
+
+  /** {@code behind} is empty if {@code converged}. */
+  public record Result(boolean converged, double elapsedSeconds, List<Delay> behind) {
+    public String formatText() {
+      String elapsed = Units.formatSeconds(elapsedSeconds);
+      return converged
+          ? "Converged after " + elapsed + "."
+          : behind.stream()
+              .map(delay -> TextTable.escapeControls("  " + delay.office() + ": " + delay.cause()))
+              .collect(Collectors.joining("\n", "not converged after " + elapsed + ":\n", ""));
+    }
+  }
+
+  /** Why {@code office} has not converged. */
+  public record Delay(String office, String cause) {}
+
+  private Convergence(AdminClient client) {
+    this.client = client;
+  }
+
+  /** Throws {@link TimeoutException} with the offices that are behind and why. */
+  public static void await(OfficeDirectory office, Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    Result result = tryAwait(new AdminClient(office), timeout);
+    if (!result.converged()) {
+      throw new TimeoutException(result.formatText());
+    }
+  }
+
+  /** Throws {@link AdminException} if the agent is unavailable when the timeout expires. */
+  public static Result tryAwait(AdminClient client, Duration timeout)
+      throws IOException, InterruptedException {
+    return new Convergence(client).runProbes(timeout);
+  }
+
+  private Result runProbes(Duration timeout) throws IOException, InterruptedException {
+    Duration probeTimeout = FIRST_PROBE_TIMEOUT;
+    while (true) {
+      boolean wasSealed = isSealed();
+      Duration remaining = Comparators.max(timeout.minus(stopwatch.elapsed()), MIN_PROBE_TIMEOUT);
+      sendProbe(Comparators.min(probeTimeout, remaining));
+      double elapsedSeconds = stopwatch.elapsed().toMillis() / 1000.0;
+      if (isSealed() && appliedIds.containsAll(activeIds)) {
+        return new Result(true, elapsedSeconds, List.of());
+      } else if (isSealed() && !wasSealed) {
+        continue;
+      } else if (stopwatch.elapsed().compareTo(timeout) >= 0) {
+        return new Result(false, elapsedSeconds, explainDelays());
+      }
+      probeTimeout = Comparators.min(probeTimeout.multipliedBy(2), MAX_PROBE_TIMEOUT);
+      Thread.sleep(RETRY_DELAY_MILLIS);
+    }
+  }
+
+  /** Becomes false again when a probe discovers an office that has joined. */
+  private boolean isSealed() {
+    return !activeIds.isEmpty() && sealedIds.containsAll(activeIds);
+  }
+
+  private void sendProbe(Duration timeout) throws IOException {
+    boolean sealed = isSealed();
+    Probe probe = new Probe(sealed ? target : null, timeout.toMillis(), Set.of());
+    try {
+      Probe.Result result = client.call(Probe.ENDPOINT, probe, timeout.plus(RESPONSE_MARGIN));
+      unavailability = null;
+      activeIds = result.activeIds();
+      if (sealed) {
+        appliedIds.addAll(result.doneIds());
+      } else {
+        sealedIds.addAll(result.doneIds());
+        target = target.union(result.sealed());
+        appliedIds.clear();
+      }
+    } catch (AdminException e) {
+      if (!e.isUnavailable()) {
+        throw e;
+      }
+      unavailability = e;
+    }
+  }
+
+  /** An office that only waits for others is left out when one of those has a cause to show. */
+  private List<Delay> explainDelays() throws IOException {
+    if (unavailability != null) {
+      throw unavailability;
+    }
+    NetworkStatus status = client.call(StatusService.GET, StatusRequest.ONCE);
+    Set<Integer> pendingIds = Sets.difference(activeIds, isSealed() ? appliedIds : sealedIds);
+    List<Delay> delays = new ArrayList<>();
+    List<Delay> otherDelays = new ArrayList<>();
+    for (OfficeStatus office : status.offices()) {
+      if (office.bottleneck() != OfficeStatus.Bottleneck.NONE
+          || Boolean.FALSE.equals(office.hasRows())) {
+        delays.add(new Delay(office.name(), ProblemFinder.describeDelay(office)));
+      } else if (pendingIds.contains(office.id())) {
+        String cause =
+            isSealed()
+                ? ProblemFinder.describeDelay(office)
+                : "it has not responded, or has not sealed its committed transactions";
+        otherDelays.add(new Delay(office.name(), cause));
+      }
+    }
+    if (delays.isEmpty() || !isSealed()) {
+      delays.addAll(otherDelays);
+    }
+    return delays;
+  }
+}

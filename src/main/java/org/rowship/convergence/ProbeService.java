@@ -1,0 +1,153 @@
+package org.rowship.convergence;
+
+import com.google.common.collect.ImmutableSet;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.rowship.admin.AdminException;
+import org.rowship.admin.AdminServer;
+import org.rowship.agent.Replication;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.routing.Rpc;
+import org.rowship.ship.PeerStatus;
+import org.rowship.task.TaskGroup;
+
+/** Answers each {@link Probe} for this office and the offices behind it. */
+public final class ProbeService {
+  private static final long POLL_INTERVAL_MILLIS = 10;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  private final Replication replication;
+  private final Rpc rpc;
+  private volatile boolean closed;
+
+  public ProbeService(Replication replication, Rpc rpc, TaskGroup tasks) {
+    this.replication = replication;
+    this.rpc = rpc;
+    tasks.<AutoCloseable>register(() -> closed = true);
+    rpc.register(Probe.ENDPOINT, (senderId, probe) -> runProbe(probe));
+  }
+
+  /** Serves {@link Convergence} until the result is closed. */
+  public AutoCloseable registerEndpoint(AdminServer admin) {
+    return admin.register(Probe.ENDPOINT, this::runProbe);
+  }
+
+  private Probe.Result runProbe(Probe probe) throws InterruptedException, AdminException {
+    Visit visit = new Visit(probe);
+    // Both steps run in each iteration, so that the neighbors work while this office does.
+    while (true) {
+      boolean neighborsDone = visit.pollNeighbors();
+      boolean ownStepDone = visit.pollOwnStep();
+      if (closed) {
+        throw AdminException.createUnavailable("the agent's database session has ended");
+      } else if ((neighborsDone && ownStepDone) || visit.getRemainingMillis() <= 0) {
+        return visit.getResult();
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  /** The state of one probe at this office. */
+  private final class Visit {
+    private final Probe probe;
+    private final long startNanos = System.nanoTime();
+    private final CompletableFuture<Void> seal;
+    private final Map<Integer, Call> calls = new HashMap<>();
+    private final Set<Integer> answeredIds = new HashSet<>();
+    private final Knowledge.Builder sealed = new Knowledge.Builder();
+    private final Set<Integer> activeIds = new HashSet<>();
+    private final Set<Integer> doneIds = new HashSet<>();
+
+    private record Call(long startNanos, CompletableFuture<Probe.Result> result) {}
+
+    Visit(Probe probe) {
+      this.probe = probe;
+      seal =
+          probe.target() == null
+              ? replication.sealCommitted()
+              : CompletableFuture.completedFuture(null);
+      answeredIds.addAll(probe.visitedIds());
+    }
+
+    long getRemainingMillis() {
+      return probe.timeoutMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    boolean pollOwnStep() {
+      Knowledge target = probe.target();
+      if (doneIds.contains(replication.getOfficeId())) {
+        return true;
+      } else if (!seal.isDone() || seal.isCompletedExceptionally() || !replication.hasRows()) {
+        return false;
+      } else if (target == null) {
+        // All of it: this office may hold the only copy of a retired or restored office's changes.
+        sealed.add(replication.getLoggedKnowledge());
+      } else if (!replication.getAppliedKnowledge().containsAll(target)
+          || !replication.getUnmergedNeighborIds().isEmpty()) {
+        return false;
+      }
+      doneIds.add(replication.getOfficeId());
+      return true;
+    }
+
+    boolean pollNeighbors() {
+      for (PeerStatus peer : replication.getPeerStatuses()) {
+        if (!answeredIds.contains(peer.peerId())) {
+          pollNeighbor(peer);
+        }
+      }
+      return answeredIds.containsAll(getNeighborIds());
+    }
+
+    /** Sends the probe again after a reconnection, which may have dropped it or its result. */
+    private void pollNeighbor(PeerStatus peer) {
+      Call call = calls.get(peer.peerId());
+      if (call != null && call.result().isDone() && !call.result().isCompletedExceptionally()) {
+        Probe.Result result = call.result().join();
+        sealed.add(result.sealed());
+        activeIds.addAll(result.activeIds());
+        doneIds.addAll(result.doneIds());
+        answeredIds.add(peer.peerId());
+      } else if (!peer.connected()) {
+        calls.remove(peer.peerId());
+      } else if (call == null
+          || (call.result().isDone()
+              && System.nanoTime() - call.startNanos() > RETRY_DELAY.toNanos())) {
+        calls.put(peer.peerId(), forwardProbe(peer.peerId()));
+      }
+    }
+
+    /** The neighbor's timeout is shorter, so that its partial result arrives in time. */
+    private Call forwardProbe(int neighborId) {
+      long remainingMillis = Math.max(0, getRemainingMillis());
+      Set<Integer> visitedIds =
+          ImmutableSet.<Integer>builder()
+              .addAll(probe.visitedIds())
+              .add(replication.getOfficeId())
+              .build();
+      Probe forwarded = new Probe(probe.target(), remainingMillis * 7 / 8, visitedIds);
+      return new Call(
+          System.nanoTime(),
+          rpc.callAsync(neighborId, Probe.ENDPOINT, forwarded, Duration.ofMillis(remainingMillis)));
+    }
+
+    Probe.Result getResult() {
+      activeIds.add(replication.getOfficeId());
+      activeIds.addAll(getNeighborIds());
+      if (probe.visitedIds().isEmpty()) {
+        replication.getTopology().getActiveOffices().forEach(office -> activeIds.add(office.id()));
+      }
+      return new Probe.Result(sealed.build(), activeIds, doneIds);
+    }
+
+    private List<Integer> getNeighborIds() {
+      return replication.getTopology().getNeighborIds(replication.getOfficeId());
+    }
+  }
+}

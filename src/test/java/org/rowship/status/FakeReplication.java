@@ -1,0 +1,132 @@
+package org.rowship.status;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rowship.agent.Replication;
+import org.rowship.apply.LaneStatus;
+import org.rowship.core.knowledge.CounterSet;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+import org.rowship.routing.InMemoryNetwork;
+import org.rowship.ship.PeerStatus;
+
+/** Replication progress that a test sets by hand. */
+public final class FakeReplication implements Replication {
+  public volatile Knowledge unsealed = Knowledge.EMPTY;
+  public volatile Knowledge logged = Knowledge.EMPTY;
+  public volatile Knowledge applied = Knowledge.EMPTY;
+  public volatile boolean hasRows = true;
+  public volatile List<Integer> unmergedNeighborIds = List.of();
+  public volatile List<LaneStatus> blockedLanes = List.of();
+  public final Map<Integer, Long> backlogRowsByPeer = new ConcurrentHashMap<>();
+
+  private final int officeId;
+  private final Topology topology;
+  private final InMemoryNetwork network;
+
+  public FakeReplication(int officeId, Topology topology, InMemoryNetwork network) {
+    this.officeId = officeId;
+    this.topology = topology;
+    this.network = network;
+  }
+
+  /** Returns the head office with ID 1, then the hubs, then the depots spread over them. */
+  public static Topology createTree(int hubCount, int depotCount) {
+    List<Office> offices = new ArrayList<>(List.of(new Office(1, "head", 0, null, false)));
+    for (int index = 0; index < hubCount; index++) {
+      offices.add(new Office(2 + index, "hub-" + (index + 1), 1, null, false));
+    }
+    for (int index = 0; index < depotCount; index++) {
+      offices.add(
+          new Office(
+              2 + hubCount + index, "depot-" + (index + 1), 2 + index % hubCount, null, false));
+    }
+    return new Topology(offices);
+  }
+
+  public static Knowledge createChanges(int officeId, long count) {
+    return Knowledge.of((long) officeId << 48, CounterSet.ofRange(1, count));
+  }
+
+  @Override
+  public int getOfficeId() {
+    return officeId;
+  }
+
+  @Override
+  public long getOrigin() {
+    return (long) officeId << 48;
+  }
+
+  @Override
+  public Topology getTopology() {
+    return topology;
+  }
+
+  @Override
+  public Knowledge getLoggedKnowledge() {
+    return logged;
+  }
+
+  @Override
+  public Knowledge getAppliedKnowledge() {
+    return applied;
+  }
+
+  @Override
+  public CompletableFuture<Void> sealCommitted() {
+    logged = logged.union(unsealed);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public boolean hasRows() {
+    return hasRows;
+  }
+
+  @Override
+  public List<Integer> getUnmergedNeighborIds() {
+    return unmergedNeighborIds;
+  }
+
+  /** Each backlog has 40 bytes a row and is 100 seconds old. */
+  @Override
+  public List<PeerStatus> getPeerStatuses() {
+    List<PeerStatus> peers = new ArrayList<>();
+    for (int peerId : topology.getNeighborIds(officeId)) {
+      long rows = backlogRowsByPeer.getOrDefault(peerId, 0L);
+      boolean connected = network.isReachable(officeId) && network.isReachable(peerId);
+      Instant now = Instant.now();
+      peers.add(
+          new PeerStatus(
+              peerId,
+              connected,
+              now,
+              "timeout",
+              rows,
+              rows * 40,
+              now.minusSeconds(100),
+              0,
+              0,
+              0,
+              0,
+              null));
+    }
+    return peers;
+  }
+
+  @Override
+  public List<LaneStatus> getBlockedLanes() {
+    return blockedLanes;
+  }
+
+  @Override
+  public void addApplyListener(Runnable listener) {
+    throw new UnsupportedOperationException();
+  }
+}
