@@ -11,6 +11,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Each class of real-process tests runs a cluster, so one for every four cores. -->
+    <it.forkCount>0.25C</it.forkCount>
     <jackson.version>2.23.0</jackson.version>
     <netty.version>4.2.21.Final</netty.version>
   </properties>
@@ -29,6 +31,11 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler-proxy</artifactId>
+      <version>${netty.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-socks</artifactId>
       <version>${netty.version}</version>
     </dependency>
     <dependency>
@@ -236,6 +243,10 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
+        <configuration>
+          <forkCount>${it.forkCount}</forkCount>
+          <argLine>-Xmx2g</argLine>
+        </configuration>
         <executions>
           <execution>
             <goals>

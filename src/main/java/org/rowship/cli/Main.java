@@ -2,6 +2,7 @@ package org.rowship.cli;
 
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
+import org.rowship.cli.cluster.ClusterCommand;
 import org.rowship.config.OfficeSettings;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,6 +21,10 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       StatusCommand.class,
       WaitCommand.class,
+      ClusterCommand.class,
+      InitCommand.class,
+      JoinCommand.class,
+      RunCommand.class,
       ConflictCommand.class,
       TokenCommand.class,
       OfficeCommand.class,

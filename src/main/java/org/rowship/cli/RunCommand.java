@@ -1,0 +1,21 @@
+package org.rowship.cli;
+
+import java.util.concurrent.Callable;
+import org.rowship.agent.Agent;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code rowship run}. */
+@Command(
+    name = "run",
+    description = "Runs one office's agent until it is stopped.",
+    footer = "  rowship run --directory /var/lib/rowship")
+final class RunCommand implements Callable<Integer> {
+  @Mixin private OfficeOptions office;
+
+  @Override
+  public Integer call() throws Exception {
+    new Agent(office.open()).run();
+    return 0;
+  }
+}

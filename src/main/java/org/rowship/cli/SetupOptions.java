@@ -1,0 +1,64 @@
+package org.rowship.cli;
+
+import com.google.common.net.HostAndPort;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.rowship.config.NetworkConfig;
+import org.rowship.config.OfficeSettings;
+import org.rowship.core.topology.Office;
+import picocli.CommandLine.Option;
+
+/** The options of {@code init} and {@code join} that become {@code office.yaml}. */
+final class SetupOptions {
+  @Option(
+      names = "--directory",
+      paramLabel = "DIR",
+      defaultValue = "${env:ROWSHIP_DIRECTORY:-.}",
+      description = "Where to create the office. Default: ROWSHIP_DIRECTORY, or the current one.")
+  private Path directory;
+
+  @Option(
+      names = "--database",
+      paramLabel = "URL",
+      description =
+          "A superuser's postgresql:// URL. Default: ROWSHIP_DATABASE, or the network file's.")
+  private @Nullable String databaseUrl = System.getenv("ROWSHIP_DATABASE");
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Where to accept children. Default: the port of the office's address.")
+  private @Nullable HostAndPort listen;
+
+  @Option(
+      names = "--admin-listen",
+      paramLabel = "HOST:PORT",
+      defaultValue = OfficeSettings.DEFAULT_ADMIN_LISTEN,
+      description = "The loopback address for commands and metrics. Default: ${DEFAULT-VALUE}.")
+  private HostAndPort adminListen;
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  OfficeSettings createSettings(NetworkConfig network, Office office) {
+    String url = databaseUrl != null ? databaseUrl : network.databaseUrls().get(office.name());
+    if (url == null) {
+      throw new IllegalArgumentException(
+          "office '%s' has no database URL; pass --database, or add 'database' to the network file"
+              .formatted(office.name()));
+    }
+    Office parent = network.topology().findOffice(office.parentId());
+    if (parent != null && parent.address() == null) {
+      throw new IllegalArgumentException(
+          "the parent '%s' has no 'address' in the network file, so '%s' cannot dial it"
+              .formatted(parent.name(), office.name()));
+    }
+    HostAndPort listenAddress =
+        listen != null || office.address() == null
+            ? listen
+            : HostAndPort.fromParts("0.0.0.0", HostAndPort.fromString(office.address()).getPort());
+    return new OfficeSettings(
+        office.name(), office.id(), url, listenAddress, adminListen, null, null, null);
+  }
+}

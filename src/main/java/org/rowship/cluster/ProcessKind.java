@@ -1,0 +1,8 @@
+package org.rowship.cluster;
+
+/** Which of an office's processes an action applies to. */
+public enum ProcessKind {
+  AGENT,
+  DATABASE,
+  BOTH
+}

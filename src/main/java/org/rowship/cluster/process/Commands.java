@@ -1,0 +1,56 @@
+package org.rowship.cluster.process;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Builds and runs external commands. */
+public final class Commands {
+  private Commands() {}
+
+  /** Runs {@code command} and returns its output, or throws an error that holds the output. */
+  public static String runCommand(String... command) throws IOException {
+    return runCommand(command[0], new ProcessBuilder(command), "");
+  }
+
+  /** Like {@link #runCommand(String...)}, with a short {@code input} on standard input. */
+  public static String runCommand(String description, ProcessBuilder builder, String input)
+      throws IOException {
+    Process process = builder.redirectErrorStream(true).start();
+    try (OutputStream stream = process.getOutputStream()) {
+      stream.write(input.getBytes(StandardCharsets.UTF_8));
+    }
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException(description + " failed: " + getLastLines(output));
+    }
+    return output.strip();
+  }
+
+  /** Returns the command that runs {@code mainClass} in a new JVM with this one's class path. */
+  public static List<String> buildJavaCommand(
+      List<String> options, String mainClass, String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(options);
+    command.add("-cp");
+    command.add(
+        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+            .map(entry -> Path.of(entry).toAbsolutePath().toString())
+            .collect(Collectors.joining(File.pathSeparator)));
+    command.add(mainClass);
+    command.addAll(List.of(arguments));
+    return command;
+  }
+
+  static String getLastLines(String text) {
+    List<String> lines = text.strip().lines().toList();
+    return String.join("\n", lines.subList(Math.max(0, lines.size() - 6), lines.size()));
+  }
+}

@@ -1,0 +1,149 @@
+package org.rowship.cluster.proxy;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.socksx.v5.DefaultSocks5CommandResponse;
+import io.netty.handler.codec.socksx.v5.DefaultSocks5InitialResponse;
+import io.netty.handler.codec.socksx.v5.Socks5AddressType;
+import io.netty.handler.codec.socksx.v5.Socks5AuthMethod;
+import io.netty.handler.codec.socksx.v5.Socks5CommandRequest;
+import io.netty.handler.codec.socksx.v5.Socks5CommandRequestDecoder;
+import io.netty.handler.codec.socksx.v5.Socks5CommandStatus;
+import io.netty.handler.codec.socksx.v5.Socks5InitialRequest;
+import io.netty.handler.codec.socksx.v5.Socks5InitialRequestDecoder;
+import io.netty.handler.codec.socksx.v5.Socks5ServerEncoder;
+import io.netty.util.ReferenceCountUtil;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** One office's SOCKS5 port and the connections through it. All run on one event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes its channel.
+final class SimulatedLink {
+  /** Small kernel buffers make the sender notice a slow or cut link. */
+  private static final int RECEIVE_BUFFER_BYTES = 128 << 10;
+
+  private final EventLoop loop;
+  private final Set<Integer> allowedPorts;
+  private final LinkDirection up = new LinkDirection();
+  private final LinkDirection down = new LinkDirection();
+
+  /** The clients that dialed during a cut, with their destination ports. */
+  private final Map<Channel, Integer> waitingClients = new LinkedHashMap<>();
+
+  SimulatedLink(EventLoop loop, ProxyConfig.Entry entry, Set<Integer> allowedPorts) {
+    this.loop = loop;
+    this.allowedPorts = allowedPorts;
+    setConditions(entry.conditions());
+    new ServerBootstrap()
+        .group(loop)
+        .channel(NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        .childHandler(
+            new ChannelInitializer<Channel>() {
+              @Override
+              protected void initChannel(Channel client) {
+                client
+                    .pipeline()
+                    .addLast(
+                        Socks5ServerEncoder.DEFAULT,
+                        new Socks5InitialRequestDecoder(),
+                        new Socks5CommandRequestDecoder(),
+                        new Handshake());
+              }
+            })
+        .bind(LinkProxy.HOST, entry.socksPort())
+        .syncUninterruptibly();
+  }
+
+  void setConditions(LinkConditions conditions) {
+    loop.submit(
+            () -> {
+              up.setConditions(conditions.upCut(), conditions);
+              down.setConditions(conditions.downCut(), conditions);
+              connectWaitingClients();
+            })
+        .syncUninterruptibly();
+  }
+
+  LinkTraffic getTraffic() {
+    return new LinkTraffic(up.getDeliveredByteCount(), down.getDeliveredByteCount());
+  }
+
+  /** A TCP handshake needs both directions. */
+  private void connectWaitingClients() {
+    if (!up.isCut() && !down.isCut()) {
+      Map<Channel, Integer> clients = Map.copyOf(waitingClients);
+      waitingClients.clear();
+      clients.forEach(this::connectClient);
+    }
+  }
+
+  private void connectClient(Channel client, int port) {
+    ChannelFuture connection =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(LinkProxy.HOST, port);
+    connection.addListener(
+        result -> {
+          Channel server = connection.channel();
+          if (!result.isSuccess() || !client.isActive()) {
+            server.close();
+            refuseClient(client, Socks5CommandStatus.CONNECTION_REFUSED);
+            return;
+          }
+          sendReply(client, Socks5CommandStatus.SUCCESS);
+          client.pipeline().remove(Handshake.class);
+          Pipe.connectChannels(client, server, up, down);
+        });
+  }
+
+  private static void refuseClient(Channel client, Socks5CommandStatus status) {
+    sendReply(client, status).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private static ChannelFuture sendReply(Channel client, Socks5CommandStatus status) {
+    return client.writeAndFlush(new DefaultSocks5CommandResponse(status, Socks5AddressType.IPv4));
+  }
+
+  private final class Handshake extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (message instanceof Socks5InitialRequest request && request.decoderResult().isSuccess()) {
+        context.writeAndFlush(new DefaultSocks5InitialResponse(Socks5AuthMethod.NO_AUTH));
+      } else if (message instanceof Socks5CommandRequest request
+          && request.dstAddr().equals(LinkProxy.HOST)
+          && allowedPorts.contains(request.dstPort())) {
+        waitingClients.put(context.channel(), request.dstPort());
+        connectWaitingClients();
+      } else {
+        ReferenceCountUtil.release(message);
+        refuseClient(context.channel(), Socks5CommandStatus.FORBIDDEN);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      waitingClients.remove(context.channel());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}
