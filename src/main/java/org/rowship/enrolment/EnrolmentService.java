@@ -1,0 +1,34 @@
+package org.rowship.enrolment;
+
+import java.time.Duration;
+import org.rowship.admin.AdminServer;
+import org.rowship.agent.Replication;
+import org.rowship.config.Json;
+import org.rowship.config.OfficeDirectory;
+import org.rowship.link.LinkManager;
+import org.rowship.routing.Rpc;
+import org.rowship.task.TaskGroup;
+
+/** Forwards invitation and enrolment requests to the head office, and renews the certificate. */
+public final class EnrolmentService {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
+
+  private EnrolmentService() {}
+
+  /** Serves until {@code tasks} is closed. */
+  public static void startService(OfficeDirectory office, Replication replication, Rpc rpc, LinkManager links, AdminServer admin, TaskGroup tasks) {
+    int headId = replication.getTopology().getHead().id();
+    if (headId == office.getOfficeId()) {
+      var unused = new HeadEnrolmentService(office, replication, rpc);
+    }
+    tasks.register(
+        admin.register(InvitationRequest.ENDPOINT, request -> rpc.call(headId, InvitationRequest.ENDPOINT, request, CALL_TIMEOUT)));
+    links.setEnrolmentHandler(
+        (invitation, request) -> {
+          var redemption = new HeadEnrolmentService.Redemption(invitation.getSerialNumber(), Json.decode(request, Enrolment.Request.class));
+          return rpc.callAsync(headId, HeadEnrolmentService.REDEEM, redemption, CALL_TIMEOUT).thenApply(Json::encode);
+        });
+    CertificateRenewer renewer = new CertificateRenewer(office.getTlsDirectory(), rpc);
+    tasks.startPeriodic("certificate-renewer", CertificateRenewer.CHECK_INTERVAL, () -> renewer.renewIfDue(headId));
+  }
+}
