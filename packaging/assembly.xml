@@ -14,6 +14,10 @@
       <source>${project.build.directory}/rowship.jar</source>
       <fileMode>0644</fileMode>
     </file>
+    <file>
+      <source>src/main/resources/agent-jvm.options</source>
+      <fileMode>0644</fileMode>
+    </file>
   </files>
   <fileSets>
     <fileSet>

@@ -39,13 +39,24 @@ final class InviteCommand implements Callable<Integer> {
   @Option(names = "--parent", paramLabel = "NAME", description = "A new office's parent.")
   private @Nullable String parentName;
 
-  @Option(names = "--address", paramLabel = "HOST:PORT", description = "Where a new office's children will dial it.")
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      description = "Where a new office's children will dial it.")
   private @Nullable String address;
 
-  @Option(names = "--expires-in", paramLabel = "DURATION", defaultValue = "24h", converter = DurationConverter.class, description = "At most 30d. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--expires-in",
+      paramLabel = "DURATION",
+      defaultValue = "24h",
+      converter = DurationConverter.class,
+      description = "At most 30d. Default: ${DEFAULT-VALUE}.")
   private Duration lifetime;
 
-  @Option(names = "--output", paramLabel = "FILE", description = "Writes the invitation to an owner-only file instead of printing it.")
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      description = "Writes the invitation to an owner-only file instead of printing it.")
   private @Nullable Path outputFile;
 
   record Report(String office, Instant expiresAt, @Nullable String invitation) {}
@@ -53,7 +64,10 @@ final class InviteCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Invitation invitation =
-        new AdminClient(office.open()).call(InvitationRequest.ENDPOINT, new InvitationRequest(officeName, id, parentName, address, lifetime));
+        new AdminClient(office.open())
+            .call(
+                InvitationRequest.ENDPOINT,
+                new InvitationRequest(officeName, id, parentName, address, lifetime));
     String text = invitation.formatText();
     if (outputFile == null) {
       json.print(new Report(officeName, invitation.expiresAt(), text), () -> text);
@@ -61,7 +75,9 @@ final class InviteCommand implements Callable<Integer> {
       PrivateFiles.writeText(outputFile, text + "\n");
       json.print(
           new Report(officeName, invitation.expiresAt(), null),
-          () -> "Invited %s until %s. At that office, run: rowship join --invitation %s".formatted(officeName, invitation.expiresAt(), outputFile));
+          () ->
+              "Invited %s until %s. At that office, run: rowship join --invitation %s"
+                  .formatted(officeName, invitation.expiresAt(), outputFile));
     }
     return 0;
   }

@@ -1,12 +1,18 @@
 package org.rowship.cli;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.rowship.config.NetworkConfig;
 import org.rowship.config.OfficeDirectory;
-import org.rowship.config.OfficeSettings;
+import org.rowship.core.topology.Office;
+import org.rowship.enrolment.Invitation;
+import org.rowship.enrolment.Invitee;
 import org.rowship.pki.CertificateAuthority;
 import org.rowship.setup.OfficeSetup;
 import picocli.CommandLine.Command;
@@ -16,41 +22,129 @@ import picocli.CommandLine.Option;
 /** {@code rowship join}. */
 @Command(
     name = "join",
-    description = "Adds or rebuilds an office. Its tables must exist and be empty.",
-    footer = "  rowship join --config network.yaml --office depot-1 --ca /mnt/backup/ca")
+    description = {
+      "Adds or rebuilds an office. Its tables must exist and be empty.",
+      "An office joins by invitation. The head office is rebuilt from the backup of its 'ca'."
+    },
+    footer = {
+      "  rowship join --invitation depot-1.invitation",
+      "  rowship join --config network.yaml --office head --ca /mnt/backup/ca"
+    })
 final class JoinCommand implements Callable<Integer> {
   @Mixin private SetupOptions setup;
 
   @Option(
+      names = "--invitation",
+      paramLabel = "FILE",
+      description = "The output of 'rowship office invite', or - for standard input.")
+  private @Nullable String invitationFile;
+
+  @Option(
+      names = "--keep-database",
+      description =
+          "Replaces only the certificate and files of an office whose database is intact.")
+  private boolean keepsDatabase;
+
+  @Option(
       names = "--config",
       paramLabel = "FILE",
-      required = true,
-      description = "The network file.")
-  private Path configFile;
+      description = "Without an invitation: the network file.")
+  private @Nullable Path configFile;
 
-  @Option(names = "--office", paramLabel = "NAME", required = true, description = "This office.")
-  private String officeName;
+  @Option(
+      names = "--office",
+      paramLabel = "NAME",
+      description = "Without an invitation: this office.")
+  private @Nullable String officeName;
 
   @Option(
       names = "--ca",
       paramLabel = "DIR",
-      required = true,
-      description = "The head office's directory 'ca', or its backup.")
-  private Path authorityDirectory;
+      description = "Without an invitation: the head office's directory 'ca', or its backup.")
+  private @Nullable Path authorityDirectory;
+
+  @Option(
+      names = "--new-ca",
+      description =
+          "Replaces the head office's lost authority. All other offices must enrol again.")
+  private boolean createsAuthority;
 
   @Override
-  public Integer call() throws IOException, SQLException {
-    NetworkConfig network = NetworkConfig.read(configFile);
-    OfficeSettings settings = setup.createSettings(network, network.getOffice(officeName));
-    OfficeDirectory office =
-        OfficeSetup.join(
-            setup.getDirectory(),
-            settings,
-            network,
-            CertificateAuthority.open(authorityDirectory)::issue);
+  public Integer call() throws IOException, SQLException, GeneralSecurityException {
+    OfficeDirectory office;
+    if (invitationFile != null
+        && configFile == null
+        && officeName == null
+        && authorityDirectory == null
+        && !createsAuthority) {
+      office = joinByInvitation(readInvitation(invitationFile));
+    } else if (invitationFile == null
+        && configFile != null
+        && officeName != null
+        && (authorityDirectory == null) == createsAuthority) {
+      office = joinByAuthority(NetworkConfig.read(configFile), officeName);
+    } else {
+      throw new IllegalArgumentException(
+          "pass either --invitation, or --config and --office with one of --ca and --new-ca");
+    }
     System.out.printf(
-        "Created the office %s. Its agent fetches the rows: rowship run --directory %s%n",
-        settings.name(), office.getPath());
+        "%s the office %s. Start its agent: rowship run --directory %s%n",
+        keepsDatabase ? "Enrolled" : "Created", office.getSettings().name(), office.getPath());
     return 0;
+  }
+
+  private static Invitation readInvitation(String file) throws IOException {
+    if (file.startsWith(Invitation.PREFIX)) {
+      throw new IllegalArgumentException(
+          "--invitation takes a file name or -, because other users can read arguments");
+    }
+    try (InputStream input = file.equals("-") ? System.in : Files.newInputStream(Path.of(file))) {
+      return Invitation.parseText(input.readNBytes(Invitation.MAX_TEXT_BYTES + 1));
+    }
+  }
+
+  private OfficeDirectory joinByInvitation(Invitation invitation)
+      throws IOException, SQLException, GeneralSecurityException {
+    Path tlsDirectory = OfficeDirectory.getTlsDirectory(setup.getDirectory());
+    OfficeSetup.checkDirectory(setup.getDirectory(), invitation.officeName());
+    Invitee.Result result = Invitee.redeemInvitation(invitation, tlsDirectory);
+    OfficeDirectory office =
+        joinNetwork(
+            result.network(),
+            invitation.officeName(),
+            (officeId, directory) -> result.credentials().write(directory));
+    Invitee.deletePendingKey(tlsDirectory);
+    return office;
+  }
+
+  private OfficeDirectory joinByAuthority(NetworkConfig network, String name)
+      throws IOException, SQLException {
+    boolean isHead = network.getOffice(name).parentId() == Office.NONE;
+    if (createsAuthority && !isHead) {
+      throw new IllegalArgumentException(
+          "--new-ca is for the head office, but " + name + " has a parent");
+    }
+    CertificateAuthority authority =
+        authorityDirectory == null
+            ? CertificateAuthority.generate()
+            : CertificateAuthority.open(authorityDirectory);
+    return joinNetwork(
+        network,
+        name,
+        (officeId, tlsDirectory) -> {
+          if (isHead) {
+            authority.write(OfficeSetup.getAuthorityDirectory(setup.getDirectory()));
+          }
+          authority.issue(officeId, tlsDirectory);
+        });
+  }
+
+  private OfficeDirectory joinNetwork(
+      NetworkConfig network, String name, OfficeSetup.CredentialSource credentials)
+      throws IOException, SQLException {
+    var settings = setup.createSettings(network, network.getOffice(name));
+    return keepsDatabase
+        ? OfficeSetup.reenrol(setup.getDirectory(), settings, network, credentials)
+        : OfficeSetup.join(setup.getDirectory(), settings, network, credentials);
   }
 }

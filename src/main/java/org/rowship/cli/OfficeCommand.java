@@ -7,5 +7,7 @@ import picocli.CommandLine.Command;
     name = "office",
     description = "Changes the membership of the network.",
     footer = "  rowship office move depot-1 --parent hub-2",
-    subcommands = {})
+    subcommands = {
+      InviteCommand.class,
+    })
 final class OfficeCommand {}

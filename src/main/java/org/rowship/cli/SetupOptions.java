@@ -1,9 +1,11 @@
 package org.rowship.cli;
 
 import com.google.common.net.HostAndPort;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.rowship.config.NetworkConfig;
+import org.rowship.config.OfficeDirectory;
 import org.rowship.config.OfficeSettings;
 import org.rowship.core.topology.Office;
 import picocli.CommandLine.Option;
@@ -33,32 +35,59 @@ final class SetupOptions {
   @Option(
       names = "--admin-listen",
       paramLabel = "HOST:PORT",
-      defaultValue = OfficeSettings.DEFAULT_ADMIN_LISTEN,
-      description = "The loopback address for commands and metrics. Default: ${DEFAULT-VALUE}.")
-  private HostAndPort adminListen;
+      description =
+          "The loopback address for commands and metrics. Default: "
+              + OfficeSettings.DEFAULT_ADMIN_LISTEN
+              + ".")
+  private @Nullable HostAndPort adminListen;
 
   Path getDirectory() {
     return directory;
   }
 
-  OfficeSettings createSettings(NetworkConfig network, Office office) {
-    String url = databaseUrl != null ? databaseUrl : network.databaseUrls().get(office.name());
-    if (url == null) {
-      throw new IllegalArgumentException(
-          "office '%s' has no database URL; pass --database, or add 'database' to the network file"
-              .formatted(office.name()));
-    }
+  /** An office that already has its directory keeps the settings for which no option is passed. */
+  OfficeSettings createSettings(NetworkConfig network, Office office) throws IOException {
     Office parent = network.topology().findOffice(office.parentId());
     if (parent != null && parent.address() == null) {
       throw new IllegalArgumentException(
           "the parent '%s' has no 'address' in the network file, so '%s' cannot dial it"
               .formatted(parent.name(), office.name()));
     }
-    HostAndPort listenAddress =
-        listen != null || office.address() == null
-            ? listen
-            : HostAndPort.fromParts("0.0.0.0", HostAndPort.fromString(office.address()).getPort());
+    OfficeSettings defaults =
+        OfficeDirectory.exists(directory)
+            ? OfficeDirectory.open(directory).getSettings()
+            : createDefaults(network, office);
     return new OfficeSettings(
-        office.name(), office.id(), url, listenAddress, adminListen, null, null, null);
+        office.name(),
+        office.id(),
+        databaseUrl != null ? databaseUrl : defaults.databaseUrl(),
+        listen != null ? listen : defaults.listen(),
+        adminListen != null ? adminListen : defaults.adminListen(),
+        defaults.socksProxy(),
+        defaults.bandwidthMbitS(),
+        defaults.clusterDirectory());
+  }
+
+  private OfficeSettings createDefaults(NetworkConfig network, Office office) {
+    String url = databaseUrl != null ? databaseUrl : network.databaseUrls().get(office.name());
+    if (url == null) {
+      throw new IllegalArgumentException(
+          "office '%s' has no database URL; set ROWSHIP_DATABASE, or pass --database"
+              .formatted(office.name()));
+    }
+    HostAndPort address =
+        office.address() == null ? null : HostAndPort.fromString(office.address());
+    if (address != null && !OfficeSettings.isLoopback(address)) {
+      address = HostAndPort.fromParts("0.0.0.0", address.getPort());
+    }
+    return new OfficeSettings(
+        office.name(),
+        office.id(),
+        url,
+        address,
+        OfficeSettings.parseAddress(OfficeSettings.DEFAULT_ADMIN_LISTEN),
+        null,
+        null,
+        null);
   }
 }

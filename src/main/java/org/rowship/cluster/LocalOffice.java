@@ -1,6 +1,7 @@
 package org.rowship.cluster;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.Resources;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -26,14 +27,6 @@ import org.rowship.database.Sql;
 public final class LocalOffice {
   static final String HOST = "127.0.0.1";
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
-  private static final List<String> AGENT_JAVA_OPTIONS =
-      List.of(
-          "-Xms32m",
-          "-Xmx512m",
-          "-XX:+UseSerialGC",
-          "-XX:-UsePerfData",
-          "-XX:CICompilerCount=2",
-          "-XX:+ExitOnOutOfMemoryError");
 
   private final ClusterLayout layout;
   private final ClusterState state;
@@ -135,7 +128,11 @@ public final class LocalOffice {
 
   void startAgent() throws IOException {
     if (agent.getState() == ManagedProcess.State.STOPPED) {
-      List<String> options = new ArrayList<>(AGENT_JAVA_OPTIONS);
+      List<String> options =
+          new ArrayList<>(
+              Resources.readLines(
+                  Resources.getResource("agent-jvm.options"), StandardCharsets.UTF_8));
+      options.removeIf(line -> !line.startsWith("-"));
       options.addAll(state.agentJavaOptions());
       agent.start(
           Commands.buildJavaCommand(

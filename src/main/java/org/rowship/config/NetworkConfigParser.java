@@ -7,16 +7,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.rowship.catalog.TableConfig;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 
 /** Validates the network file and converts it to a {@link NetworkConfig}. */
 final class NetworkConfigParser {
-  private static final Pattern OFFICE_NAME =
-      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N}_.-]{0,62}");
-
   private NetworkConfigParser() {}
 
   static NetworkConfig parse(YamlMapping root) {
@@ -51,12 +47,10 @@ final class NetworkConfigParser {
   }
 
   private static Office parseOffice(YamlMapping officeEntries, String name) {
-    if (!OFFICE_NAME.matcher(name).matches()) {
-      throw officeEntries.createError(
-          name,
-          "office name '"
-              + name
-              + "' must be 1 to 63 letters, digits, '-', '_' or '.', and start with a letter or digit");
+    try {
+      Office.checkName(name);
+    } catch (IllegalArgumentException e) {
+      throw officeEntries.createError(name, String.valueOf(e.getMessage()));
     }
     YamlMapping entry = getOfficeEntry(officeEntries, name);
     entry.checkKeys(List.of("id", "parent", "address", "database"));

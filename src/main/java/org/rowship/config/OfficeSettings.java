@@ -104,7 +104,7 @@ public record OfficeSettings(
     return "settings of office " + name;
   }
 
-  private static boolean isLoopback(HostAndPort address) {
+  public static boolean isLoopback(HostAndPort address) {
     String host = address.getHost();
     return host.equals("localhost")
         || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /** Renews this office's certificate early, so that a long outage cannot outlast it. */
 final class CertificateRenewer {
-  static final Endpoint<byte[], byte[]> ENDPOINT = new Endpoint<>("enrolment/renew", byte[].class, byte[].class);
+  static final Endpoint<byte[], byte[]> ENDPOINT =
+      new Endpoint<>("enrolment/renew", byte[].class, byte[].class);
   static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);
 
   private static final Logger LOG = LoggerFactory.getLogger(CertificateRenewer.class);
@@ -41,12 +42,18 @@ final class CertificateRenewer {
     }
     try {
       OfficeCredentials current = OfficeCredentials.read(tlsDirectory);
-      Instant issuedAt = current.certificate().getNotAfter().toInstant().minus(CertificateAuthority.OFFICE_LIFETIME);
+      Instant issuedAt =
+          current
+              .certificate()
+              .getNotAfter()
+              .toInstant()
+              .minus(CertificateAuthority.OFFICE_LIFETIME);
       if (Instant.now().isAfter(issuedAt.plus(RENEWAL_AGE))) {
-        byte[] response = rpc.call(headId, ENDPOINT, current.certificate().getEncoded(), CALL_TIMEOUT);
+        byte[] response =
+            rpc.call(headId, ENDPOINT, current.certificate().getEncoded(), CALL_TIMEOUT);
         installCertificate(current, Certificates.parseCertificate(response));
       }
-    } catch (RpcException | IOException | GeneralSecurityException e) {
+    } catch (IOException | GeneralSecurityException e) {
       if (e instanceof RpcException failure && failure.isTimeout()) {
         return; // The head office is unreachable, and the next check tries again.
       }
@@ -55,14 +62,19 @@ final class CertificateRenewer {
     nextCheckNanos = System.nanoTime() + IDLE_INTERVAL.toNanos();
   }
 
-  private void installCertificate(OfficeCredentials current, X509Certificate renewed) throws IOException, GeneralSecurityException {
+  private void installCertificate(OfficeCredentials current, X509Certificate renewed)
+      throws IOException, GeneralSecurityException {
     renewed.verify(current.authorityCertificate().getPublicKey());
     renewed.checkValidity();
     Instant expiresAt = renewed.getNotAfter().toInstant();
     // `rowship join` may have replaced the key during the call.
     if (expiresAt.isAfter(current.certificate().getNotAfter().toInstant())
-        && OfficeCredentials.read(tlsDirectory).certificate().getPublicKey().equals(renewed.getPublicKey())) {
-      new OfficeCredentials(current.privateKey(), renewed, current.authorityCertificate()).write(tlsDirectory);
+        && OfficeCredentials.read(tlsDirectory)
+            .certificate()
+            .getPublicKey()
+            .equals(renewed.getPublicKey())) {
+      new OfficeCredentials(current.privateKey(), renewed, current.authorityCertificate())
+          .write(tlsDirectory);
       LOG.info("Renewed this office's certificate until {}", expiresAt);
     }
   }

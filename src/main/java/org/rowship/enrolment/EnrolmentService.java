@@ -16,19 +16,31 @@ public final class EnrolmentService {
   private EnrolmentService() {}
 
   /** Serves until {@code tasks} is closed. */
-  public static void startService(OfficeDirectory office, Replication replication, Rpc rpc, LinkManager links, AdminServer admin, TaskGroup tasks) {
+  public static void startService(
+      OfficeDirectory office,
+      Replication replication,
+      Rpc rpc,
+      LinkManager links,
+      AdminServer admin,
+      TaskGroup tasks) {
     int headId = replication.getTopology().getHead().id();
     if (headId == office.getOfficeId()) {
       var unused = new HeadEnrolmentService(office, replication, rpc);
     }
     tasks.register(
-        admin.register(InvitationRequest.ENDPOINT, request -> rpc.call(headId, InvitationRequest.ENDPOINT, request, CALL_TIMEOUT)));
+        admin.register(
+            InvitationRequest.ENDPOINT,
+            request -> rpc.call(headId, InvitationRequest.ENDPOINT, request, CALL_TIMEOUT)));
     links.setEnrolmentHandler(
         (invitation, request) -> {
-          var redemption = new HeadEnrolmentService.Redemption(invitation.getSerialNumber(), Json.decode(request, Enrolment.Request.class));
-          return rpc.callAsync(headId, HeadEnrolmentService.REDEEM, redemption, CALL_TIMEOUT).thenApply(Json::encode);
+          var redemption =
+              new HeadEnrolmentService.Redemption(
+                  invitation.getSerialNumber(), Json.decode(request, Enrolment.Request.class));
+          return rpc.callAsync(headId, HeadEnrolmentService.REDEEM, redemption, CALL_TIMEOUT)
+              .thenApply(Json::encode);
         });
     CertificateRenewer renewer = new CertificateRenewer(office.getTlsDirectory(), rpc);
-    tasks.startPeriodic("certificate-renewer", CertificateRenewer.CHECK_INTERVAL, () -> renewer.renewIfDue(headId));
+    tasks.startPeriodic(
+        "certificate-renewer", CertificateRenewer.CHECK_INTERVAL, () -> renewer.renewIfDue(headId));
   }
 }

@@ -24,7 +24,8 @@ import org.rowship.setup.OfficeSetup;
 
 /** The head office's endpoints for inviting, enrolling and renewing. */
 final class HeadEnrolmentService {
-  static final Endpoint<Redemption, Enrolment> REDEEM = new Endpoint<>("enrolment/redeem", Redemption.class, Enrolment.class);
+  static final Endpoint<Redemption, Enrolment> REDEEM =
+      new Endpoint<>("enrolment/redeem", Redemption.class, Enrolment.class);
   private static final Duration MAX_LIFETIME = Duration.ofDays(30);
 
   private static final String TABLES =
@@ -44,38 +45,54 @@ final class HeadEnrolmentService {
   HeadEnrolmentService(OfficeDirectory office, Replication replication, Rpc rpc) {
     this.replication = replication;
     database = office.getDatabase();
-    registrar = new Registrar(OfficeSetup.getAuthorityDirectory(office.getPath()), replication::getTopology, InstantSource.system());
+    registrar =
+        new Registrar(
+            OfficeSetup.getAuthorityDirectory(office.getPath()),
+            replication::getTopology,
+            InstantSource.system());
     rpc.register(InvitationRequest.ENDPOINT, this::inviteOffice);
     rpc.register(REDEEM, (senderId, redemption) -> enrolOffice(redemption));
     rpc.register(
         CertificateRenewer.ENDPOINT,
-        (senderId, current) -> registrar.renewCertificate(Certificates.parseCertificate(current)).getEncoded());
+        (senderId, current) ->
+            registrar.renewCertificate(Certificates.parseCertificate(current)).getEncoded());
   }
 
-  private synchronized Invitation inviteOffice(int senderId, InvitationRequest request) throws IOException, GeneralSecurityException, SQLException {
-    if (request.lifetime().compareTo(Duration.ofSeconds(1)) < 0 || request.lifetime().compareTo(MAX_LIFETIME) > 0) {
-      throw new IllegalArgumentException("--expires-in must be from 1s to " + MAX_LIFETIME.toDays() + "d");
+  private synchronized Invitation inviteOffice(int senderId, InvitationRequest request)
+      throws IOException, GeneralSecurityException, SQLException {
+    if (request.lifetime().compareTo(Duration.ofSeconds(1)) < 0
+        || request.lifetime().compareTo(MAX_LIFETIME) > 0) {
+      throw new IllegalArgumentException(
+          "--expires-in must be from 1s to " + MAX_LIFETIME.toDays() + "d");
     }
     Topology topology = replication.getTopology();
     Office existing = topology.findOffice(request.officeName());
-    Office office = existing == null ? describeNewOffice(request, topology) : checkExistingOffice(existing, request, topology);
+    Office office =
+        existing == null
+            ? describeNewOffice(request, topology)
+            : checkExistingOffice(existing, request, topology);
     Office parent = Registrar.checkActive(topology.findOffice(office.parentId()), "the parent");
     if (senderId != parent.id() && senderId != replication.getOfficeId()) {
-      throw new IllegalArgumentException("only the head office or the parent %s can invite %s".formatted(parent.name(), office.name()));
+      throw new IllegalArgumentException(
+          "only the head office or the parent %s can invite %s"
+              .formatted(parent.name(), office.name()));
     } else if (parent.address() == null) {
       throw new IllegalArgumentException("the parent " + parent.name() + " has no address to dial");
     }
-    Invitation invitation = registrar.createInvitation(office, parent.address(), request.lifetime());
+    Invitation invitation =
+        registrar.createInvitation(office, parent.address(), request.lifetime());
     if (existing == null) {
       insertOffice(office);
     }
     return invitation;
   }
 
-  private static Office checkExistingOffice(Office office, InvitationRequest request, Topology topology) {
+  private static Office checkExistingOffice(
+      Office office, InvitationRequest request, Topology topology) {
     Registrar.checkActive(office, office.name());
     if (office.parentId() == Office.NONE) {
-      throw new IllegalArgumentException("the head office is rebuilt with 'rowship join --ca', not by invitation");
+      throw new IllegalArgumentException(
+          "the head office is rebuilt with 'rowship join --ca', not by invitation");
     }
     String parentName = topology.getName(office.parentId());
     if ((request.id() != null && request.id() != office.id())
@@ -83,7 +100,11 @@ final class HeadEnrolmentService {
         || (request.address() != null && !request.address().equals(office.address()))) {
       throw new IllegalArgumentException(
           "%s exists with ID %d, parent %s and address %s; an invitation changes none of them"
-              .formatted(office.name(), office.id(), parentName, Objects.toString(office.address(), "none")));
+              .formatted(
+                  office.name(),
+                  office.id(),
+                  parentName,
+                  Objects.toString(office.address(), "none")));
     }
     return office;
   }
@@ -91,17 +112,25 @@ final class HeadEnrolmentService {
   private Office describeNewOffice(InvitationRequest request, Topology topology) {
     Integer id = request.id();
     if (id == null || request.parentName() == null) {
-      throw new IllegalArgumentException("there is no office '" + request.officeName() + "'; to add it, pass --id and --parent");
+      throw new IllegalArgumentException(
+          "there is no office '" + request.officeName() + "'; to add it, pass --id and --parent");
     } else if (id < 1 || id > Office.MAX_ID) {
-      throw new IllegalArgumentException("--id must be from 1 to " + Office.MAX_ID + ", but is " + id);
+      throw new IllegalArgumentException(
+          "--id must be from 1 to " + Office.MAX_ID + ", but is " + id);
     } else if (topology.findOffice(id) != null) {
-      throw new IllegalArgumentException("--id " + id + " belongs to " + topology.getName(id) + "; IDs are never reused");
+      throw new IllegalArgumentException(
+          "--id " + id + " belongs to " + topology.getName(id) + "; IDs are never reused");
     } else if (!replication.hasRows()) {
-      throw new IllegalArgumentException("the head office does not have its rows yet; try again later");
+      throw new IllegalArgumentException(
+          "the head office does not have its rows yet; try again later");
     }
     Office.checkName(request.officeName());
-    Office parent = Registrar.checkActive(topology.findOffice(request.parentName()), request.parentName());
-    String address = request.address() == null ? null : OfficeSettings.parseAddress(request.address()).toString();
+    Office parent =
+        Registrar.checkActive(topology.findOffice(request.parentName()), request.parentName());
+    String address =
+        request.address() == null
+            ? null
+            : OfficeSettings.parseAddress(request.address()).toString();
     return new Office(id, request.officeName(), parent.id(), address, false);
   }
 
@@ -112,20 +141,35 @@ final class HeadEnrolmentService {
           Sql.update(
               connection,
               "INSERT INTO rowship.office (id, name, parent_id, address) SELECT ?, ?, ?, ? WHERE NOT EXISTS (SELECT FROM rowship.office WHERE id = ? OR name = ?)",
-              office.id(), office.name(), office.parentId(), office.address(), office.id(), office.name());
+              office.id(),
+              office.name(),
+              office.parentId(),
+              office.address(),
+              office.id(),
+              office.name());
       if (rowCount == 0) {
-        throw new IllegalArgumentException("an office with ID %d or name %s has just been added".formatted(office.id(), office.name()));
+        throw new IllegalArgumentException(
+            "an office with ID %d or name %s has just been added"
+                .formatted(office.id(), office.name()));
       }
     }
   }
 
-  private Enrolment enrolOffice(Redemption redemption) throws IOException, GeneralSecurityException, SQLException {
+  private Enrolment enrolOffice(Redemption redemption)
+      throws IOException, GeneralSecurityException, SQLException {
     List<TableConfig> tables;
     try (Connection connection = database.connect()) {
-      tables = Sql.query(connection, TABLES, row -> new TableConfig(row.getString(1), row.getBoolean(2), row.getString(3)));
+      tables =
+          Sql.query(
+              connection,
+              TABLES,
+              row -> new TableConfig(row.getString(1), row.getBoolean(2), row.getString(3)));
     }
     Enrolment.Request request = redemption.request();
-    byte[] certificate = registrar.redeemInvitation(request.officeName(), redemption.serialNumber(), request.publicKey()).getEncoded();
+    byte[] certificate =
+        registrar
+            .redeemInvitation(request.officeName(), redemption.serialNumber(), request.publicKey())
+            .getEncoded();
     return new Enrolment(certificate, replication.getTopology().getActiveOffices(), tables);
   }
 }

@@ -21,7 +21,7 @@ public record Invitation(
     byte[] certificate,
     byte[] authorityCertificate) {
   public static final int MAX_TEXT_BYTES = 64 << 10;
-  private static final String PREFIX = "rowship-invitation-1:";
+  public static final String PREFIX = "rowship-invitation-1:";
 
   /** Parses the result of {@link #formatText}. White space and a byte order mark are ignored. */
   public static Invitation parseText(byte[] text) {

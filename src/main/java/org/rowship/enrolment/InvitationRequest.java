@@ -4,9 +4,16 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.rowship.routing.Endpoint;
 
-/** Asks for an invitation. A new office also has {@code id}, {@code parentName} and maybe {@code address}. */
+/**
+ * Asks for an invitation. A new office also has {@code id}, {@code parentName} and maybe {@code
+ * address}.
+ */
 public record InvitationRequest(
-    String officeName, @Nullable Integer id, @Nullable String parentName, @Nullable String address, Duration lifetime) {
+    String officeName,
+    @Nullable Integer id,
+    @Nullable String parentName,
+    @Nullable String address,
+    Duration lifetime) {
   public static final Endpoint<InvitationRequest, Invitation> ENDPOINT =
       new Endpoint<>("enrolment/invite", InvitationRequest.class, Invitation.class);
 }

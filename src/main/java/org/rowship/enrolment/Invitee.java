@@ -24,11 +24,15 @@ public final class Invitee {
   record PendingKey(byte[] privateKey, byte[] publicKey) {}
 
   /** Can be repeated with the same invitation until {@link #deletePendingKey} is called. */
-  public static Result redeemInvitation(Invitation invitation, Path tlsDirectory) throws IOException, GeneralSecurityException {
+  public static Result redeemInvitation(Invitation invitation, Path tlsDirectory)
+      throws IOException, GeneralSecurityException {
     Path keyFile = tlsDirectory.resolve(PENDING_KEY_FILE);
     if (!Files.exists(keyFile)) {
       KeyPair keys = Certificates.generateKeyPair();
-      PrivateFiles.writeBytes(keyFile, Json.encode(new PendingKey(keys.getPrivate().getEncoded(), keys.getPublic().getEncoded())));
+      PrivateFiles.writeBytes(
+          keyFile,
+          Json.encode(
+              new PendingKey(keys.getPrivate().getEncoded(), keys.getPublic().getEncoded())));
     }
     PendingKey key = Json.decode(Files.readAllBytes(keyFile), PendingKey.class);
     OfficeCredentials invitationCredentials = invitation.getCredentials();

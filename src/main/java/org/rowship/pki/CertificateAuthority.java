@@ -52,16 +52,26 @@ public final class CertificateAuthority {
     if (existsIn(directory)) {
       throw new IOException(directory + " already holds a certificate authority");
     }
+    CertificateAuthority authority = generate();
+    authority.write(directory);
+    return authority;
+  }
+
+  /** Returns a new authority that is not yet stored. */
+  public static CertificateAuthority generate() throws IOException {
     KeyPair keys = Certificates.generateKeyPair();
     X500Principal name = new X500Principal("CN=rowship-network-" + UUID.randomUUID());
     X509v3CertificateBuilder builder =
         createBuilder(name, name, keys.getPublic(), Instant.now(), AUTHORITY_LIFETIME)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    X509Certificate certificate = signCertificate(builder, keys.getPrivate());
+    return new CertificateAuthority(keys.getPrivate(), signCertificate(builder, keys.getPrivate()));
+  }
+
+  /** Stores this authority in {@code directory}, in place of any other. */
+  public void write(Path directory) throws IOException {
     Certificates.writeCertificate(directory.resolve(OfficeCredentials.AUTHORITY_FILE), certificate);
-    PrivateFiles.writeBytes(directory.resolve(KEY_FILE), keys.getPrivate().getEncoded());
-    return new CertificateAuthority(keys.getPrivate(), certificate);
+    PrivateFiles.writeBytes(directory.resolve(KEY_FILE), privateKey.getEncoded());
   }
 
   public static CertificateAuthority open(Path directory) throws IOException {

@@ -1,13 +1,16 @@
 package org.rowship.setup;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.rowship.catalog.Installer;
 import org.rowship.config.NetworkConfig;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.config.OfficeSettings;
 import org.rowship.database.Database;
+import org.rowship.database.Sql;
 import org.rowship.pki.CertificateAuthority;
 
 /**
@@ -51,13 +54,52 @@ public final class OfficeSetup {
   public static OfficeDirectory join(
       Path directory, OfficeSettings settings, NetworkConfig network, CredentialSource credentials)
       throws IOException, SQLException {
-    if (OfficeDirectory.exists(directory)
-        && OfficeDirectory.open(directory).getOfficeId() != settings.id()) {
-      throw new IllegalArgumentException(
-          directory + " holds another office than '" + settings.name() + "'");
+    checkDirectory(directory, settings.name());
+    Installer.join(new Database(settings.databaseUrl()), settings.id(), network.tables());
+    credentials.issue(settings.id(), OfficeDirectory.getTlsDirectory(directory));
+    return OfficeDirectory.write(directory, settings, network);
+  }
+
+  /** Replaces the credentials and files of an office whose database is intact. */
+  public static OfficeDirectory reenrol(
+      Path directory, OfficeSettings settings, NetworkConfig network, CredentialSource credentials)
+      throws IOException, SQLException {
+    checkDirectory(directory, settings.name());
+    try (Connection connection = new Database(settings.databaseUrl()).connect()) {
+      if (Sql.queryOne(
+              connection,
+              "SELECT to_regclass('rowship.local_state') IS NULL",
+              row -> row.getBoolean(1))
+          || Sql.query(
+                  connection,
+                  "SELECT FROM rowship.local_state WHERE office_id = ?",
+                  row -> true,
+                  settings.id())
+              .isEmpty()) {
+        throw new IllegalArgumentException(
+            "--keep-database was passed, but the database is not that of '"
+                + settings.name()
+                + "'");
+      }
     }
     credentials.issue(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    Installer.join(new Database(settings.databaseUrl()), settings.id(), network.tables());
     return OfficeDirectory.write(directory, settings, network);
+  }
+
+  /**
+   * Creates {@code directory} if it is missing. Fails if it is read-only or holds another office.
+   */
+  public static void checkDirectory(Path directory, String officeName) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
+    }
+    if (!Files.isWritable(directory)) {
+      throw new IllegalArgumentException(directory + " is not writable");
+    }
+    if (OfficeDirectory.exists(directory)
+        && !OfficeDirectory.open(directory).getSettings().name().equals(officeName)) {
+      throw new IllegalArgumentException(
+          directory + " holds another office than '" + officeName + "'");
+    }
   }
 }

@@ -3,6 +3,7 @@ package org.rowship.cluster.process;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,6 +39,11 @@ public final class Commands {
       List<String> options, String mainClass, String... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    // These options of bin/rowship let all JVMs of a cluster share one class-data archive.
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(
+            option -> option.matches("(-XX:SharedArchiveFile=|-Xlog:|--enable-native-access=).*"))
+        .forEach(command::add);
     command.addAll(options);
     command.add("-cp");
     command.add(
