@@ -1,6 +1,7 @@
 package org.rowship.database;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLDecoder;
@@ -15,9 +16,12 @@ import org.rowship.task.TaskGroup;
 
 /** Opens connections to one office's database. */
 public final class Database {
+  /** The {@code application_name} of the connections that belong to a running agent. */
+  public static final String AGENT_APPLICATION_NAME = "rowship-agent";
+
   /** Settings that fix the text form of values, in the agent and in the capture trigger. */
-  public static final Map<String, String> TEXT_FORMAT_SETTINGS =
-      com.google.common.collect.ImmutableMap.of(
+  public static final ImmutableMap<String, String> TEXT_FORMAT_SETTINGS =
+      ImmutableMap.of(
           "DateStyle", "ISO,MDY",
           "IntervalStyle", "postgres",
           "TimeZone", "UTC",
@@ -64,11 +68,15 @@ public final class Database {
 
   /** Opens an auto-commit connection whose settings do not depend on the server's defaults. */
   public Connection connect() throws SQLException {
+    return connectAs("rowship");
+  }
+
+  private Connection connectAs(String applicationName) throws SQLException {
     Connection connection =
         connect(
             Map.of(
                 "ApplicationName",
-                "rowship",
+                applicationName,
                 "prepareThreshold",
                 "1",
                 "binaryTransferEnable",
@@ -87,7 +95,7 @@ public final class Database {
 
   /** Like {@link #connect()}; closing {@code tasks} aborts the connection, even in a statement. */
   public Connection connect(TaskGroup tasks) throws SQLException {
-    return abortOnClose(connect(), tasks);
+    return abortOnClose(connectAs(AGENT_APPLICATION_NAME), tasks);
   }
 
   /** Opens a logical replication connection that closing {@code tasks} aborts. */
@@ -96,7 +104,7 @@ public final class Database {
         connect(
             Map.of(
                 "ApplicationName",
-                "rowship",
+                AGENT_APPLICATION_NAME,
                 "replication",
                 "database",
                 "assumeMinServerVersion",

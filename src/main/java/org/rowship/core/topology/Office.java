@@ -26,5 +26,6 @@ public record Office(int id, String name, int parentId, @Nullable String address
   /** The ID that stands for no office. */
   public static final int NONE = 0;
 
-  public static final int MAX_ID = Short.MAX_VALUE;
+  /** A generated key has 12 bits for its home office. */
+  public static final int MAX_ID = 4095;
 }

@@ -1,0 +1,75 @@
+package org.rowship.agent;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.catalog.Installer;
+import org.rowship.database.Database;
+import org.rowship.database.Sql;
+
+/** Makes this agent the only one on its database. */
+final class DatabaseClaim {
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
+
+  private DatabaseClaim() {}
+
+  /** Takes a lock that lasts as long as {@code connection}, and returns the office's origin. */
+  static long acquire(Connection connection, int officeId) throws SQLException {
+    checkInstallation(connection, officeId);
+    try {
+      Sql.execute(
+          connection,
+          "SET lock_timeout = '3s'; SELECT pg_advisory_lock('rowship.local_state'::regclass::int, 0); SET lock_timeout = 0");
+    } catch (SQLException e) {
+      throw LOCK_NOT_AVAILABLE.equals(e.getSQLState())
+          ? new SQLException(
+              "another agent is already running on this database; stop it first",
+              LOCK_NOT_AVAILABLE,
+              e)
+          : e;
+    }
+    // A backend of a killed agent could otherwise commit after this agent has read its progress.
+    while (!Sql.query(
+            connection,
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND datname = current_database() AND usename = session_user AND pid <> pg_backend_pid()",
+            row -> true,
+            Database.AGENT_APPLICATION_NAME)
+        .isEmpty()) {
+      Sql.execute(connection, "SELECT pg_sleep(0.01)");
+    }
+    return Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
+  }
+
+  static boolean isRefusal(Throwable failure) {
+    return failure instanceof SQLException sql && LOCK_NOT_AVAILABLE.equals(sql.getSQLState());
+  }
+
+  private static void checkInstallation(Connection connection, int officeId) throws SQLException {
+    List<int[]> states =
+        Sql.queryOne(
+                connection,
+                "SELECT to_regclass('rowship.local_state') IS NULL",
+                row -> row.getBoolean(1))
+            ? List.of()
+            : Sql.query(
+                connection,
+                "SELECT format_version, office_id FROM rowship.local_state",
+                row -> new int[] {row.getInt(1), row.getInt(2)});
+    if (states.isEmpty()) {
+      throw new FatalAgentException(
+          "Rowship is not installed in this database; run 'rowship init' or 'rowship join'");
+    } else if (states.get(0)[0] != Installer.FORMAT_VERSION) {
+      throw new FatalAgentException(
+          "the database has stored format "
+              + states.get(0)[0]
+              + ", expected "
+              + Installer.FORMAT_VERSION);
+    } else if (states.get(0)[1] != officeId) {
+      throw new FatalAgentException(
+          "the database belongs to office "
+              + states.get(0)[1]
+              + ", but office.yaml has id "
+              + officeId);
+    }
+  }
+}

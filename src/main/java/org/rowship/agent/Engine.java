@@ -1,0 +1,253 @@
+package org.rowship.agent;
+
+import com.google.common.net.HostAndPort;
+import java.net.InetSocketAddress;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rowship.apply.Applier;
+import org.rowship.apply.LaneStatus;
+import org.rowship.capture.CaptureMaintenance;
+import org.rowship.capture.GapCloser;
+import org.rowship.capture.Sealer;
+import org.rowship.catalog.CatalogCache;
+import org.rowship.config.OfficeDirectory;
+import org.rowship.config.OfficeSettings;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.topology.Topology;
+import org.rowship.database.Database;
+import org.rowship.database.Sql;
+import org.rowship.link.LinkConfig;
+import org.rowship.link.LinkManager;
+import org.rowship.log.AppliedKnowledge;
+import org.rowship.log.KnowledgeStore;
+import org.rowship.log.LogRetention;
+import org.rowship.log.LogWriter;
+import org.rowship.log.Marks;
+import org.rowship.log.SegmentLog;
+import org.rowship.log.SegmentStore;
+import org.rowship.routing.Router;
+import org.rowship.ship.Confirmations;
+import org.rowship.ship.LocalOffice;
+import org.rowship.ship.PeerStatus;
+import org.rowship.ship.Peers;
+import org.rowship.task.TaskGroup;
+import org.rowship.transfer.StateReceiver;
+import org.rowship.transfer.StateSender;
+
+/** Loads an office's durable state, and connects capture, log, links and apply. */
+final class Engine implements Replication {
+  private static final Duration REFRESH_INTERVAL = Duration.ofMillis(200);
+  private static final Duration RETENTION_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CAPTURE_MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
+
+  private final int officeId;
+  private final Database database;
+  private final TaskGroup tasks;
+  private final TopologyCache topology;
+  private final LocalOffice local;
+  private final Sealer sealer;
+  private final Applier applier;
+  private final Peers peers;
+  private final BlockingQueue<CompletableFuture<Void>> sealRequests = new LinkedBlockingQueue<>();
+  private volatile @Nullable LinkManager links;
+
+  /** Claims the database and starts all threads. */
+  Engine(OfficeDirectory directory, TaskGroup tasks) throws Exception {
+    officeId = directory.getOfficeId();
+    database = directory.getDatabase();
+    this.tasks = tasks;
+    Connection connection = database.connect(tasks);
+    long origin = DatabaseClaim.acquire(connection, officeId);
+    topology = new TopologyCache(directory.getNetwork().topology());
+    topology.refresh(connection);
+    LogRetention.deleteAbandonedParts(connection, officeId);
+    CatalogCache catalogs = new CatalogCache(connection);
+    Marks marks = new Marks(connection);
+    AppliedKnowledge applied =
+        new AppliedKnowledge(
+            KnowledgeStore.APPLIED.read(connection),
+            Sql.queryOne(
+                connection, "SELECT has_rows FROM rowship.local_state", row -> row.getBoolean(1)));
+    SegmentLog log =
+        new SegmentLog(
+            new SegmentStore(database.connect(tasks)),
+            applied.get(),
+            marks.get(officeId),
+            KnowledgeStore.FLOOR.read(connection));
+    LogWriter writer = new LogWriter(officeId, log, applied);
+    sealer = new Sealer(officeId, log, writer);
+    applier = new Applier(origin, database, catalogs, log, applied, marks, tasks);
+    local =
+        new LocalOffice(
+            origin,
+            catalogs,
+            log,
+            writer,
+            applied,
+            marks,
+            new StateSender(officeId, database, writer, tasks),
+            new StateReceiver(
+                log, applied, applier, () -> topology.get().getParentId(officeId), tasks));
+    peers = new Peers(local, topology, tasks);
+    tasks.start("log-writer", () -> writer.run(database.connect(tasks)));
+    tasks.start("startup", () -> start(connection, directory));
+  }
+
+  private void start(Connection connection, OfficeDirectory directory) throws Exception {
+    sealer.start(database, connection, tasks);
+    tasks.start("seal-requests", () -> serveSealRequests(connection));
+    sealEarlierIncarnations(connection);
+    tasks.start("applier", applier::run);
+    startMaintenance(connection);
+    links = tasks.register(new LinkManager(getLinkConfig(directory), topology, peers));
+  }
+
+  /**
+   * A restored office must know all that its disk holds before a neighbor sends the same changes.
+   */
+  private void sealEarlierIncarnations(Connection connection) throws Exception {
+    if (Sql.queryOne(
+        connection,
+        "SELECT started_origin IS DISTINCT FROM ? FROM rowship.local_state",
+        row -> row.getBoolean(1),
+        local.origin())) {
+      sealer.writeMarker(connection).get();
+      Sql.update(connection, "UPDATE rowship.local_state SET started_origin = ?", local.origin());
+    }
+  }
+
+  /** The claim's connection is used all the time, so that losing the claim fails the engine. */
+  private void startMaintenance(Connection claimConnection) throws SQLException {
+    GapCloser gapCloser =
+        new GapCloser(officeId, local.origin(), local.log(), local.writer(), sealer);
+    Confirmations confirmations = new Confirmations(officeId);
+    tasks.startPeriodic(
+        "refresh",
+        REFRESH_INTERVAL,
+        () -> {
+          topology.refresh(claimConnection);
+          local.catalogs().refresh(claimConnection);
+          gapCloser.run(claimConnection);
+          confirmations.update(
+              claimConnection, topology.get(), peers.getParentKnowledge(), local.applied().get());
+        });
+    Connection retentionConnection = database.connect(tasks);
+    retentionConnection.setAutoCommit(false);
+    LogRetention retention = new LogRetention(officeId, local.log(), local.marks());
+    tasks.startPeriodic(
+        "retention",
+        RETENTION_INTERVAL,
+        () -> {
+          List<Integer> neighborIds = topology.get().getNeighborIds(officeId);
+          peers.refreshBacklogAges(retentionConnection);
+          local.stateSender().deleteFinishedStates(retentionConnection, local.marks(), neighborIds);
+          retention.run(retentionConnection, neighborIds);
+        });
+    Connection captureConnection = database.connect(tasks);
+    CaptureMaintenance captureMaintenance = new CaptureMaintenance(local.log(), sealer);
+    tasks.startPeriodic(
+        "capture-maintenance",
+        CAPTURE_MAINTENANCE_INTERVAL,
+        () -> captureMaintenance.run(captureConnection));
+  }
+
+  private void serveSealRequests(Connection connection) throws SQLException, InterruptedException {
+    while (true) {
+      CompletableFuture<Void> request = sealRequests.take();
+      sealer.writeMarker(connection).thenRun(() -> request.complete(null));
+    }
+  }
+
+  private static LinkConfig getLinkConfig(OfficeDirectory directory) {
+    OfficeSettings settings = directory.getSettings();
+    long maxBytesPerSecond =
+        settings.bandwidthMbitS() == null
+            ? 0
+            : (long) (settings.bandwidthMbitS() * 1e6 / Byte.SIZE);
+    return new LinkConfig(
+        settings.id(),
+        directory.getTlsDirectory(),
+        toSocketAddress(settings.listen()),
+        toSocketAddress(settings.socksProxy()),
+        maxBytesPerSecond);
+  }
+
+  private static @Nullable InetSocketAddress toSocketAddress(@Nullable HostAndPort address) {
+    return address == null ? null : new InetSocketAddress(address.getHost(), address.getPort());
+  }
+
+  Router getRouter() {
+    return peers.getRouter();
+  }
+
+  CatalogCache getCatalogs() {
+    return local.catalogs();
+  }
+
+  @Override
+  public int getOfficeId() {
+    return officeId;
+  }
+
+  @Override
+  public long getOrigin() {
+    return local.origin();
+  }
+
+  @Override
+  public Topology getTopology() {
+    return topology.get();
+  }
+
+  @Override
+  public Knowledge getLoggedKnowledge() {
+    return local.log().getLogged();
+  }
+
+  @Override
+  public Knowledge getAppliedKnowledge() {
+    return local.applied().get();
+  }
+
+  @Override
+  public CompletableFuture<Void> sealCommitted() {
+    CompletableFuture<Void> request = new CompletableFuture<>();
+    sealRequests.add(request);
+    return request;
+  }
+
+  @Override
+  public boolean hasRows() {
+    return local.applied().hasRows();
+  }
+
+  @Override
+  public List<Integer> getUnmergedNeighborIds() {
+    return peers.getUnmergedNeighborIds();
+  }
+
+  @Override
+  public List<PeerStatus> getPeerStatuses() {
+    LinkManager manager = links;
+    return peers.getStatuses(peerId -> manager == null ? null : manager.getLastError(peerId));
+  }
+
+  @Override
+  public List<LaneStatus> getBlockedLanes() {
+    return Stream.concat(
+            applier.getBlockedLanes().stream(), local.stateReceiver().getFailures().stream())
+        .toList();
+  }
+
+  @Override
+  public void addApplyListener(Runnable listener) {
+    applier.addListener(listener);
+  }
+}

@@ -1,0 +1,87 @@
+package org.rowship.apply;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.rowship.catalog.Catalog;
+import org.rowship.catalog.Shape;
+import org.rowship.core.change.Change;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.log.AppliedKnowledge;
+import org.rowship.store.Arrival;
+
+/** One open apply transaction, and what its statements need to know. */
+public final class ApplyTransaction {
+  private final Connection connection;
+  private final Catalog catalog;
+  private final AppliedKnowledge applied;
+  private final long localOrigin;
+  private final Function<Change, Arrival> arrivals;
+  private final boolean overlapsStream;
+  private final Knowledge.Builder written = new Knowledge.Builder();
+
+  /**
+   * @param overlapsStream whether a streamed transaction, whose keys the scheduler cannot see, may
+   *     be running beside this one
+   */
+  ApplyTransaction(
+      Connection connection,
+      Catalog catalog,
+      AppliedKnowledge applied,
+      long localOrigin,
+      Function<Change, Arrival> arrivals,
+      boolean overlapsStream) {
+    this.connection = connection;
+    this.catalog = catalog;
+    this.applied = applied;
+    this.localOrigin = localOrigin;
+    this.arrivals = arrivals;
+    this.overlapsStream = overlapsStream;
+  }
+
+  public Connection getConnection() {
+    return connection;
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  Function<Change, Arrival> getArrivals() {
+    return arrivals;
+  }
+
+  boolean overlapsStream() {
+    return overlapsStream;
+  }
+
+  /** Records changes that this transaction has merged, if later ones can have the same keys. */
+  void addWritten(Knowledge addition) {
+    written.add(addition);
+  }
+
+  /** Returns which changes are in the tables. It is exact for the rows that are locked by now. */
+  public Predicate<ChangeId> getKnownChanges() {
+    Knowledge committed = applied.getAfterCommits();
+    return id ->
+        id.origin() == localOrigin
+            || committed.contains(id)
+            || written.getCounters(id.origin()).contains(id.counter());
+  }
+
+  public Map<Shape, List<Change>> groupByShape(Collection<Change> changes) throws SQLException {
+    Map<Shape, List<Change>> groups = new LinkedHashMap<>();
+    for (List<Change> group :
+        changes.stream().collect(Collectors.groupingBy(Change::shapeId)).values()) {
+      groups.put(catalog.getShape(group.get(0).key().tableId(), group.get(0).shapeId()), group);
+    }
+    return groups;
+  }
+}

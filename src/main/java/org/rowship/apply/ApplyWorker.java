@@ -1,0 +1,101 @@
+package org.rowship.apply;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.rowship.catalog.Catalog;
+import org.rowship.catalog.CatalogCache;
+import org.rowship.catalog.Table;
+import org.rowship.database.Sql;
+import org.rowship.log.AppliedKnowledge;
+import org.rowship.log.KnowledgeStore;
+
+/** One connection that runs apply transactions. */
+final class ApplyWorker {
+  /**
+   * The replica role disables ordinary triggers, capture included. The commit need not be flushed,
+   * because the log can replay it. Each statement should probe an index once for each change.
+   */
+  private static final String SETTINGS =
+      """
+      SET session_replication_role = replica; SET synchronous_commit = off; SET plan_cache_mode = force_generic_plan;
+      SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;
+      SET enable_material = off; SET enable_memoize = off; SET max_parallel_workers_per_gather = 0; SET work_mem = '16MB';
+      SET lock_timeout =\s
+      """
+          + LockPolicy.FIRST_TIMEOUT_MILLIS;
+
+  /** A plan that was made for an empty table must not outlive the table's growth. */
+  private static final long PLAN_LIFETIME_NANOS = 3_000_000_000L;
+
+  private final Connection connection;
+  private final CatalogCache catalogs;
+  private final AppliedKnowledge applied;
+  private final long localOrigin;
+  private long plannedAtNanos = System.nanoTime();
+
+  ApplyWorker(
+      Connection connection, CatalogCache catalogs, AppliedKnowledge applied, long localOrigin)
+      throws SQLException {
+    this.connection = connection;
+    this.catalogs = catalogs;
+    this.applied = applied;
+    this.localOrigin = localOrigin;
+    Sql.execute(connection, SETTINGS);
+    connection.setAutoCommit(false);
+  }
+
+  /** Runs and commits {@code job}. After an {@link SQLException}, it has had no effect. */
+  void run(ApplyJob job, LockPolicy lockPolicy, boolean overlapsStream)
+      throws SQLException, InterruptedException, ExecutionException {
+    Catalog catalog = catalogs.get();
+    try {
+      prepareTransaction(catalog, lockPolicy);
+      job.apply(
+          new ApplyTransaction(
+              connection, catalog, applied, localOrigin, job::getArrival, overlapsStream));
+      int rowCount =
+          Sql.update(
+              connection,
+              "INSERT INTO rowship.knowledge SELECT 'applied', ? WHERE (SELECT count(*) FROM rowship.catalog_change) = ?",
+              KnowledgeStore.encode(job.getKnowledge()),
+              catalog.getVersion());
+      if (rowCount == 0) {
+        throw new RetryException("a table's definition changed");
+      }
+    } catch (SQLException | RuntimeException e) {
+      rollBack();
+      throw e;
+    }
+    applied.commit(connection, job.getKnowledge());
+  }
+
+  private void prepareTransaction(Catalog catalog, LockPolicy lockPolicy) throws SQLException {
+    if (System.nanoTime() - plannedAtNanos > PLAN_LIFETIME_NANOS) {
+      Sql.execute(connection, "DISCARD PLANS");
+      plannedAtNanos = System.nanoTime();
+    }
+    if (lockPolicy.timeoutMillis() != LockPolicy.FIRST_TIMEOUT_MILLIS) {
+      Sql.execute(connection, "SET LOCAL lock_timeout = " + lockPolicy.timeoutMillis());
+    }
+    if (lockPolicy.locksTables()) {
+      Sql.execute(
+          connection,
+          catalog.getTables().stream()
+              .map(Table::name)
+              .collect(Collectors.joining(", ", "LOCK TABLE ", " IN EXCLUSIVE MODE")));
+    }
+  }
+
+  /** A connection that cannot roll back is lost, which is not the job's failure. */
+  private void rollBack() {
+    try {
+      connection.rollback();
+      catalogs.refresh(connection);
+      connection.rollback();
+    } catch (SQLException e) {
+      throw new IllegalStateException("an apply connection failed: " + e.getMessage(), e);
+    }
+  }
+}

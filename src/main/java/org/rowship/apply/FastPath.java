@@ -1,0 +1,75 @@
+package org.rowship.apply;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.rowship.catalog.Shape;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.store.RowStore;
+import org.rowship.store.TombstoneStore;
+
+/**
+ * Writes changes whose base is the stored row, without reading it first. Such a change outranks the
+ * winner that it replaces, so the row's losers and missing bases stay as they are.
+ */
+public final class FastPath {
+  private FastPath() {}
+
+  /** Takes changes with distinct keys, and returns those that need the {@link SlowPath}. */
+  public static List<Change> writeChanges(ApplyTransaction transaction, List<Change> changes)
+      throws SQLException {
+    List<Change> skipped = new ArrayList<>();
+    for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(changes).entrySet()) {
+      Shape shape = group.getKey();
+      boolean canInsert =
+          !transaction.overlapsStream()
+              && !transaction.getCatalog().getTable(shape.tableId()).observesEachChange();
+      List<Change> deletes = new ArrayList<>();
+      List<Change> updates = new ArrayList<>();
+      List<Change> inserts = new ArrayList<>();
+      for (Change change : group.getValue()) {
+        if (!change.base().equals(ChangeId.NONE)) {
+          (change.isDelete() ? deletes : updates).add(change);
+        } else {
+          (canInsert && !change.isDelete() ? inserts : skipped).add(change);
+        }
+      }
+      RowStore rows = new RowStore(transaction.getConnection(), shape);
+      TombstoneStore tombstones = new TombstoneStore(transaction.getConnection(), shape);
+      List<Change> skippedDeletes = rows.deleteRows(deletes);
+      tombstones.writeTombstones(excludeKeys(deletes, skippedDeletes));
+      skipped.addAll(skippedDeletes);
+      skipped.addAll(rows.updateRows(updates, transaction.getArrivals()));
+      List<Change> skippedInserts = rows.insertRows(inserts, transaction.getArrivals());
+      skipped.addAll(skippedInserts);
+      skipped.addAll(
+          undoInsertsOverTombstones(rows, tombstones, excludeKeys(inserts, skippedInserts)));
+    }
+    return skipped;
+  }
+
+  /** An insert waits for any open delete of its key, so tombstones are certain only after it. */
+  private static List<Change> undoInsertsOverTombstones(
+      RowStore rows, TombstoneStore tombstones, List<Change> inserted) throws SQLException {
+    List<Change> undone =
+        excludeKeys(inserted, excludeKeys(inserted, tombstones.readTombstones(inserted)));
+    rows.deleteRows(undone.stream().map(change -> change.withBase(change.id())).toList());
+    return undone;
+  }
+
+  static List<Change> excludeKeys(List<Change> changes, List<Change> excluded) {
+    if (excluded.isEmpty()) {
+      return changes;
+    }
+    if (excluded == changes) {
+      return List.of();
+    }
+    Set<RowKey> keys = excluded.stream().map(Change::key).collect(Collectors.toSet());
+    return changes.stream().filter(change -> !keys.contains(change.key())).toList();
+  }
+}

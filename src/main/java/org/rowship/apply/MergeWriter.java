@@ -1,0 +1,147 @@
+package org.rowship.apply;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rowship.catalog.Shape;
+import org.rowship.core.change.Change;
+import org.rowship.core.conflict.RowHeads;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.store.ConflictStore;
+import org.rowship.store.RowStore;
+import org.rowship.store.TombstoneStore;
+
+/** Collects the differences between locked rows and their merged heads, and writes them in sets. */
+final class MergeWriter {
+  private final ApplyTransaction transaction;
+  private final List<Change> deletes = new ArrayList<>();
+  private final List<Change> updates = new ArrayList<>();
+  private final List<Change> inserts = new ArrayList<>();
+  private final List<Change> tombstones = new ArrayList<>();
+  private final List<Change> reportedLosers = new ArrayList<>();
+  private final List<Change> unreportedLosers = new ArrayList<>();
+  private final List<Change> entriesToReport = new ArrayList<>();
+  private final List<Change> entriesToSupersede = new ArrayList<>();
+  private final List<Change> entriesToDelete = new ArrayList<>();
+  private final List<Change> newMissingBases = new ArrayList<>();
+  private final List<Change> arrivedBases = new ArrayList<>();
+
+  MergeWriter(ApplyTransaction transaction) {
+    this.transaction = transaction;
+  }
+
+  void addRow(StoredRow stored, RowHeads merged) throws RetryException {
+    Change winner = merged.getWinner();
+    addWinner(stored.winner, winner);
+    addLosers(stored, merged, winner.id());
+    Set<ChangeId> storedIds = new HashSet<>();
+    for (Change base : stored.missingBases) {
+      storedIds.add(base.id());
+      if (!merged.getMissingBases().containsKey(base.id())) {
+        arrivedBases.add(base);
+      }
+    }
+    merged
+        .getMissingBases()
+        .forEach(
+            (id, version) -> {
+              if (!storedIds.contains(id)) {
+                newMissingBases.add(
+                    ConflictStore.createMissingBase(winner.key(), winner.shapeId(), id, version));
+              }
+            });
+  }
+
+  private void addWinner(@Nullable Change stored, Change winner) throws RetryException {
+    if (stored != null && stored.id().equals(winner.id())) {
+      return;
+    }
+    if (winner.isDelete()) {
+      if (stored == null && transaction.overlapsStream()) {
+        // The stream inserts new keys without locking their tombstone entries.
+        throw new RetryException(
+            "a large transaction that may insert the same key is being applied");
+      }
+      tombstones.add(winner);
+    }
+    if (stored != null && !stored.isDelete()) {
+      (winner.isDelete() ? deletes : updates).add(winner.withBase(stored.id()));
+    } else if (!winner.isDelete()) {
+      inserts.add(winner);
+    }
+  }
+
+  private void addLosers(StoredRow stored, RowHeads merged, ChangeId winnerId) {
+    List<Change> losers = merged.getLosers();
+    Set<ChangeId> newIds =
+        losers.stream().map(Change::id).collect(Collectors.toCollection(HashSet::new));
+    for (ConflictStore.Entry entry : stored.losers) {
+      if (!newIds.remove(entry.change().id())) {
+        boolean staysInLog = entry.isReported() && !entry.change().id().equals(winnerId);
+        (staysInLog ? entriesToSupersede : entriesToDelete).add(entry.change());
+      } else if (merged.isComplete() && !entry.isReported()) {
+        entriesToReport.add(entry.change());
+      }
+    }
+    for (Change loser : losers) {
+      if (newIds.contains(loser.id())) {
+        (merged.isComplete() ? reportedLosers : unreportedLosers).add(loser);
+      }
+    }
+  }
+
+  void write() throws SQLException {
+    for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(deletes).entrySet()) {
+      checkWritten(getRowStore(group.getKey()).deleteRows(group.getValue()));
+    }
+    for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(tombstones).entrySet()) {
+      new TombstoneStore(transaction.getConnection(), group.getKey())
+          .writeTombstones(group.getValue());
+    }
+    for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(updates).entrySet()) {
+      checkWritten(
+          getRowStore(group.getKey()).updateRows(group.getValue(), transaction.getArrivals()));
+    }
+    for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(inserts).entrySet()) {
+      new TombstoneStore(transaction.getConnection(), group.getKey())
+          .deleteTombstones(group.getValue());
+      checkWritten(
+          getRowStore(group.getKey()).insertRows(group.getValue(), transaction.getArrivals()));
+    }
+    writeConflicts(new ConflictStore(transaction.getConnection()));
+  }
+
+  private void writeConflicts(ConflictStore conflicts) throws SQLException {
+    for (Map.Entry<Shape, List<Change>> group :
+        transaction.groupByShape(reportedLosers).entrySet()) {
+      conflicts.insertEntries(group.getKey(), group.getValue(), true, true);
+    }
+    for (Map.Entry<Shape, List<Change>> group :
+        transaction.groupByShape(unreportedLosers).entrySet()) {
+      conflicts.insertEntries(group.getKey(), group.getValue(), true, false);
+    }
+    conflicts.markReported(entriesToReport);
+    conflicts.markSuperseded(entriesToSupersede);
+    conflicts.deleteEntries(entriesToDelete);
+    conflicts.insertMissingBases(newMissingBases);
+    conflicts.deleteMissingBases(arrivedBases);
+  }
+
+  private RowStore getRowStore(Shape shape) {
+    return new RowStore(transaction.getConnection(), shape);
+  }
+
+  private static void checkWritten(List<Change> skipped) throws RetryException {
+    if (!skipped.isEmpty()) {
+      throw new RetryException(
+          "change "
+              + skipped.get(0).id()
+              + " was not written: its key was taken meanwhile, or a trigger skipped it");
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package org.rowship.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowEdit;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.LanePosition;
+import org.rowship.core.segment.Segment;
+import org.rowship.log.LogEntry;
+import org.rowship.log.ParcelReader;
+import org.rowship.log.SegmentStore;
+import org.rowship.store.Arrival;
+
+/**
+ * Log entries that are applied in one transaction, beside earlier batches that are still running.
+ * Keys that no such batch has are written at once, and the others after those batches end. The
+ * commit follows that of each earlier batch in the same lane, so a reader sees a prefix of each
+ * lane.
+ */
+final class SegmentBatch implements ApplyJob {
+  /** A larger segment is streamed: it is read block by block and does not publish its keys. */
+  static final long MAX_IMAGE_BYTES = 2 << 20;
+
+  private static final int STREAM_CHUNK_BYTES = 1 << 20;
+
+  private final SegmentStore store;
+  private final List<LogEntry> entries;
+  private final Knowledge alreadyKnown;
+  private final Knowledge knowledge;
+  private final Map<Integer, LanePosition> laneEnds = new HashMap<>();
+  private final Map<Integer, Arrival> arrivals = new HashMap<>();
+  private final CompletableFuture<Set<RowKey>> keys = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> committed = new CompletableFuture<>();
+  private List<SegmentBatch> predecessors;
+
+  /**
+   * @param alreadyKnown what is applied or in {@code predecessors}; a segment can overlap it
+   */
+  SegmentBatch(
+      SegmentStore store,
+      List<LogEntry> entries,
+      Knowledge alreadyKnown,
+      List<SegmentBatch> predecessors) {
+    this.store = store;
+    this.entries = entries;
+    this.alreadyKnown = alreadyKnown;
+    this.predecessors = predecessors;
+    Knowledge.Builder builder = new Knowledge.Builder();
+    for (LogEntry entry : entries) {
+      builder.add(entry.segment().origin(), entry.segment().counters());
+      laneEnds.put(entry.segment().getLane(), entry.end());
+      arrivals.put(
+          entry.segment().getLane(), new Arrival(entry.sourceId(), entry.end().position()));
+    }
+    knowledge = builder.build();
+    if (isStreamed()) {
+      keys.complete(Set.of());
+    }
+  }
+
+  boolean isStreamed() {
+    return isStreamed(entries.get(0).segment());
+  }
+
+  static boolean isStreamed(Segment segment) {
+    return segment.parcel() != null && segment.imageBytes() > MAX_IMAGE_BYTES;
+  }
+
+  Map<Integer, LanePosition> getLaneEnds() {
+    return laneEnds;
+  }
+
+  /** Releases the batches that wait for this one. */
+  void finish(boolean isCommitted) {
+    predecessors = List.of();
+    keys.complete(Set.of());
+    committed.complete(isCommitted);
+  }
+
+  @Override
+  public Knowledge getKnowledge() {
+    return knowledge;
+  }
+
+  @Override
+  public Arrival getArrival(Change change) {
+    return arrivals.getOrDefault(change.id().getOfficeId(), new Arrival(0, 0));
+  }
+
+  @Override
+  public void apply(ApplyTransaction transaction)
+      throws SQLException, InterruptedException, ExecutionException {
+    if (isStreamed()) {
+      awaitPredecessors(predecessors);
+      applyStream(transaction, entries.get(0).segment());
+      return;
+    }
+    List<Change> changes = readChanges();
+    Map<RowKey, RowEdit> edits = RowEdit.groupByRow(changes);
+    keys.complete(edits.keySet());
+    List<SegmentBatch> blockers = new ArrayList<>();
+    Map<RowKey, RowEdit> dependent = findDependentEdits(edits, blockers);
+    if (transaction.getCatalog().observesEachChange() && containsObserved(transaction, changes)) {
+      awaitPredecessors(blockers);
+      ChangeApplier.applyInOrder(transaction, changes);
+      return;
+    }
+    ChangeApplier.applyEdits(
+        transaction,
+        dependent.isEmpty()
+            ? edits.values()
+            : edits.values().stream()
+                .filter(edit -> !dependent.containsKey(edit.getKey()))
+                .toList());
+    awaitPredecessors(blockers);
+    ChangeApplier.applyEdits(transaction, dependent.values());
+  }
+
+  /** Returns the edits whose keys a predecessor has, and adds the batches to wait for. */
+  private Map<RowKey, RowEdit> findDependentEdits(
+      Map<RowKey, RowEdit> edits, List<SegmentBatch> blockers)
+      throws InterruptedException, ExecutionException {
+    Map<RowKey, RowEdit> dependent = new HashMap<>();
+    for (SegmentBatch predecessor : predecessors) {
+      Set<RowKey> predecessorKeys = predecessor.keys.get();
+      boolean blocks = sharesLane(predecessor);
+      if (!predecessor.committed.isDone()) {
+        for (Map.Entry<RowKey, RowEdit> edit : edits.entrySet()) {
+          if (predecessorKeys.contains(edit.getKey())) {
+            dependent.put(edit.getKey(), edit.getValue());
+            blocks = true;
+          }
+        }
+      }
+      if (blocks) {
+        blockers.add(predecessor);
+      }
+    }
+    predecessors = List.of();
+    return dependent;
+  }
+
+  private void awaitPredecessors(List<SegmentBatch> blockers)
+      throws InterruptedException, ExecutionException, SQLException {
+    for (SegmentBatch blocker : blockers) {
+      if (!blocker.committed.get() && sharesLane(blocker)) {
+        throw new RetryException("an earlier batch of the same lane rolled back");
+      }
+    }
+  }
+
+  private boolean sharesLane(SegmentBatch other) {
+    return laneEnds.keySet().stream().anyMatch(other.laneEnds::containsKey);
+  }
+
+  private static boolean containsObserved(ApplyTransaction transaction, List<Change> changes)
+      throws SQLException {
+    for (Change change : changes) {
+      if (ChangeApplier.isObserved(transaction, change)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Change> readChanges() throws SQLException {
+    List<Change> changes = new ArrayList<>();
+    Knowledge.Builder known = alreadyKnown.toBuilder();
+    for (LogEntry entry : entries) {
+      Segment segment = entry.segment();
+      List<Change> decoded = new ArrayList<>(segment.decodeBlock());
+      if (segment.parcel() != null) {
+        for (ParcelReader reader = new ParcelReader(store, segment.parcel());
+            reader.hasNextBlock(); ) {
+          decoded.addAll(reader.readBlock());
+        }
+      }
+      var knownCounters = known.getCounters(segment.origin());
+      decoded.removeIf(change -> knownCounters.contains(change.id().counter()));
+      changes.addAll(decoded);
+      known.add(segment.origin(), segment.counters());
+    }
+    return changes;
+  }
+
+  private void applyStream(ApplyTransaction transaction, Segment segment) throws SQLException {
+    ParcelReader reader = new ParcelReader(store, requireNonNull(segment.parcel()));
+    while (reader.hasNextBlock()) {
+      List<Change> chunk = new ArrayList<>();
+      for (long byteCount = 0; byteCount < STREAM_CHUNK_BYTES && reader.hasNextBlock(); ) {
+        for (Change change : reader.readBlock()) {
+          if (!alreadyKnown.contains(change.id())) {
+            chunk.add(change);
+            byteCount += change.getByteCount();
+          }
+        }
+      }
+      ChangeApplier.applyInOrder(transaction, chunk);
+    }
+  }
+}

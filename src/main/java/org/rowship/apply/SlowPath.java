@@ -1,0 +1,83 @@
+package org.rowship.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.rowship.catalog.Shape;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.conflict.RowHeads;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.store.ConflictStore;
+import org.rowship.store.RowStore;
+import org.rowship.store.TombstoneStore;
+
+/** Locks rows, reads their heads, lets the caller merge into them, and stores the result. */
+public final class SlowPath {
+  private SlowPath() {}
+
+  /** Changes the heads of one locked row. */
+  @FunctionalInterface
+  public interface Merger {
+    void merge(RowKey key, RowHeads heads, Predicate<ChangeId> isKnown);
+  }
+
+  /** Merges the rows with the keys of {@code changes}, which are distinct. */
+  public static void mergeRows(ApplyTransaction transaction, List<Change> changes, Merger merger)
+      throws SQLException {
+    if (changes.isEmpty()) {
+      return;
+    }
+    Map<RowKey, StoredRow> rows = new HashMap<>(changes.size() * 2);
+    changes.forEach(change -> rows.put(change.key(), new StoredRow()));
+    for (List<Change> group :
+        changes.stream()
+            .collect(Collectors.groupingBy(change -> change.key().tableId()))
+            .values()) {
+      lockWinners(
+          transaction,
+          transaction.getCatalog().getTable(group.get(0).key().tableId()).shape(),
+          group,
+          rows);
+    }
+    ConflictStore conflicts = new ConflictStore(transaction.getConnection());
+    conflicts
+        .readHeads(changes)
+        .forEach(loser -> requireNonNull(rows.get(loser.change().key())).losers.add(loser));
+    conflicts
+        .readMissingBases(changes)
+        .forEach(base -> requireNonNull(rows.get(base.key())).missingBases.add(base));
+    Predicate<ChangeId> isKnown = transaction.getKnownChanges();
+    MergeWriter writer = new MergeWriter(transaction);
+    for (Change change : changes) {
+      StoredRow row = requireNonNull(rows.get(change.key()));
+      RowHeads heads = row.toHeads();
+      merger.merge(change.key(), heads, isKnown);
+      writer.addRow(row, heads);
+    }
+    writer.write();
+  }
+
+  /**
+   * A key without a row is locked through its tombstone entry, as the capture trigger does. A local
+   * insert can commit just before that lock is granted, so the table is read again after it.
+   */
+  private static void lockWinners(
+      ApplyTransaction transaction, Shape shape, List<Change> changes, Map<RowKey, StoredRow> rows)
+      throws SQLException {
+    RowStore table = new RowStore(transaction.getConnection(), shape);
+    TombstoneStore tombstones = new TombstoneStore(transaction.getConnection(), shape);
+    List<Change> live = table.readRows(changes, true);
+    List<Change> absent = FastPath.excludeKeys(changes, live);
+    tombstones.lockKeys(absent);
+    for (List<Change> winners :
+        List.of(live, tombstones.readTombstones(absent), table.readRows(absent, true))) {
+      winners.forEach(winner -> requireNonNull(rows.get(winner.key())).winner = winner);
+    }
+  }
+}

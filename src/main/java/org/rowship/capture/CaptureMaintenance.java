@@ -1,0 +1,112 @@
+package org.rowship.capture;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.database.Sql;
+import org.rowship.log.SegmentLog;
+
+/**
+ * Frees what capture leaves behind: sealed outbox rows, placeholders and retained WAL. Outbox
+ * tables are truncated in rotation, which an old snapshot does not prevent as it would a vacuum.
+ */
+public final class CaptureMaintenance {
+  private static final int OUTBOX_COUNT = 3;
+  private static final long ROTATION_BYTES = 1 << 20;
+  private static final long MAX_RETAINED_WAL_BYTES = 8 << 20;
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
+
+  private final SegmentLog log;
+  private final Sealer sealer;
+
+  public CaptureMaintenance(SegmentLog log, Sealer sealer) {
+    this.log = log;
+    this.sealer = sealer;
+  }
+
+  /** Runs one pass on an auto-commit connection. */
+  public void run(Connection connection) throws SQLException {
+    rotateOutbox(connection);
+    Sql.update(
+        connection,
+        "DELETE FROM rowship.tombstone WHERE ctid = ANY (ARRAY(SELECT ctid FROM rowship.tombstone WHERE placeholder_counter IS NOT NULL LIMIT 200000 FOR UPDATE SKIP LOCKED))");
+    if (Sql.queryOne(
+        connection,
+        "SELECT pg_current_wal_lsn() - confirmed_flush_lsn > ? FROM pg_replication_slots WHERE slot_name = ?",
+        row -> row.getBoolean(1),
+        MAX_RETAINED_WAL_BYTES,
+        ReplicationSlot.getName(connection))) {
+      sealer.writeMarker(connection);
+    }
+  }
+
+  /** Truncates before it switches, so a table is idle for a whole pass before it is truncated. */
+  private void rotateOutbox(Connection connection) throws SQLException {
+    int activeIndex =
+        Sql.queryOne(
+            connection, "SELECT last_value FROM rowship.outbox_index", row -> row.getInt(1));
+    int emptyIndex = -1;
+    for (int index = 0; index < OUTBOX_COUNT; index++) {
+      if (index != activeIndex
+          && (getSize(connection, index) < ROTATION_BYTES || truncateIfSealed(connection, index))) {
+        emptyIndex = index;
+      }
+    }
+    if (emptyIndex >= 0 && getSize(connection, activeIndex) >= ROTATION_BYTES) {
+      Sql.execute(connection, "SELECT setval('rowship.outbox_index', " + emptyIndex + ")");
+    }
+  }
+
+  private static long getSize(Connection connection, int index) throws SQLException {
+    return Sql.queryOne(
+        connection,
+        "SELECT pg_table_size(?::regclass)",
+        row -> row.getLong(1),
+        "rowship.outbox_" + index);
+  }
+
+  private boolean truncateIfSealed(Connection connection, int index) throws SQLException {
+    String table = "rowship.outbox_" + index;
+    connection.setAutoCommit(false);
+    try {
+      Sql.execute(connection, "LOCK TABLE " + table + " NOWAIT");
+      if (!isSealed(connection, table)) {
+        return false;
+      }
+      Sql.execute(connection, "TRUNCATE " + table);
+      connection.commit();
+      return true;
+    } catch (SQLException e) {
+      if (!LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
+        throw e;
+      }
+      return false;
+    } finally {
+      connection.rollback();
+      connection.setAutoCommit(true);
+    }
+  }
+
+  private boolean isSealed(Connection connection, String table) throws SQLException {
+    Knowledge logged = log.getLogged();
+    List<Long> origins =
+        Sql.query(
+            connection,
+            "SELECT DISTINCT origin FROM " + table + " WHERE table_id <> 0",
+            row -> row.getLong(1));
+    for (long origin : origins) {
+      if (Sql.queryOne(
+          connection,
+          "SELECT EXISTS (SELECT FROM "
+              + table
+              + " WHERE origin = ? AND NOT counter <@ (SELECT ?::int8multirange))",
+          row -> row.getBoolean(1),
+          origin,
+          logged.getCounters(origin).toString())) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

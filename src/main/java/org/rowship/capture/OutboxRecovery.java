@@ -1,0 +1,85 @@
+package org.rowship.capture;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.ReplicationSlotInfo;
+import org.rowship.core.change.Change;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.database.Sql;
+import org.rowship.store.StoredChanges;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Seals from the outbox tables when the slot is gone, as after a restored dump or base backup. The
+ * commit records are gone too, so transactions are ordered by their last write. That keeps each
+ * transaction after those whose effects it saw before that write.
+ */
+final class OutboxRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(OutboxRecovery.class);
+
+  private static final String ROWS_IN_ORDER =
+      """
+      SELECT record_send(o), max(counter) OVER (PARTITION BY origin, transaction_id) AS last_counter
+      FROM rowship.outbox o WHERE table_id <> 0 ORDER BY last_counter, counter
+      """;
+
+  private final Knowledge sealed;
+  private final SegmentAssembler assembler;
+
+  OutboxRecovery(Knowledge sealed, SegmentAssembler assembler) {
+    this.sealed = sealed;
+    this.assembler = assembler;
+  }
+
+  /** Creates a slot, and seals what committed before the slot's start. */
+  void replaceSlot(Connection connection, Connection replication)
+      throws SQLException, InterruptedException, ExecutionException {
+    LOG.warn(
+        "the replication slot is missing or invalid; creating it, which waits for open transactions");
+    Sql.execute(connection, "UPDATE rowship.local_state SET slot_name = NULL");
+    ReplicationSlot.dropAll(connection);
+    ReplicationSlotInfo slot =
+        replication
+            .unwrap(PGConnection.class)
+            .getReplicationAPI()
+            .createReplicationSlot()
+            .logical()
+            .withSlotName(ReplicationSlot.getName(connection))
+            .withOutputPlugin(ReplicationSlot.PLUGIN)
+            .make();
+    connection.setAutoCommit(false);
+    Sql.execute(
+        connection,
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT "
+            + Sql.quoteLiteral(String.valueOf(slot.getSnapshotName())));
+    sealOutbox(connection);
+    connection.commit();
+    connection.setAutoCommit(true);
+    assembler.appendAfterCommitted(List.of()).get();
+    Sql.update(connection, "UPDATE rowship.local_state SET slot_name = ?", slot.getSlotName());
+  }
+
+  private void sealOutbox(Connection connection) throws SQLException, InterruptedException {
+    try (PreparedStatement statement = connection.prepareStatement(ROWS_IN_ORDER)) {
+      statement.setFetchSize(16);
+      try (ResultSet rows = statement.executeQuery()) {
+        for (long lastCounter = 0; rows.next(); lastCounter = rows.getLong(2)) {
+          if (rows.getLong(2) != lastCounter) {
+            assembler.commitTransaction();
+          }
+          Change change = StoredChanges.readChange(rows);
+          if (!sealed.contains(change.id())) {
+            assembler.addChange(change);
+          }
+        }
+      }
+    }
+    assembler.commitTransaction();
+  }
+}

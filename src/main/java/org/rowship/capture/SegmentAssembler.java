@@ -1,0 +1,137 @@
+package org.rowship.capture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.core.knowledge.CounterSet;
+import org.rowship.core.segment.Segment;
+import org.rowship.log.LogWriter;
+import org.rowship.log.ParcelWriter;
+
+/**
+ * Packs committed transactions into segments, in bounded memory. Small transactions wait for the
+ * log's next commit and share a segment. A transaction of more than one block becomes a parcel.
+ */
+final class SegmentAssembler {
+  private static final int MAX_QUEUED_SEGMENT_COUNT = 32;
+
+  private final int officeId;
+  private final LogWriter writer;
+  private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_SEGMENT_COUNT);
+
+  /** The unencoded part of the transaction that is being read. */
+  private final List<Change> transaction = new ArrayList<>();
+
+  private long transactionBytes;
+  private @Nullable LargeTransaction largeTransaction;
+
+  /** Committed transactions of one origin. The log writer's thread also flushes them. */
+  private final List<Change> committed = new ArrayList<>();
+
+  private long committedBytes;
+
+  private static final class LargeTransaction {
+    final ParcelWriter parcelWriter;
+    final long origin;
+    CounterSet counters = CounterSet.EMPTY;
+    long rowCount;
+    long imageBytes;
+
+    LargeTransaction(ParcelWriter parcelWriter, long origin) {
+      this.parcelWriter = parcelWriter;
+      this.origin = origin;
+    }
+  }
+
+  SegmentAssembler(int officeId, LogWriter writer) {
+    this.officeId = officeId;
+    this.writer = writer;
+  }
+
+  void addChange(Change change) throws InterruptedException {
+    transaction.add(change);
+    transactionBytes += change.getByteCount();
+    if (transactionBytes > BlockCodec.TARGET_BYTES) {
+      writeLargeBlock();
+    }
+  }
+
+  void commitTransaction() throws InterruptedException {
+    LargeTransaction large = largeTransaction;
+    if (large != null) {
+      if (!transaction.isEmpty()) {
+        writeLargeBlock();
+      }
+      largeTransaction = null;
+      Segment segment =
+          new Segment(
+              large.origin,
+              large.counters,
+              large.rowCount,
+              large.imageBytes,
+              new byte[0],
+              large.parcelWriter.finish());
+      appendAfterCommitted(List.of(segment));
+    } else if (!transaction.isEmpty()) {
+      if (!canShareSegment()) {
+        queueSlots.acquire();
+        appendAfterCommitted(List.of()).thenRun(queueSlots::release);
+      }
+      addCommitted();
+    }
+  }
+
+  /** Completes once each committed transaction, and then {@code segments}, are durable. */
+  synchronized CompletableFuture<Void> appendAfterCommitted(List<Segment> segments) {
+    flush();
+    return writer.append(officeId, List.of(), segments);
+  }
+
+  synchronized void flush() {
+    if (!committed.isEmpty()) {
+      Segment segment =
+          Segment.ofChanges(
+              committed.get(0).id().origin(), Segment.collectCounters(committed), committed);
+      writer.append(officeId, List.of(), List.of(segment));
+      committed.clear();
+      committedBytes = 0;
+    }
+  }
+
+  private synchronized boolean canShareSegment() {
+    return committed.isEmpty()
+        || (committed.get(0).id().origin() == transaction.get(0).id().origin()
+            && committedBytes + transactionBytes <= BlockCodec.TARGET_BYTES);
+  }
+
+  private synchronized void addCommitted() {
+    if (committed.isEmpty()) {
+      // An empty request starts a commit, before which the writer calls flush().
+      writer.append(officeId, List.of(), List.of());
+    }
+    committed.addAll(transaction);
+    committedBytes += transactionBytes;
+    transaction.clear();
+    transactionBytes = 0;
+  }
+
+  private void writeLargeBlock() throws InterruptedException {
+    if (largeTransaction == null) {
+      largeTransaction =
+          new LargeTransaction(
+              new ParcelWriter(writer, officeId), transaction.get(0).id().origin());
+    }
+    LargeTransaction large = largeTransaction;
+    large.counters = large.counters.union(Segment.collectCounters(transaction));
+    large.rowCount += transaction.size();
+    large.imageBytes += transactionBytes;
+    byte[] block = BlockCodec.encode(transaction);
+    transaction.clear();
+    transactionBytes = 0;
+    large.parcelWriter.writeBlock(block);
+  }
+}

@@ -1,0 +1,84 @@
+package org.rowship.catalog;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.rowship.core.change.Change;
+import org.rowship.database.Database;
+import org.rowship.database.Sql;
+import org.rowship.database.SqlTemplate;
+
+/** Generates the stamp and capture triggers. */
+public final class CaptureTriggers {
+  private CaptureTriggers() {}
+
+  static void installSupport(Connection connection) throws SQLException {
+    String append =
+        getOutboxAppend(
+            "stamp.origin, stamp.counter, stamp.version, stamp.edited_at, stamp.token_epoch, stamp.token_holder,"
+                + " deleted_table_id, old_origin, old_counter, deleted_shape_id, key_image, NULL");
+    Sql.execute(
+        connection, SqlTemplate.render("capture_support.sql", Map.of("append_to_outbox", append)));
+  }
+
+  /** Creates or replaces the triggers of {@code table}. */
+  public static void install(Connection connection, Table table, int officeId) throws SQLException {
+    Shape shape = table.shape();
+    Map<String, Object> variables = new HashMap<>();
+    variables.put("suffix", table.id());
+    variables.put("table", table.name());
+    variables.put("table_id", table.id());
+    variables.put("shape_id", shape.id());
+    variables.put("office_id", officeId);
+    variables.put("max_image_bytes", Change.MAX_IMAGE_BYTES);
+    variables.put("key_settings", getSettings(shape.keyColumns()));
+    variables.put("value_settings", getSettings(shape.getColumns()));
+    variables.put("is_same_key", matchKey(shape, name -> "NEW." + name + " = OLD." + name));
+    variables.put(
+        "key_condition",
+        Sql.quoteLiteral(matchKey(shape, name -> "t." + name + " = ($1)." + name)));
+    variables.put("old_key", shape.getKeyImage("OLD"));
+    variables.put("new_key", shape.getKeyImage("NEW"));
+    variables.put("new_values", shape.getValuesImage("NEW"));
+    variables.put(
+        "append_to_outbox",
+        getOutboxAppend(
+            "NEW._origin, NEW._origin_counter, NEW._version, NEW._edited_at, NEW._token_epoch, NEW._token_holder, "
+                + table.id()
+                + ", base.origin, base.counter, "
+                + shape.id()
+                + ", key_image, values_image"));
+    Sql.execute(connection, SqlTemplate.render("capture.sql", variables));
+  }
+
+  private static String matchKey(Shape shape, Function<String, String> comparison) {
+    return shape.keyColumns().stream()
+        .map(Column::getQuotedName)
+        .map(comparison)
+        .collect(Collectors.joining(" AND "));
+  }
+
+  /** Each setting costs time for every row, so only tables that need them get them. */
+  private static String getSettings(List<Column> columns) {
+    if (columns.stream().noneMatch(Column::dependsOnSettings)) {
+      return "";
+    }
+    return Database.TEXT_FORMAT_SETTINGS.entrySet().stream()
+        .map(setting -> "SET " + setting.getKey() + " = " + Sql.quoteLiteral(setting.getValue()))
+        .collect(Collectors.joining(" "));
+  }
+
+  private static String getOutboxAppend(String values) {
+    return """
+        CASE pg_sequence_last_value('rowship.outbox_index')
+            WHEN 0 THEN INSERT INTO rowship.outbox_0 VALUES (%1$s);
+            WHEN 1 THEN INSERT INTO rowship.outbox_1 VALUES (%1$s);
+            ELSE INSERT INTO rowship.outbox_2 VALUES (%1$s);
+          END CASE;"""
+        .formatted(values);
+  }
+}

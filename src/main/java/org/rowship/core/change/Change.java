@@ -1,0 +1,36 @@
+package org.rowship.core.change;
+
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.knowledge.ChangeId;
+
+/**
+ * One version of a row.
+ *
+ * @param shapeId names the columns of {@code values}
+ * @param values the columns outside the key as a {@link RowImage}, or null for a delete
+ * @param base the change that this one replaced
+ */
+public record Change(
+    RowKey key, int shapeId, byte @Nullable [] values, Stamp stamp, ChangeId base) {
+  /** The capture trigger refuses larger rows, which bounds the agent's memory. */
+  public static final int MAX_IMAGE_BYTES = 32 << 20;
+
+  private static final int STAMP_BYTES = 16;
+
+  public ChangeId id() {
+    return stamp.id();
+  }
+
+  public Change withBase(ChangeId newBase) {
+    return new Change(key, shapeId, values, stamp, newBase);
+  }
+
+  public boolean isDelete() {
+    return values == null;
+  }
+
+  /** Returns the size by which segments and batches are limited. */
+  public int getByteCount() {
+    return STAMP_BYTES + key.image().length + (values == null ? 0 : values.length);
+  }
+}

@@ -1,0 +1,114 @@
+package org.rowship.core.segment;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.Encoder;
+import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.CounterSet;
+import org.rowship.core.knowledge.Knowledge;
+
+/**
+ * Whole transactions of one origin, in commit order. A segment without changes closes counter gaps.
+ *
+ * @param counters what a receiver knows of {@code origin} once it has this segment
+ * @param imageBytes the sum of {@link Change#getByteCount()}
+ * @param block the changes; empty if there are none or if they are in {@code parcel}
+ */
+public record Segment(
+    long origin,
+    CounterSet counters,
+    long rowCount,
+    long imageBytes,
+    byte[] block,
+    @Nullable Parcel parcel) {
+
+  public static Segment ofChanges(long origin, CounterSet counters, List<Change> changes) {
+    long imageBytes = changes.stream().mapToLong(Change::getByteCount).sum();
+    byte[] block = changes.isEmpty() ? new byte[0] : BlockCodec.encode(changes);
+    return new Segment(origin, counters, changes.size(), imageBytes, block, null);
+  }
+
+  /** Returns the counters of {@code changes}, which have one origin. */
+  public static CounterSet collectCounters(List<Change> changes) {
+    return CounterSet.of(changes.stream().mapToLong(change -> change.id().counter()).toArray());
+  }
+
+  /** Joins consecutive segments of one origin that have no parcel. */
+  public static Segment concatenate(List<Segment> segments) {
+    List<Change> changes = new ArrayList<>();
+    CounterSet counters = CounterSet.EMPTY;
+    for (Segment segment : segments) {
+      for (Change change : segment.decodeBlock()) {
+        // Segments overlap when a restored office has sealed the same changes again.
+        if (!counters.contains(change.id().counter())) {
+          changes.add(change);
+        }
+      }
+      counters = counters.union(segment.counters);
+    }
+    return ofChanges(segments.get(0).origin, counters, changes);
+  }
+
+  /** Returns the lane, which is the ID of the origin's office. */
+  public int getLane() {
+    return ChangeId.getOfficeId(origin);
+  }
+
+  public Knowledge getKnowledge() {
+    return Knowledge.of(origin, counters);
+  }
+
+  public boolean isCoveredBy(Knowledge knowledge) {
+    return knowledge.getCounters(origin).containsAll(counters);
+  }
+
+  public long getPayloadBytes() {
+    return parcel == null ? block.length : parcel.byteCount();
+  }
+
+  public List<Change> decodeBlock() {
+    return block.length == 0 ? List.of() : BlockCodec.decode(block);
+  }
+
+  /** Throws {@link MalformedDataException} unless the block agrees with the other fields. */
+  public void validateBlock() {
+    List<Change> changes = decodeBlock();
+    if (changes.size() != (parcel == null ? rowCount : 0)) {
+      throw new MalformedDataException(
+          "a segment has " + changes.size() + " changes, expected " + rowCount);
+    }
+    for (Change change : changes) {
+      if (change.id().origin() != origin || !counters.contains(change.id().counter())) {
+        throw new MalformedDataException(
+            "a segment of origin " + origin + " does not cover its change " + change.id());
+      }
+    }
+  }
+
+  public void encode(Encoder output) {
+    output
+        .writeUnsigned(origin)
+        .writeCounters(counters)
+        .writeUnsigned(rowCount)
+        .writeUnsigned(imageBytes);
+    output.writeBytes(block).writeBoolean(parcel != null);
+    if (parcel != null) {
+      parcel.encode(output);
+    }
+  }
+
+  public static Segment decode(Decoder input) {
+    return new Segment(
+        input.readLong("an origin", Long.MAX_VALUE),
+        input.readCounters(),
+        input.readLong("a row count", Long.MAX_VALUE),
+        input.readLong("a segment size", Long.MAX_VALUE),
+        input.readBytes(),
+        input.readBoolean() ? Parcel.decode(input) : null);
+  }
+}

@@ -1,0 +1,26 @@
+package org.rowship.core.segment;
+
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.Encoder;
+import org.rowship.core.knowledge.Knowledge;
+
+/**
+ * Describes a state transfer.
+ *
+ * @param since what the receiver must have applied, because the state omits it
+ * @param covered exactly what the sender's snapshot contained
+ */
+public record StateHeader(Knowledge since, Knowledge covered, long rowCount, Parcel parcel) {
+  public Encoder encode(Encoder output) {
+    parcel.encode(output.writeKnowledge(since).writeKnowledge(covered).writeUnsigned(rowCount));
+    return output;
+  }
+
+  public static StateHeader decode(Decoder input) {
+    return new StateHeader(
+        input.readKnowledge(),
+        input.readKnowledge(),
+        input.readLong("a row count", Long.MAX_VALUE),
+        Parcel.decode(input));
+  }
+}

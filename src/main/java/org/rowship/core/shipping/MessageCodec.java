@@ -1,0 +1,153 @@
+package org.rowship.core.shipping;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.Encoder;
+import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.segment.StateHeader;
+import org.rowship.core.shipping.Message.Acknowledgement;
+import org.rowship.core.shipping.Message.Hello;
+import org.rowship.core.shipping.Message.Part;
+import org.rowship.core.shipping.Message.Progress;
+import org.rowship.core.shipping.Message.Routed;
+import org.rowship.core.shipping.Message.SegmentData;
+import org.rowship.core.shipping.Message.StateOffer;
+import org.rowship.core.shipping.Message.StateRequest;
+import org.rowship.core.shipping.Message.StateStart;
+import org.rowship.core.topology.Office;
+
+/** Encodes each {@link Message} as a type number and its fields. */
+public final class MessageCodec {
+  private static final int HELLO = 1;
+  private static final int ACKNOWLEDGEMENT = 2;
+  private static final int PROGRESS = 3;
+  private static final int SEGMENT = 4;
+  private static final int PART = 5;
+  private static final int STATE_OFFER = 6;
+  private static final int STATE_REQUEST = 7;
+  private static final int STATE_START = 8;
+  private static final int ROUTED = 9;
+  private static final int MAX_MESSAGES_PER_FRAME = 1 << 16;
+
+  private MessageCodec() {}
+
+  public static Encoder encode(Message message, Encoder output) {
+    if (message instanceof Hello hello) {
+      encodeHello(hello, output.writeUnsigned(HELLO));
+    } else if (message instanceof Acknowledgement acknowledgement) {
+      output.writeUnsigned(ACKNOWLEDGEMENT).writeUnsigned(acknowledgement.frameCount());
+    } else if (message instanceof Progress progress) {
+      output
+          .writeUnsigned(PROGRESS)
+          .writeBoolean(progress.hasRows())
+          .writeKnowledge(progress.logged())
+          .writeKnowledge(progress.applied());
+    } else if (message instanceof SegmentData data) {
+      data.segment().encode(output.writeUnsigned(SEGMENT));
+    } else if (message instanceof Part part) {
+      output
+          .writeUnsigned(PART)
+          .writeUnsigned(part.parcelId())
+          .writeUnsigned(part.index())
+          .writeBytes(part.bytes());
+    } else if (message instanceof StateOffer offer) {
+      output.writeUnsigned(STATE_OFFER).writeKnowledge(offer.withheld());
+    } else if (message instanceof StateRequest request) {
+      output.writeUnsigned(STATE_REQUEST).writeKnowledge(request.applied());
+    } else if (message instanceof StateStart start) {
+      start.header().encode(output.writeUnsigned(STATE_START));
+    } else if (message instanceof Routed routed) {
+      output
+          .writeUnsigned(ROUTED)
+          .writeUnsigned(routed.senderId())
+          .writeUnsigned(routed.receiverId());
+      output.writeUnsigned(routed.hopCount()).writeString(routed.topic()).writeBytes(routed.body());
+    }
+    return output;
+  }
+
+  /** Decodes and validates a whole frame, so that a malformed one has no partial effect. */
+  public static List<Message> decodeFrame(byte[] frame) {
+    Decoder input = new Decoder(frame);
+    List<Message> messages = new ArrayList<>();
+    do {
+      if (messages.size() == MAX_MESSAGES_PER_FRAME) {
+        throw new MalformedDataException(
+            "a frame has more than " + MAX_MESSAGES_PER_FRAME + " messages");
+      }
+      messages.add(decode(input));
+    } while (input.hasRemaining());
+    return messages;
+  }
+
+  private static Message decode(Decoder input) {
+    int type = input.readInt("a message type", Integer.MAX_VALUE);
+    return switch (type) {
+      case HELLO -> decodeHello(input);
+      case ACKNOWLEDGEMENT -> new Acknowledgement(input.readLong("a frame count", Long.MAX_VALUE));
+      case PROGRESS ->
+          new Progress(input.readBoolean(), input.readKnowledge(), input.readKnowledge());
+      case SEGMENT -> decodeSegment(input);
+      case PART ->
+          new Part(
+              input.readUnsigned(),
+              input.readInt("a part index", Integer.MAX_VALUE - 1),
+              input.readBytes());
+      case STATE_OFFER -> new StateOffer(input.readKnowledge());
+      case STATE_REQUEST -> new StateRequest(input.readKnowledge());
+      case STATE_START -> new StateStart(StateHeader.decode(input));
+      case ROUTED ->
+          new Routed(
+              input.readInt("a sender", Office.MAX_ID),
+              input.readInt("a receiver", Office.MAX_ID),
+              input.readInt("a hop count", Office.MAX_ID),
+              input.readString(),
+              input.readBytes());
+      default -> throw new MalformedDataException("unknown message type " + type);
+    };
+  }
+
+  private static void encodeHello(Hello hello, Encoder output) {
+    output.writeUnsigned(Message.PROTOCOL_VERSION).writeUnsigned(hello.origin());
+    output
+        .writeBoolean(hello.hasRows())
+        .writeBoolean(hello.observesEachChange())
+        .writeKnowledge(hello.logged());
+    output.writeUnsigned(hello.partCounts().size());
+    hello
+        .partCounts()
+        .forEach((parcelId, count) -> output.writeUnsigned(parcelId).writeUnsigned(count));
+  }
+
+  private static Hello decodeHello(Decoder input) {
+    long version = input.readUnsigned();
+    if (version != Message.PROTOCOL_VERSION) {
+      throw new MalformedDataException(
+          "the peer speaks protocol version " + version + ", expected " + Message.PROTOCOL_VERSION);
+    }
+    long origin = input.readUnsigned();
+    boolean hasRows = input.readBoolean();
+    boolean observesEachChange = input.readBoolean();
+    Knowledge logged = input.readKnowledge();
+    Map<Long, Integer> partCounts = new HashMap<>();
+    for (int count = input.readCount("a parcel count"); count > 0; count--) {
+      partCounts.put(input.readUnsigned(), input.readInt("a part count", Integer.MAX_VALUE));
+    }
+    return new Hello(origin, hasRows, observesEachChange, logged, partCounts);
+  }
+
+  private static SegmentData decodeSegment(Decoder input) {
+    Segment segment = Segment.decode(input);
+    if (segment.getLane() < 1 || segment.getLane() > Office.MAX_ID) {
+      throw new MalformedDataException(
+          "a segment comes from office " + segment.getLane() + ", expected 1 to " + Office.MAX_ID);
+    }
+    segment.validateBlock();
+    return new SegmentData(segment);
+  }
+}

@@ -1,0 +1,56 @@
+package org.rowship.log;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Locale;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.Encoder;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.database.Sql;
+
+/** The durable knowledge in {@code rowship.knowledge}. */
+public enum KnowledgeStore {
+  /** Commits with the rows that it describes. */
+  APPLIED,
+  /** What the office knows and the log cannot replay. */
+  FLOOR;
+
+  public static byte[] encode(Knowledge knowledge) {
+    return new Encoder().writeKnowledge(knowledge).toByteArray();
+  }
+
+  public void append(Connection connection, Knowledge addition) throws SQLException {
+    if (!addition.isEmpty()) {
+      Sql.update(
+          connection, "INSERT INTO rowship.knowledge VALUES (?, ?)", getKind(), encode(addition));
+    }
+  }
+
+  public Knowledge read(Connection connection) throws SQLException {
+    return readUnion(connection, "SELECT encoded FROM rowship.knowledge WHERE kind = ?");
+  }
+
+  /** Replaces the rows by their union, inside the caller's transaction. */
+  public void compact(Connection connection) throws SQLException {
+    if (Sql.queryOne(
+        connection,
+        "SELECT count(*) > 16 FROM rowship.knowledge WHERE kind = ?",
+        row -> row.getBoolean(1),
+        getKind())) {
+      append(
+          connection,
+          readUnion(connection, "DELETE FROM rowship.knowledge WHERE kind = ? RETURNING encoded"));
+    }
+  }
+
+  private Knowledge readUnion(Connection connection, String sql) throws SQLException {
+    Knowledge.Builder union = new Knowledge.Builder();
+    Sql.forEachRow(
+        connection, sql, row -> union.add(new Decoder(row.getBytes(1)).readKnowledge()), getKind());
+    return union.build();
+  }
+
+  private String getKind() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,110 @@
+package org.rowship.log;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.LanePosition;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.Segment;
+import org.rowship.database.Sql;
+
+/** Stores the marks and deletes the segments that the applier and every peer have. */
+public final class LogRetention {
+  /**
+   * Recent segments stay, so that a peer that is restored or moved can often be served by replay.
+   */
+  private static final long RECENT_BYTES = 64 << 20;
+
+  private static final long MIN_DELETE_BYTES = 4 << 20;
+  private static final long MAX_DELETE_BYTES = 32 << 20;
+
+  private static final String DELETE =
+      """
+      WITH deleted AS (DELETE FROM rowship.segment WHERE lane = ? AND position > ? AND position <= ? RETURNING parcel_id, encoded),
+        deleted_parts AS (DELETE FROM rowship.part WHERE parcel_id = ANY (ARRAY(SELECT parcel_id FROM deleted WHERE parcel_id IS NOT NULL)))
+      SELECT encoded FROM deleted
+      """;
+
+  private final int officeId;
+  private final SegmentLog log;
+  private final Marks marks;
+  private final Map<Integer, Long> deletedPositions = new HashMap<>();
+
+  public LogRetention(int officeId, SegmentLog log, Marks marks) {
+    this.officeId = officeId;
+    this.log = log;
+    this.marks = marks;
+  }
+
+  /** Deletes the parts of parcels that were never completed. No link or sealer may be running. */
+  public static void deleteAbandonedParts(Connection connection, int officeId) throws SQLException {
+    Sql.update(
+        connection,
+        """
+        DELETE FROM rowship.part WHERE parcel_id IN (
+          SELECT parcel_id FROM rowship.part p GROUP BY parcel_id
+          HAVING (bool_and(source = ?) OR max(stored_at) < now() - interval '7 days')
+            AND NOT EXISTS (SELECT FROM rowship.segment s WHERE s.parcel_id = p.parcel_id)
+            AND NOT EXISTS (SELECT FROM rowship.outgoing_state s WHERE s.parcel_id = p.parcel_id))
+        """,
+        officeId);
+  }
+
+  /** Runs one pass and commits it. */
+  public void run(Connection connection, List<Integer> neighborIds) throws SQLException {
+    Map<Integer, Mark> storedMarks = marks.store(connection);
+    Map<Integer, LanePosition> laneEnds = log.getLaneEnds();
+    long logEnd = laneEnds.values().stream().mapToLong(LanePosition::position).max().orElse(0);
+    for (Map.Entry<Integer, LanePosition> laneEnd : laneEnds.entrySet()) {
+      int lane = laneEnd.getKey();
+      // A lane's last entry stays, because it carries the lane's totals.
+      long limit = Math.min(logEnd - RECENT_BYTES, laneEnd.getValue().position() - 1);
+      limit =
+          Math.min(
+              limit, storedMarks.getOrDefault(officeId, Mark.START).getPosition(lane).position());
+      for (int neighborId : neighborIds) {
+        limit =
+            Math.min(
+                limit,
+                storedMarks.getOrDefault(neighborId, Mark.START).getPosition(lane).position());
+      }
+      deleteEntries(connection, lane, limit);
+    }
+    KnowledgeStore.APPLIED.compact(connection);
+    KnowledgeStore.FLOOR.compact(connection);
+    connection.commit();
+  }
+
+  private void deleteEntries(Connection connection, int lane, long limit) throws SQLException {
+    long start = deletedPositions.getOrDefault(lane, 0L);
+    if (limit - start < MIN_DELETE_BYTES) {
+      return;
+    }
+    long first =
+        Sql.queryOne(
+            connection,
+            "SELECT min(position) FROM rowship.segment WHERE lane = ? AND position > ?",
+            row -> row.getLong(1),
+            lane,
+            start);
+    long end = Math.min(limit, first + MAX_DELETE_BYTES);
+    Knowledge.Builder deleted = new Knowledge.Builder();
+    Sql.forEachRow(
+        connection,
+        DELETE,
+        row -> {
+          Segment segment = Segment.decode(new Decoder(row.getBytes(1)));
+          deleted.add(segment.origin(), segment.counters());
+        },
+        lane,
+        start,
+        end);
+    KnowledgeStore.FLOOR.append(connection, deleted.build());
+    log.raiseFloor(deleted.build());
+    deletedPositions.put(lane, end);
+  }
+}

@@ -1,0 +1,191 @@
+package org.rowship.log;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import org.rowship.core.codec.Encoder;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.LanePosition;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.Message.Part;
+import org.rowship.database.BinaryArray;
+import org.rowship.database.Sql;
+import org.rowship.database.WireType;
+import org.rowship.task.Pacer;
+
+/**
+ * The log's only writer. It re-stamps segments, drops those that the office already has and commits
+ * many at once. Callers bound what they have queued.
+ */
+public final class LogWriter {
+  private static final int MAX_COMMIT_BYTES = 1 << 20;
+
+  private static final String APPEND =
+      """
+      WITH sealed AS (INSERT INTO rowship.knowledge SELECT 'applied', k FROM (SELECT ?::bytea) v (k) WHERE k IS NOT NULL)
+      INSERT INTO rowship.segment (position, row_total, byte_total, parcel_id, lane, source, encoded)
+      SELECT unnest(?), unnest(?), unnest(?), unnest(?), unnest(?), unnest(?), unnest(?)
+      """;
+
+  private record Request(
+      int sourceId, List<Part> parts, List<Segment> segments, CompletableFuture<Void> durable) {
+    long getByteCount() {
+      return parts.stream().mapToLong(part -> part.bytes().length).sum()
+          + segments.stream().mapToLong(segment -> segment.block().length).sum();
+    }
+  }
+
+  private final int officeId;
+  private final SegmentLog log;
+  private final AppliedKnowledge applied;
+  private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+  private final Pacer pacer = new Pacer();
+  private volatile Runnable beforeCommit = () -> {};
+  private long position;
+
+  public LogWriter(int officeId, SegmentLog log, AppliedKnowledge applied) {
+    this.officeId = officeId;
+    this.log = log;
+    this.applied = applied;
+    position =
+        log.getLaneEnds().values().stream().mapToLong(LanePosition::position).max().orElse(0);
+  }
+
+  /**
+   * Queues parts and then segments. Futures complete in order, on the writer's thread.
+   *
+   * @param sourceId the peer that sent them, or this office for what it has sealed
+   */
+  public CompletableFuture<Void> append(int sourceId, List<Part> parts, List<Segment> segments) {
+    Request request = new Request(sourceId, parts, segments, new CompletableFuture<>());
+    requests.add(request);
+    return request.durable();
+  }
+
+  /** Runs {@code action} just before each commit, so that it can append as late as possible. */
+  public void setBeforeCommit(Runnable action) {
+    beforeCommit = action;
+  }
+
+  public void run(Connection connection) throws SQLException, InterruptedException {
+    while (true) {
+      List<Request> batch = new ArrayList<>(List.of(requests.take()));
+      long byteCount = batch.get(0).getByteCount();
+      if (byteCount < MAX_COMMIT_BYTES / 64) {
+        LockSupport.parkNanos(pacer.getRemainingNanos());
+      }
+      beforeCommit.run();
+      for (Request next; byteCount < MAX_COMMIT_BYTES && (next = requests.poll()) != null; ) {
+        batch.add(next);
+        byteCount += next.getByteCount();
+      }
+      writeParts(connection, batch);
+      writeSegments(connection, batch);
+      batch.forEach(request -> request.durable().complete(null));
+    }
+  }
+
+  private static void writeParts(Connection connection, List<Request> batch) throws SQLException {
+    if (batch.stream().allMatch(request -> request.parts().isEmpty())) {
+      return;
+    }
+    BinaryArray parcelIds = new BinaryArray(WireType.INT8, 32);
+    BinaryArray indexes = new BinaryArray(WireType.INT4, 32);
+    BinaryArray sources = new BinaryArray(WireType.INT4, 32);
+    BinaryArray bytes = new BinaryArray(WireType.BYTEA, 32);
+    for (Request request : batch) {
+      for (Part part : request.parts()) {
+        parcelIds.addNumber(part.parcelId());
+        indexes.addNumber(part.index());
+        sources.addNumber(request.sourceId());
+        bytes.addBytes(part.bytes());
+      }
+    }
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.part (parcel_id, part_index, source, bytes) SELECT unnest(?), unnest(?), unnest(?), unnest(?) ON CONFLICT DO NOTHING",
+        parcelIds,
+        indexes,
+        sources,
+        bytes);
+  }
+
+  private void writeSegments(Connection connection, List<Request> batch) throws SQLException {
+    Knowledge.Builder logged = log.getLogged().toBuilder();
+    Knowledge.Builder sealed = new Knowledge.Builder();
+    Map<Integer, LanePosition> ends = new HashMap<>(log.getLaneEnds());
+    List<LogEntry> entries = new ArrayList<>();
+    for (Request request : batch) {
+      for (Segment segment : request.segments()) {
+        if (logged.getCounters(segment.origin()).containsAll(segment.counters())) {
+          continue;
+        }
+        logged.add(segment.origin(), segment.counters());
+        if (request.sourceId() == officeId) {
+          sealed.add(segment.origin(), segment.counters());
+        }
+        position += LogEntry.OVERHEAD_BYTES + segment.getPayloadBytes();
+        LanePosition start = ends.getOrDefault(segment.getLane(), LanePosition.START);
+        LanePosition end =
+            new LanePosition(
+                position,
+                start.rowTotal() + segment.rowCount(),
+                start.byteTotal() + segment.getPayloadBytes());
+        ends.put(segment.getLane(), end);
+        entries.add(new LogEntry(segment, request.sourceId(), end));
+      }
+    }
+    if (!entries.isEmpty()) {
+      long startNanos = System.nanoTime();
+      insertEntries(connection, entries, sealed.build());
+      pacer.recordWork(startNanos);
+      applied.add(sealed.build());
+      log.publish(entries, logged.build());
+    }
+  }
+
+  private static void insertEntries(Connection connection, List<LogEntry> entries, Knowledge sealed)
+      throws SQLException {
+    BinaryArray positions = new BinaryArray(WireType.INT8, entries.size());
+    BinaryArray rowTotals = new BinaryArray(WireType.INT8, entries.size());
+    BinaryArray byteTotals = new BinaryArray(WireType.INT8, entries.size());
+    BinaryArray parcelIds = new BinaryArray(WireType.INT8, entries.size());
+    BinaryArray lanes = new BinaryArray(WireType.INT4, entries.size());
+    BinaryArray sources = new BinaryArray(WireType.INT4, entries.size());
+    BinaryArray encoded = new BinaryArray(WireType.BYTEA, entries.size());
+    for (LogEntry entry : entries) {
+      Segment segment = entry.segment();
+      positions.addNumber(entry.end().position());
+      rowTotals.addNumber(entry.end().rowTotal());
+      byteTotals.addNumber(entry.end().byteTotal());
+      if (segment.parcel() == null) {
+        parcelIds.addBytes(null);
+      } else {
+        parcelIds.addNumber(segment.parcel().id());
+      }
+      lanes.addNumber(segment.getLane());
+      sources.addNumber(entry.sourceId());
+      Encoder output = new Encoder(segment.block().length + 64);
+      segment.encode(output);
+      encoded.addBytes(output.toByteArray());
+    }
+    Sql.update(
+        connection,
+        APPEND,
+        sealed.isEmpty() ? null : KnowledgeStore.encode(sealed),
+        positions,
+        rowTotals,
+        byteTotals,
+        parcelIds,
+        lanes,
+        sources,
+        encoded);
+  }
+}

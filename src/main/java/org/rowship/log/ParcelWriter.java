@@ -1,0 +1,79 @@
+package org.rowship.log;
+
+import com.google.common.primitives.Ints;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.rowship.core.segment.Parcel;
+import org.rowship.core.shipping.Message.Part;
+
+/** Stores a sequence of blocks, each after its length, as the parts of a new parcel. */
+public final class ParcelWriter {
+  private static final int MAX_QUEUED_PART_COUNT = 32;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final LogWriter writer;
+  private final int officeId;
+  private final long parcelId = RANDOM.nextLong();
+  private final Deque<CompletableFuture<Void>> queuedParts = new ArrayDeque<>();
+  private final byte[] part = new byte[Parcel.PART_BYTES];
+  private int partSize;
+  private int partCount;
+  private long byteCount;
+
+  public ParcelWriter(LogWriter writer, int officeId) {
+    this.writer = writer;
+    this.officeId = officeId;
+  }
+
+  public void writeBlock(byte[] block) throws InterruptedException {
+    writeBytes(Ints.toByteArray(block.length));
+    writeBytes(block);
+  }
+
+  /** Returns once all parts are durable. */
+  public Parcel finish() throws InterruptedException {
+    if (partSize > 0) {
+      queuePart();
+    }
+    awaitQueuedParts(0);
+    return new Parcel(parcelId, partCount, byteCount);
+  }
+
+  private void writeBytes(byte[] bytes) throws InterruptedException {
+    for (int offset = 0; offset < bytes.length; ) {
+      int length = Math.min(bytes.length - offset, part.length - partSize);
+      System.arraycopy(bytes, offset, part, partSize, length);
+      offset += length;
+      partSize += length;
+      if (partSize == part.length) {
+        queuePart();
+        awaitQueuedParts(MAX_QUEUED_PART_COUNT);
+      }
+    }
+    byteCount += bytes.length;
+  }
+
+  private void queuePart() {
+    queuedParts.add(
+        writer.append(
+            officeId,
+            List.of(new Part(parcelId, partCount++, Arrays.copyOf(part, partSize))),
+            List.of()));
+    partSize = 0;
+  }
+
+  private void awaitQueuedParts(int maxCount) throws InterruptedException {
+    while (queuedParts.size() > maxCount) {
+      try {
+        queuedParts.remove().get();
+      } catch (ExecutionException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package org.rowship.ship;
+
+import java.time.Instant;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.knowledge.Knowledge;
+
+/** What is known about one neighbor across its links. */
+final class Peer {
+  final LongAdder sentRows = new LongAdder();
+  final LongAdder sentBytes = new LongAdder();
+  final LongAdder receivedRows = new LongAdder();
+  final LongAdder receivedBytes = new LongAdder();
+
+  volatile @Nullable PeerSession session;
+  volatile @Nullable Instant lastContact;
+  volatile @Nullable String lastError;
+  volatile @Nullable Instant oldestUnshippedAt;
+
+  /** What the peer had logged when it first stated that it has rows. */
+  volatile @Nullable Knowledge firstKnowledge;
+
+  /** What the peer has applied, by its last report. */
+  volatile Knowledge applied = Knowledge.EMPTY;
+}

@@ -1,0 +1,283 @@
+package org.rowship.ship;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rowship.catalog.Table;
+import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.shipping.MessageCodec;
+import org.rowship.link.Link;
+import org.rowship.link.LinkListener;
+import org.rowship.task.Signal;
+
+/**
+ * The replication protocol on one link, run by one thread. Both sides send {@link Message.Hello},
+ * and then ship what the other lacks. Nothing outlives the link but the peer's mark.
+ */
+final class PeerSession implements LinkListener {
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
+  private static final int MAX_INBOX_BYTES = 48 << 20;
+  private static final int MAX_ROUTED_EXTRA_BYTES = 4 << 20;
+
+  /** A state transfer handles a row about this many times more slowly than replay does a change. */
+  private static final int STATE_COST_FACTOR = 4;
+
+  private static final long MIN_DEEP_BACKLOG_ROWS = 5_000_000;
+
+  private record Checkpoint(Mark mark, long frameCount) {}
+
+  private final LocalOffice local;
+  private final Link link;
+  private final Peer peer;
+  private final BooleanSupplier isChild;
+  private final Consumer<Message.Routed> router;
+  private final FrameWriter frames;
+  private final Signal signal = new Signal();
+  private final Queue<byte[]> inbox = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
+  private final AtomicLong inboxBytes = new AtomicLong();
+  private final CountDownLatch ended = new CountDownLatch(1);
+  private volatile boolean isClosed;
+
+  private @Nullable Shipper shipper;
+  private boolean peerHasRows;
+  private long receivedFrameCount;
+  private @Nullable Checkpoint checkpoint;
+  private long reportAtNanos = System.nanoTime();
+
+  PeerSession(
+      LocalOffice local,
+      Link link,
+      Peer peer,
+      BooleanSupplier isChild,
+      Consumer<Message.Routed> router) {
+    this.local = local;
+    this.link = link;
+    this.peer = peer;
+    this.isChild = isChild;
+    this.router = router;
+    frames = new FrameWriter(link, peer);
+  }
+
+  boolean isOpen() {
+    return !isClosed;
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    if (inboxBytes.addAndGet(frame.length) > MAX_INBOX_BYTES) {
+      throw new LinkException(
+          "the peer has sent more than " + MAX_INBOX_BYTES + " unacknowledged bytes");
+    }
+    inbox.add(frame);
+    signal.notifyWaiter();
+  }
+
+  @Override
+  public void onClose(String reason) {
+    peer.lastError = reason;
+    isClosed = true;
+    signal.notifyWaiter();
+  }
+
+  void sendRouted(Message.Routed message) {
+    runInSession(
+        () -> {
+          if (frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
+            frames.write(message);
+          }
+        });
+  }
+
+  /**
+   * Runs until the link closes. What the previous link delivered is in the log before the hello.
+   */
+  void run(@Nullable PeerSession previous)
+      throws SQLException, InterruptedException, ExecutionException {
+    try {
+      if (previous != null) {
+        previous.ended.await();
+      }
+      local.writer().append(link.getPeerId(), List.of(), List.of()).get();
+      local.log().subscribe(signal);
+      exchangeMessages();
+    } catch (LinkException | MalformedDataException e) {
+      link.close(String.valueOf(e.getMessage()));
+    } finally {
+      isClosed = true;
+      local.log().unsubscribe(signal);
+      ended.countDown();
+    }
+  }
+
+  private void exchangeMessages() throws SQLException, InterruptedException {
+    Message.Hello hello =
+        new Message.Hello(
+            local.origin(),
+            local.applied().hasRows(),
+            local.catalogs().get().observesEachChange(),
+            local.log().getLogged(),
+            local.log().getStore().readPartCounts(ChangeId.getOfficeId(local.origin())));
+    frames.write(hello);
+    frames.flush();
+    Receiver receiver = new Receiver(local, link.getPeerId(), hello.partCounts());
+    ProgressReporter reporter = new ProgressReporter(local, hello);
+    try {
+      while (!isClosed) {
+        for (byte[] frame = inbox.poll(); frame != null; frame = inbox.poll()) {
+          handleFrame(frame, receiver);
+        }
+        for (Runnable action = actions.poll(); action != null; action = actions.poll()) {
+          action.run();
+        }
+        if (shipper != null) {
+          report(shipper, reporter);
+          shipper.ship(peerHasRows);
+          updateMark(shipper);
+        }
+        frames.flush();
+        signal.await(REPORT_INTERVAL);
+      }
+    } finally {
+      receiver.close();
+    }
+  }
+
+  private void handleFrame(byte[] frame, Receiver receiver) {
+    List<Message> messages = MessageCodec.decodeFrame(frame);
+    peer.lastContact = Instant.now();
+    peer.receivedBytes.add(frame.length);
+    for (Message message : messages) {
+      if (shipper == null && message instanceof Message.Hello hello) {
+        shipper = startShipper(hello);
+      } else if (shipper == null || message instanceof Message.Hello) {
+        throw new LinkException("expected exactly one hello, as the first message");
+      } else {
+        handleMessage(message, shipper);
+      }
+    }
+    if (messages.get(0) instanceof Message.Acknowledgement) {
+      inboxBytes.addAndGet(-frame.length);
+      return;
+    }
+    long frameCount = ++receivedFrameCount;
+    int byteCount = frame.length;
+    receiver
+        .appendFrame(messages)
+        .thenRun(
+            () -> {
+              inboxBytes.addAndGet(-byteCount);
+              frames.acknowledge(frameCount);
+            });
+  }
+
+  private Shipper startShipper(Message.Hello hello) {
+    if (ChangeId.getOfficeId(hello.origin()) != link.getPeerId()) {
+      throw new LinkException(
+          "the certificate is for office "
+              + link.getPeerId()
+              + ", but the database belongs to office "
+              + ChangeId.getOfficeId(hello.origin()));
+    }
+    Mark resumePoint = local.marks().get(link.getPeerId()).getResumePoint(hello.logged());
+    local.marks().set(link.getPeerId(), resumePoint);
+    Shipper started = new Shipper(local.log(), frames, peer, resumePoint, hello.partCounts());
+    long backlogRowCount =
+        Math.min(
+            resumePoint.getBacklog(local.log().getLaneEnds()).rowTotal(),
+            local.applied().get().subtract(hello.logged()).getCount());
+    if (!hello.observesEachChange()
+        && backlogRowCount > MIN_DEEP_BACKLOG_ROWS
+        && backlogRowCount
+            > STATE_COST_FACTOR
+                * local.catalogs().get().getTables().stream()
+                    .mapToLong(Table::estimatedRowCount)
+                    .sum()) {
+      started.withhold(local.applied().get());
+    }
+    peer.applied = Knowledge.EMPTY;
+    recordHasRows(hello.hasRows(), started);
+    return started;
+  }
+
+  private void handleMessage(Message message, Shipper shipper) {
+    if (message instanceof Message.Acknowledgement acknowledgement) {
+      frames.getWindow().recordAcknowledgement(acknowledgement.frameCount(), System.nanoTime());
+    } else if (message instanceof Message.SegmentData data) {
+      shipper.recordReceived(data.segment());
+      peer.receivedRows.add(data.segment().rowCount());
+    } else if (message instanceof Message.Progress progress) {
+      shipper.recordStated(progress.logged());
+      peer.applied = peer.applied.union(progress.applied());
+      recordHasRows(progress.hasRows(), shipper);
+    } else if (message instanceof Message.StateOffer offer) {
+      if (local.stateReceiver().acceptOffer(link.getPeerId(), offer.withheld())) {
+        frames.write(new Message.StateRequest(local.applied().get()));
+      }
+    } else if (message instanceof Message.StateRequest request) {
+      local
+          .stateSender()
+          .prepareState(
+              link.getPeerId(),
+              request.applied(),
+              header -> runInSession(() -> shipper.startState(header)));
+    } else if (message instanceof Message.Routed routed) {
+      router.accept(routed);
+    }
+  }
+
+  private void recordHasRows(boolean hasRows, Shipper shipper) {
+    peerHasRows = hasRows;
+    if (hasRows && peer.firstKnowledge == null) {
+      peer.firstKnowledge = shipper.getMark().knowledge();
+    }
+  }
+
+  private void report(Shipper shipper, ProgressReporter reporter) {
+    if (System.nanoTime() - reportAtNanos < 0 || !frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
+      return;
+    }
+    // On a slow link, there is one report for each round trip.
+    reportAtNanos =
+        System.nanoTime()
+            + Math.max(REPORT_INTERVAL.toNanos(), frames.getWindow().getLastRoundTripNanos());
+    Message.Progress progress = reporter.createReport(isChild.getAsBoolean());
+    if (progress != null) {
+      frames.write(progress);
+    }
+    Knowledge withheld = shipper.getWithheld();
+    if (local.applied().hasRows() && !withheld.isEmpty()) {
+      frames.write(new Message.StateOffer(withheld));
+    }
+  }
+
+  private void updateMark(Shipper shipper) {
+    if (checkpoint == null) {
+      checkpoint = new Checkpoint(shipper.getMark(), frames.getWindow().getSentFrameCount());
+    }
+    if (checkpoint.frameCount() <= frames.getWindow().getAcknowledgedFrameCount()) {
+      local.marks().set(link.getPeerId(), checkpoint.mark());
+      checkpoint = null;
+    }
+  }
+
+  private void runInSession(Runnable action) {
+    if (!isClosed) {
+      actions.add(action);
+      signal.notifyWaiter();
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package org.rowship.ship;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.LanePosition;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.topology.Topology;
+import org.rowship.database.Sql;
+import org.rowship.link.Link;
+import org.rowship.link.LinkAcceptor;
+import org.rowship.link.LinkListener;
+import org.rowship.routing.TreeRouter;
+import org.rowship.task.TaskGroup;
+
+/** Runs a session on each open link, and reports on the neighbors. */
+public final class Peers implements LinkAcceptor {
+  private final int officeId;
+  private final LocalOffice local;
+  private final Supplier<Topology> topology;
+  private final TaskGroup tasks;
+  private final TreeRouter router;
+  private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+
+  public Peers(LocalOffice local, Supplier<Topology> topology, TaskGroup tasks) {
+    officeId = ChangeId.getOfficeId(local.origin());
+    this.local = local;
+    this.topology = topology;
+    this.tasks = tasks;
+    router = new TreeRouter(officeId, topology, this::forward);
+  }
+
+  public TreeRouter getRouter() {
+    return router;
+  }
+
+  @Override
+  public LinkListener onOpen(Link link) {
+    int peerId = link.getPeerId();
+    Peer peer = getPeer(peerId);
+    // The reference is cleared so that sessions do not form a chain that grows with each link.
+    AtomicReference<@Nullable PeerSession> previous = new AtomicReference<>(peer.session);
+    PeerSession session =
+        new PeerSession(
+            local, link, peer, () -> topology.get().getParentId(peerId) == officeId, router::route);
+    peer.session = session;
+    tasks.start("peer-" + peerId, () -> session.run(previous.getAndSet(null)));
+    return session;
+  }
+
+  /** Returns what the parent has applied, by its last report. */
+  public Knowledge getParentKnowledge() {
+    return getPeer(topology.get().getParentId(officeId)).applied;
+  }
+
+  /** Returns the neighbors whose first stated knowledge is not yet applied here. */
+  public List<Integer> getUnmergedNeighborIds() {
+    return topology.get().getNeighborIds(officeId).stream()
+        .filter(
+            peerId -> {
+              Knowledge first = getPeer(peerId).firstKnowledge;
+              return first == null || !local.applied().get().containsAll(first);
+            })
+        .toList();
+  }
+
+  /** {@code linkErrors} gives the reason why no link to a peer could be opened. */
+  public List<PeerStatus> getStatuses(IntFunction<@Nullable String> linkErrors) {
+    List<PeerStatus> statuses = new ArrayList<>();
+    for (int peerId : topology.get().getNeighborIds(officeId)) {
+      Peer peer = getPeer(peerId);
+      PeerSession session = peer.session;
+      LanePosition backlog = local.marks().get(peerId).getBacklog(local.log().getLaneEnds());
+      String linkError = linkErrors.apply(peerId);
+      statuses.add(
+          new PeerStatus(
+              peerId,
+              session != null && session.isOpen(),
+              peer.lastContact,
+              linkError != null ? linkError : peer.lastError,
+              backlog.rowTotal(),
+              backlog.byteTotal(),
+              backlog.rowTotal() == 0 ? null : peer.oldestUnshippedAt,
+              peer.sentRows.sum(),
+              peer.sentBytes.sum(),
+              peer.receivedRows.sum(),
+              peer.receivedBytes.sum(),
+              local.stateReceiver().getProgress(peerId)));
+    }
+    return statuses;
+  }
+
+  /** Looks up when the oldest entry beyond each neighbor's mark was logged. */
+  public void refreshBacklogAges(Connection connection) throws SQLException {
+    for (int peerId : topology.get().getNeighborIds(officeId)) {
+      Mark mark = local.marks().get(peerId);
+      int[] lanes =
+          local.log().getLaneEnds().keySet().stream().mapToInt(Integer::intValue).toArray();
+      long[] positions =
+          java.util.Arrays.stream(lanes)
+              .mapToLong(lane -> mark.getPosition(lane).position())
+              .toArray();
+      List<Instant> times =
+          Sql.query(
+              connection,
+              """
+          SELECT s.logged_at FROM unnest(?, ?) m (lane, position), LATERAL (
+            SELECT logged_at FROM rowship.segment WHERE lane = m.lane AND position > m.position ORDER BY position LIMIT 1) s
+          ORDER BY 1 LIMIT 1
+          """,
+              row -> row.getTimestamp(1).toInstant(),
+              lanes,
+              positions);
+      getPeer(peerId).oldestUnshippedAt = times.isEmpty() ? null : times.get(0);
+    }
+  }
+
+  private void forward(int peerId, Message.Routed message) {
+    PeerSession session = getPeer(peerId).session;
+    if (session != null) {
+      session.sendRouted(message);
+    }
+  }
+
+  private Peer getPeer(int peerId) {
+    return peers.computeIfAbsent(peerId, id -> new Peer());
+  }
+}

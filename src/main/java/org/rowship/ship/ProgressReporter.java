@@ -1,0 +1,36 @@
+package org.rowship.ship;
+
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.shipping.Message;
+
+/** Tells a peer how this office's knowledge has grown. It is silent while nothing changes. */
+final class ProgressReporter {
+  private final LocalOffice local;
+  private boolean reportedHasRows;
+  private Knowledge reportedLogged;
+  private Knowledge reportedApplied = Knowledge.EMPTY;
+
+  ProgressReporter(LocalOffice local, Message.Hello hello) {
+    this.local = local;
+    reportedHasRows = hello.hasRows();
+    reportedLogged = hello.logged();
+  }
+
+  /** Only a child needs the applied knowledge, to confirm version numbers. */
+  Message.@Nullable Progress createReport(boolean includesApplied) {
+    boolean hasRows = local.applied().hasRows();
+    Knowledge logged = local.log().getLogged();
+    Knowledge applied = includesApplied ? local.applied().get() : reportedApplied;
+    Message.Progress report =
+        new Message.Progress(
+            hasRows, logged.subtract(reportedLogged), applied.subtract(reportedApplied));
+    if (hasRows == reportedHasRows && report.logged().isEmpty() && report.applied().isEmpty()) {
+      return null;
+    }
+    reportedHasRows = hasRows;
+    reportedLogged = logged;
+    reportedApplied = applied;
+    return report;
+  }
+}

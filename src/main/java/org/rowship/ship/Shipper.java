@@ -1,0 +1,228 @@
+package org.rowship.ship;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.LanePosition;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.Parcel;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.segment.StateHeader;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.shipping.PeerKnowledge;
+import org.rowship.log.LaneCursor;
+import org.rowship.log.LogEntry;
+import org.rowship.log.SegmentLog;
+
+/**
+ * Sends one peer the segments that it lacks. A lane that is nearly current goes first and may
+ * exceed the window a little. Lanes with a backlog and a state transfer take turns within it.
+ */
+final class Shipper {
+  private static final int LIVE_LANE_BYTES = 16 << 10;
+  private static final int LIVE_EXTRA_WINDOW_BYTES = 128 << 10;
+  private static final int MIN_CONCATENATED_COUNT = 4;
+
+  /** The lane ID under which a state transfer takes its turn. */
+  private static final int STATE_TURN = 0;
+
+  private final SegmentLog log;
+  private final FrameWriter frames;
+  private final Peer peer;
+  private final PeerKnowledge peerKnowledge;
+  private final Mark resumePoint;
+  private final Map<Long, Integer> sentPartCounts;
+  private final TreeMap<Integer, LaneCursor> cursors = new TreeMap<>();
+
+  /** What will not be replayed besides the floor, because a state transfer is faster. */
+  private Knowledge withheld = Knowledge.EMPTY;
+
+  private @Nullable Knowledge checkedFloor;
+  private Set<Integer> pausedLanes = Set.of();
+  private @Nullable Parcel state;
+  private int lastTurn;
+
+  Shipper(
+      SegmentLog log,
+      FrameWriter frames,
+      Peer peer,
+      Mark resumePoint,
+      Map<Long, Integer> partCounts) {
+    this.log = log;
+    this.frames = frames;
+    this.peer = peer;
+    this.resumePoint = resumePoint;
+    peerKnowledge = new PeerKnowledge(resumePoint.knowledge());
+    sentPartCounts = new HashMap<>(partCounts);
+  }
+
+  void recordReceived(Segment segment) {
+    peerKnowledge.add(segment);
+  }
+
+  void recordStated(Knowledge logged) {
+    peerKnowledge.add(logged);
+    checkedFloor = null;
+  }
+
+  void withhold(Knowledge knowledge) {
+    withheld = knowledge;
+    checkedFloor = null;
+  }
+
+  /** Returns what the peer lacks and can get from this office only by a state transfer. */
+  Knowledge getWithheld() {
+    return log.getFloor().union(withheld).subtract(peerKnowledge.toKnowledge());
+  }
+
+  void startState(StateHeader header) {
+    frames.write(new Message.StateStart(header));
+    state = header.parcel();
+  }
+
+  /** Returns the mark that holds once the peer has acknowledged all that is written. */
+  Mark getMark() {
+    Map<Integer, LanePosition> positions = new HashMap<>(resumePoint.positions());
+    cursors.forEach((lane, cursor) -> positions.put(lane, cursor.getPosition()));
+    return new Mark(positions, peerKnowledge.toKnowledge());
+  }
+
+  /** Sends what the window allows. Without {@code replays}, that is only a state transfer. */
+  void ship(boolean replays) throws SQLException {
+    List<LaneCursor> backlogs = new ArrayList<>();
+    if (replays) {
+      log.getLaneEnds()
+          .keySet()
+          .forEach(
+              lane ->
+                  cursors.computeIfAbsent(
+                      lane, id -> new LaneCursor(log, id, resumePoint.getPosition(id))));
+      for (LaneCursor cursor : cursors.values()) {
+        while (peekUnsent(cursor) != null
+            && isLive(cursor)
+            && frames.hasRoom(LIVE_EXTRA_WINDOW_BYTES)) {
+          sendNext(cursor);
+        }
+        if (peekUnsent(cursor) != null) {
+          backlogs.add(cursor);
+        }
+      }
+    }
+    frames.flush();
+    while (frames.getWindow().hasRoomForBacklog() && (state != null || !backlogs.isEmpty())) {
+      takeTurn(backlogs);
+    }
+    frames.flush();
+  }
+
+  private void takeTurn(List<LaneCursor> backlogs) throws SQLException {
+    LaneCursor next =
+        backlogs.stream().filter(cursor -> cursor.getLane() > lastTurn).findFirst().orElse(null);
+    lastTurn = next == null ? STATE_TURN : next.getLane();
+    if (next != null) {
+      sendNext(next);
+      if (peekUnsent(next) == null) {
+        backlogs.remove(next);
+      }
+    } else if (state != null && !sendNextPart(state)) {
+      state = null;
+    }
+  }
+
+  private static boolean isLive(LaneCursor cursor) {
+    return cursor.getLaneEnd().byteTotal() - cursor.getPosition().byteTotal() <= LIVE_LANE_BYTES;
+  }
+
+  /** Skips what the peer has, and returns the next segment unless its lane waits for a state. */
+  private @Nullable Segment peekUnsent(LaneCursor cursor) throws SQLException {
+    for (LogEntry entry = cursor.peek();
+        entry != null && !isPaused(cursor.getLane());
+        entry = cursor.peek()) {
+      if (!peerKnowledge.covers(entry.segment())) {
+        return entry.segment();
+      }
+      cursor.advance();
+    }
+    return null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The floor is replaced whenever it grows.
+  private boolean isPaused(int lane) {
+    Knowledge floor = log.getFloor();
+    if (floor != checkedFloor) {
+      pausedLanes = peerKnowledge.getLanesBelowFloor(floor.union(withheld));
+      checkedFloor = floor;
+    }
+    return pausedLanes.contains(lane);
+  }
+
+  private void sendNext(LaneCursor cursor) throws SQLException {
+    Segment first = peekUnsent(cursor);
+    if (first == null || (first.parcel() != null && sendNextPart(first.parcel()))) {
+      return;
+    }
+    List<Segment> segments = takeSegments(cursor, first);
+    for (Segment segment :
+        segments.size() < MIN_CONCATENATED_COUNT
+            ? segments
+            : List.of(Segment.concatenate(segments))) {
+      frames.write(new Message.SegmentData(segment));
+      peerKnowledge.add(segment);
+      peer.sentRows.add(segment.rowCount());
+    }
+  }
+
+  /** Takes {@code first} and the small segments that follow it, which compress better as one. */
+  private List<Segment> takeSegments(LaneCursor cursor, Segment first) throws SQLException {
+    List<Segment> segments = new ArrayList<>(List.of(first));
+    cursor.advance();
+    long imageBytes = first.imageBytes();
+    long payloadBytes = first.getPayloadBytes();
+    long maxPayloadBytes = Math.max(Parcel.PART_BYTES, 2 * frames.getWindow().getLimitBytes());
+    for (Segment next = peekUnsent(cursor);
+        first.parcel() == null && next != null;
+        next = peekUnsent(cursor)) {
+      imageBytes += next.imageBytes();
+      payloadBytes += next.getPayloadBytes();
+      if (next.parcel() != null
+          || next.origin() != first.origin()
+          || imageBytes > BlockCodec.TARGET_BYTES
+          || payloadBytes > maxPayloadBytes) {
+        break;
+      }
+      segments.add(next);
+      cursor.advance();
+    }
+    return segments;
+  }
+
+  /** Returns false if the peer has been sent all parts. */
+  private boolean sendNextPart(Parcel parcel) throws SQLException {
+    int index = sentPartCounts.getOrDefault(parcel.id(), 0);
+    if (index >= parcel.partCount()) {
+      sentPartCounts.remove(parcel.id());
+      return false;
+    }
+    byte[] bytes =
+        log.getStore().readPart(parcel.id(), index).stream()
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new LinkException(
+                        "part "
+                            + index
+                            + " of parcel "
+                            + parcel.id()
+                            + " was deleted while it was being sent"));
+    frames.write(new Message.Part(parcel.id(), index, bytes));
+    sentPartCounts.put(parcel.id(), index + 1);
+    return true;
+  }
+}

@@ -1,0 +1,122 @@
+package org.rowship.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.rowship.catalog.Column;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowImage;
+import org.rowship.database.BinaryArray;
+import org.rowship.database.WireType;
+
+/**
+ * Passes a list of changes to a statement as the relation {@code u}, with one array parameter for
+ * each column. Its column {@code n} is the index in the list.
+ */
+public final class ChangeRelation {
+  /** The stamp's columns in the side tables, and in {@code u} after {@link #withStamp()}. */
+  public static final String STAMP =
+      "origin, counter, version, edited_at, token_epoch, token_holder";
+
+  private final List<Change> changes;
+  private final List<String> names = new ArrayList<>();
+  private final List<Object> parameters = new ArrayList<>();
+
+  public ChangeRelation(List<Change> changes) {
+    this.changes = changes;
+    BinaryArray indexes = addColumn("n", WireType.INT4);
+    for (int index = 0; index < changes.size(); index++) {
+      indexes.addNumber(index);
+    }
+  }
+
+  public ChangeRelation withNumber(String name, WireType type, ToLongFunction<Change> getter) {
+    BinaryArray array = addColumn(name, type);
+    for (Change change : changes) {
+      array.addNumber(getter.applyAsLong(change));
+    }
+    return this;
+  }
+
+  public ChangeRelation withBytes(String name, Function<Change, byte @Nullable []> getter) {
+    BinaryArray array = addColumn(name, WireType.BYTEA);
+    for (Change change : changes) {
+      array.addBytes(getter.apply(change));
+    }
+    return this;
+  }
+
+  /** Adds {@code table_id} and {@code key}, by which the side tables identify a row. */
+  public ChangeRelation withRowKey() {
+    return withNumber("table_id", WireType.INT4, change -> change.key().tableId())
+        .withBytes("key", change -> change.key().image());
+  }
+
+  public ChangeRelation withId() {
+    return withNumber("origin", WireType.INT8, change -> change.id().origin())
+        .withNumber("counter", WireType.INT8, change -> change.id().counter());
+  }
+
+  public ChangeRelation withStamp() {
+    return withId()
+        .withNumber("version", WireType.INT8, change -> change.stamp().version())
+        .withNumber("edited_at", WireType.TIMESTAMPTZ, change -> change.stamp().editedAtMicros())
+        .withNumber("token_epoch", WireType.INT8, change -> change.stamp().tokenEpoch())
+        .withNumber("token_holder", WireType.INT4, change -> change.stamp().tokenHolder());
+  }
+
+  public ChangeRelation withBase() {
+    return withNumber("base_origin", WireType.INT8, change -> change.base().origin())
+        .withNumber("base_counter", WireType.INT8, change -> change.base().counter());
+  }
+
+  /** Adds the key columns in their wire types, as {@code k0}, {@code k1} and so on. */
+  public ChangeRelation withKeyColumns(List<Column> columns) {
+    return withImage("k", columns, change -> change.key().image());
+  }
+
+  /** Adds the other columns as {@code v0}, {@code v1} and so on. They are null for a delete. */
+  public ChangeRelation withValueColumns(List<Column> columns) {
+    return withImage("v", columns, Change::values);
+  }
+
+  /** Returns the relation for a FROM clause. In a select list, unnest streams its rows. */
+  public String toSql() {
+    return "(SELECT unnest(?) AS " + String.join(", unnest(?) AS ", names) + ") u";
+  }
+
+  public Object[] getParameters() {
+    return parameters.toArray();
+  }
+
+  private ChangeRelation withImage(
+      String prefix, List<Column> columns, Function<Change, byte @Nullable []> getter) {
+    BinaryArray[] arrays = new BinaryArray[columns.size()];
+    for (int index = 0; index < arrays.length; index++) {
+      arrays[index] = addColumn(prefix + index, columns.get(index).wireType());
+    }
+    for (Change change : changes) {
+      byte[] image = getter.apply(change);
+      int offset = RowImage.FIRST_COLUMN_OFFSET;
+      for (BinaryArray array : arrays) {
+        if (image == null) {
+          array.addBytes(null);
+        } else {
+          array.addBytes(
+              image, offset + RowImage.COLUMN_HEADER_BYTES, RowImage.getLength(image, offset));
+          offset = RowImage.getNextOffset(image, offset);
+        }
+      }
+    }
+    return this;
+  }
+
+  private BinaryArray addColumn(String name, WireType type) {
+    BinaryArray array = new BinaryArray(type, changes.size());
+    names.add(name);
+    parameters.add(array);
+    return array;
+  }
+}

@@ -1,0 +1,203 @@
+package org.rowship.store;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.rowship.catalog.Column;
+import org.rowship.catalog.Shape;
+import org.rowship.core.change.Change;
+import org.rowship.database.Sql;
+import org.rowship.database.WireType;
+
+/**
+ * Set-based statements on one replicated table. Each takes changes of one shape with distinct keys.
+ * A write happens only if the stored row is the change's base, and returns the changes it skipped.
+ */
+public final class RowStore {
+  private static final String IS_BASE =
+      "t._origin = u.base_origin AND t._origin_counter = u.base_counter";
+
+  private final Connection connection;
+  private final Shape shape;
+  private final String keyMatch;
+
+  public RowStore(Connection connection, Shape shape) {
+    this.connection = connection;
+    this.shape = shape;
+    List<String> comparisons = new ArrayList<>();
+    for (Column column : shape.keyColumns()) {
+      comparisons.add(
+          "t." + column.getQuotedName() + " = " + column.fromWire("u.k" + comparisons.size()));
+    }
+    keyMatch = String.join(" AND ", comparisons);
+  }
+
+  /** Returns the stored rows with the keys of {@code changes}, and locks them if {@code lock}. */
+  public List<Change> readRows(List<Change> changes, boolean lock) throws SQLException {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    ChangeRelation relation = new ChangeRelation(changes).withKeyColumns(shape.keyColumns());
+    String sql =
+        "SELECT "
+            + StoredChanges.getRowRecord(shape)
+            + " FROM "
+            + relation.toSql()
+            + ", "
+            + shape.tableName()
+            + " t WHERE "
+            + keyMatch;
+    return Sql.query(
+        connection,
+        lock ? sql + " FOR NO KEY UPDATE OF t" : sql,
+        StoredChanges::readChange,
+        relation.getParameters());
+  }
+
+  public List<Change> updateRows(List<Change> changes, Function<Change, Arrival> arrivals)
+      throws SQLException {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    ChangeRelation relation = createRowRelation(changes, arrivals).withBase();
+    String assignments =
+        getAssignments().entrySet().stream()
+            .map(entry -> entry.getKey() + " = " + entry.getValue())
+            .collect(Collectors.joining(", "));
+    return findSkipped(
+        changes,
+        relation,
+        "WITH written AS (UPDATE "
+            + shape.tableName()
+            + " t SET "
+            + assignments
+            + " FROM "
+            + relation.toSql()
+            + " WHERE "
+            + keyMatch
+            + " AND "
+            + IS_BASE
+            + " RETURNING u.n) SELECT array_agg(n) FROM written");
+  }
+
+  /** Inserts the rows whose keys are free. The caller deals with tombstones. */
+  public List<Change> insertRows(List<Change> changes, Function<Change, Arrival> arrivals)
+      throws SQLException {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    ChangeRelation relation = createRowRelation(changes, arrivals);
+    Map<String, String> assignments = getAssignments();
+    List<String> keyNames = new ArrayList<>();
+    for (Column column : shape.keyColumns()) {
+      assignments.put(column.getQuotedName(), column.fromWire("u.k" + keyNames.size()));
+      keyNames.add(column.getQuotedName());
+    }
+    String sql =
+        "WITH written AS (INSERT INTO "
+            + shape.tableName()
+            + " ("
+            + String.join(", ", assignments.keySet())
+            + ") OVERRIDING SYSTEM VALUE SELECT "
+            + String.join(", ", assignments.values())
+            + " FROM "
+            + relation.toSql()
+            + " ON CONFLICT ("
+            + String.join(", ", keyNames)
+            + ") DO NOTHING RETURNING 1) SELECT count(*) FROM written";
+    if (Sql.queryOne(connection, sql, row -> row.getInt(1), relation.getParameters())
+        == changes.size()) {
+      return List.of();
+    }
+    // RETURNING cannot name the source row, so the rare partial insert is identified by a second
+    // scan.
+    ChangeRelation ids = new ChangeRelation(changes).withKeyColumns(shape.keyColumns()).withId();
+    return findSkipped(
+        changes,
+        ids,
+        "SELECT array_agg(u.n) FROM "
+            + ids.toSql()
+            + ", "
+            + shape.tableName()
+            + " t WHERE "
+            + keyMatch
+            + " AND t._origin = u.origin AND t._origin_counter = u.counter");
+  }
+
+  /** Deletes rows. The caller writes their tombstones. */
+  public List<Change> deleteRows(List<Change> changes) throws SQLException {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    ChangeRelation relation =
+        new ChangeRelation(changes).withKeyColumns(shape.keyColumns()).withBase();
+    return findSkipped(
+        changes,
+        relation,
+        "WITH written AS (DELETE FROM "
+            + shape.tableName()
+            + " t USING "
+            + relation.toSql()
+            + " WHERE "
+            + keyMatch
+            + " AND "
+            + IS_BASE
+            + " RETURNING u.n) SELECT array_agg(n) FROM written");
+  }
+
+  private ChangeRelation createRowRelation(
+      List<Change> changes, Function<Change, Arrival> arrivals) {
+    return new ChangeRelation(changes)
+        .withKeyColumns(shape.keyColumns())
+        .withValueColumns(shape.valueColumns())
+        .withStamp()
+        .withNumber("source", WireType.INT4, change -> arrivals.apply(change).sourceId())
+        .withNumber("position", WireType.INT8, change -> arrivals.apply(change).position());
+  }
+
+  /** Returns the expression for each column outside the key. */
+  private Map<String, String> getAssignments() {
+    Map<String, String> assignments = new LinkedHashMap<>();
+    for (Column column : shape.valueColumns()) {
+      assignments.put(column.getQuotedName(), column.fromWire("u.v" + assignments.size()));
+    }
+    assignments.put("_counter", "u.position");
+    assignments.put("_source", "u.source");
+    assignments.put("_origin", "u.origin");
+    assignments.put("_origin_counter", "u.counter");
+    assignments.put("_version", "u.version");
+    assignments.put("_edited_at", "u.edited_at");
+    assignments.put("_token_epoch", "u.token_epoch");
+    assignments.put("_token_holder", "u.token_holder");
+    return assignments;
+  }
+
+  /** Runs {@code sql}, which returns an array of indexes, and returns the other changes. */
+  private List<Change> findSkipped(List<Change> changes, ChangeRelation relation, String sql)
+      throws SQLException {
+    BitSet written = new BitSet(changes.size());
+    Sql.forEachRow(
+        connection,
+        sql,
+        row -> {
+          java.sql.Array indexes = row.getArray(1);
+          for (int index : indexes == null ? new Integer[0] : (Integer[]) indexes.getArray()) {
+            written.set(index);
+          }
+        },
+        relation.getParameters());
+    List<Change> skipped = new ArrayList<>();
+    for (int index = written.nextClearBit(0);
+        index < changes.size();
+        index = written.nextClearBit(index + 1)) {
+      skipped.add(changes.get(index));
+    }
+    return skipped;
+  }
+}

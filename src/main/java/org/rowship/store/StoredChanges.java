@@ -1,0 +1,78 @@
+package org.rowship.store;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Arrays;
+import org.rowship.catalog.Shape;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowImage;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.knowledge.ChangeId;
+
+/**
+ * Reads a stored row, tombstone or loser as a {@link Change}. Each is selected as one binary record
+ * with the columns of the outbox, and has no base.
+ */
+public final class StoredChanges {
+  public static final int COLUMN_COUNT = 12;
+
+  /** Selects {@code rowship.conflict_entry t}. */
+  public static final String LOSER_RECORD = getSideRecord("t.shape_id", "t.row_values");
+
+  private StoredChanges() {}
+
+  /** Selects a replicated table with the alias {@code t}. */
+  public static String getRowRecord(Shape shape) {
+    return "record_send(ROW(t._origin, t._origin_counter, t._version, t._edited_at, t._token_epoch::int8, t._token_holder::int4, %s, 0::int8, 0::int8, %s, %s, %s))"
+        .formatted(shape.tableId(), shape.id(), shape.getKeyImage("t"), shape.getValuesImage("t"));
+  }
+
+  /** Selects {@code rowship.tombstone t}. */
+  public static String getTombstoneRecord(Shape shape) {
+    return getSideRecord(String.valueOf(shape.id()), "NULL::bytea");
+  }
+
+  /** Decodes the first column of {@code row}. */
+  public static Change readChange(ResultSet row) throws SQLException {
+    return decodeRecord(row.getBytes(1));
+  }
+
+  public static Change decodeRecord(byte[] image) {
+    byte[][] columns = new byte[COLUMN_COUNT][];
+    int offset = RowImage.FIRST_COLUMN_OFFSET;
+    for (int index = 0; index < COLUMN_COUNT; index++) {
+      int nextOffset = RowImage.getNextOffset(image, offset);
+      if (RowImage.getLength(image, offset) >= 0) {
+        columns[index] =
+            Arrays.copyOfRange(image, offset + RowImage.COLUMN_HEADER_BYTES, nextOffset);
+      }
+      offset = nextOffset;
+    }
+    return decodeColumns(columns);
+  }
+
+  /** Takes the binary value of each column. Only the last, the row's values, may be null. */
+  public static Change decodeColumns(byte[][] columns) {
+    ChangeId id = new ChangeId(Longs.fromByteArray(columns[0]), Longs.fromByteArray(columns[1]));
+    Stamp stamp =
+        new Stamp(
+            id,
+            Longs.fromByteArray(columns[2]),
+            Longs.fromByteArray(columns[3]),
+            Ints.fromByteArray(columns[5]),
+            Longs.fromByteArray(columns[4]));
+    ChangeId base = new ChangeId(Longs.fromByteArray(columns[7]), Longs.fromByteArray(columns[8]));
+    RowKey key = new RowKey(Ints.fromByteArray(columns[6]), requireNonNull(columns[10]));
+    return new Change(key, Ints.fromByteArray(columns[9]), columns[11], stamp, base);
+  }
+
+  private static String getSideRecord(String shapeId, String values) {
+    return "record_send(ROW(t.origin, t.counter, t.version, t.edited_at, t.token_epoch, t.token_holder, t.table_id, 0::int8, 0::int8, %s, t.key, %s))"
+        .formatted(shapeId, values);
+  }
+}

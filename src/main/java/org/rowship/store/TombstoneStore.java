@@ -1,0 +1,81 @@
+package org.rowship.store;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.catalog.Shape;
+import org.rowship.core.change.Change;
+import org.rowship.database.Sql;
+
+/** Set-based statements on {@code rowship.tombstone}, for the keys of changes of one table. */
+public final class TombstoneStore {
+  private static final String KEY_MATCH = " WHERE t.table_id = u.table_id AND t.key = u.key";
+
+  private final Connection connection;
+  private final Shape shape;
+
+  public TombstoneStore(Connection connection, Shape shape) {
+    this.connection = connection;
+    this.shape = shape;
+  }
+
+  public List<Change> readTombstones(List<Change> changes) throws SQLException {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    ChangeRelation relation = new ChangeRelation(changes).withRowKey();
+    return Sql.query(
+        connection,
+        "SELECT "
+            + StoredChanges.getTombstoneRecord(shape)
+            + " FROM "
+            + relation.toSql()
+            + ", rowship.tombstone t"
+            + KEY_MATCH
+            + " AND t.placeholder_counter IS NULL",
+        StoredChanges::readChange,
+        relation.getParameters());
+  }
+
+  /** Locks each key's entry, and creates a placeholder where there is none. */
+  public void lockKeys(List<Change> changes) throws SQLException {
+    ChangeRelation relation = new ChangeRelation(changes).withRowKey();
+    update(
+        changes,
+        relation,
+        "INSERT INTO rowship.tombstone (table_id, key, placeholder_counter) SELECT table_id, key, 0 FROM "
+            + relation.toSql()
+            + " ON CONFLICT (table_id, key) DO UPDATE SET placeholder_counter = 0 WHERE false");
+  }
+
+  public void writeTombstones(List<Change> changes) throws SQLException {
+    ChangeRelation relation = new ChangeRelation(changes).withRowKey().withStamp();
+    update(
+        changes,
+        relation,
+        "INSERT INTO rowship.tombstone (table_id, key, "
+            + ChangeRelation.STAMP
+            + ") SELECT table_id, key, "
+            + ChangeRelation.STAMP
+            + " FROM "
+            + relation.toSql()
+            + " ON CONFLICT (table_id, key) DO UPDATE SET (placeholder_counter, "
+            + ChangeRelation.STAMP
+            + ") = (NULL, excluded."
+            + ChangeRelation.STAMP.replace(", ", ", excluded.")
+            + ")");
+  }
+
+  public void deleteTombstones(List<Change> changes) throws SQLException {
+    ChangeRelation relation = new ChangeRelation(changes).withRowKey();
+    update(
+        changes, relation, "DELETE FROM rowship.tombstone t USING " + relation.toSql() + KEY_MATCH);
+  }
+
+  private void update(List<Change> changes, ChangeRelation relation, String sql)
+      throws SQLException {
+    if (!changes.isEmpty()) {
+      Sql.update(connection, sql, relation.getParameters());
+    }
+  }
+}

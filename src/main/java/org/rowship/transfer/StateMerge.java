@@ -1,0 +1,162 @@
+package org.rowship.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.rowship.apply.ApplyJob;
+import org.rowship.apply.ApplyTransaction;
+import org.rowship.apply.FastPath;
+import org.rowship.apply.SlowPath;
+import org.rowship.catalog.Shape;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.conflict.RowHeads;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.StateHeader;
+import org.rowship.database.Sql;
+import org.rowship.log.KnowledgeStore;
+import org.rowship.log.ParcelReader;
+import org.rowship.log.SegmentLog;
+import org.rowship.store.Arrival;
+import org.rowship.store.ConflictStore;
+
+/** Merges a received state into the tables, in one transaction and in bounded memory. */
+final class StateMerge implements ApplyJob {
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int OMITTED_PAGE_SIZE = 1000;
+
+  private final StateHeader header;
+  private final SegmentLog log;
+  private final Arrival arrival;
+  private final boolean isFirstCopy;
+  private Knowledge floorAddition = Knowledge.EMPTY;
+  private volatile long mergedRowCount;
+
+  StateMerge(StateHeader header, int peerId, SegmentLog log, boolean isFirstCopy) {
+    this.header = header;
+    this.log = log;
+    this.isFirstCopy = isFirstCopy;
+    arrival = new Arrival(peerId, 0);
+  }
+
+  long getMergedRowCount() {
+    return mergedRowCount;
+  }
+
+  /** Returns what the committed merge added to the floor. */
+  Knowledge getFloorAddition() {
+    return floorAddition;
+  }
+
+  @Override
+  public Knowledge getKnowledge() {
+    return header.covered();
+  }
+
+  @Override
+  public Arrival getArrival(Change change) {
+    return arrival;
+  }
+
+  @Override
+  public void apply(ApplyTransaction transaction) throws SQLException {
+    Connection connection = transaction.getConnection();
+    List<Change> chunk = new ArrayList<>();
+    long chunkBytes = 0;
+    long rowCount = 0;
+    for (ParcelReader reader = new ParcelReader(log.getStore(), header.parcel());
+        reader.hasNextBlock(); ) {
+      for (Change change : reader.readBlock()) {
+        if (chunkBytes > CHUNK_BYTES && !change.key().equals(chunk.get(chunk.size() - 1).key())) {
+          mergeChunk(transaction, chunk);
+          mergedRowCount = rowCount;
+          chunk.clear();
+          chunkBytes = 0;
+        }
+        chunk.add(change);
+        chunkBytes += change.getByteCount();
+        rowCount++;
+      }
+    }
+    mergeChunk(transaction, chunk);
+    mergeOmittedRows(transaction);
+    floorAddition = header.covered().subtract(log.getLogged());
+    KnowledgeStore.FLOOR.append(connection, floorAddition);
+    Sql.update(connection, "DELETE FROM rowship.part WHERE parcel_id = ?", header.parcel().id());
+    // The log cannot replay this transaction, so its commit is flushed.
+    Sql.execute(
+        connection,
+        "UPDATE rowship.local_state SET has_rows = true WHERE NOT has_rows; SET LOCAL synchronous_commit = on");
+  }
+
+  private void mergeChunk(ApplyTransaction transaction, List<Change> chunk) throws SQLException {
+    Map<RowKey, List<Change>> rows = new LinkedHashMap<>(chunk.size() * 2);
+    List<Change> superseded = new ArrayList<>();
+    for (Change change : chunk) {
+      (StateRole.of(change) == StateRole.SUPERSEDED_LOSER
+              ? superseded
+              : rows.computeIfAbsent(change.key(), key -> new ArrayList<>(1)))
+          .add(change);
+    }
+    List<Change> inserts = new ArrayList<>();
+    List<Change> merges = new ArrayList<>();
+    rows.values()
+        .forEach(row -> (isFirstCopy && row.size() == 1 ? inserts : merges).add(row.get(0)));
+    merges.addAll(FastPath.writeChanges(transaction, inserts));
+    SlowPath.mergeRows(
+        transaction,
+        merges,
+        (key, heads, isKnown) ->
+            heads.mergeState(
+                toHeads(requireNonNull(rows.get(key))), header.covered()::contains, isKnown));
+    for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(superseded).entrySet()) {
+      new ConflictStore(transaction.getConnection())
+          .insertEntries(group.getKey(), group.getValue(), false, true);
+    }
+  }
+
+  private static RowHeads toHeads(List<Change> row) {
+    List<Change> heads = new ArrayList<>();
+    Map<ChangeId, Long> missingBases = new HashMap<>();
+    for (Change change : row) {
+      if (StateRole.of(change) == StateRole.HEAD) {
+        heads.add(change);
+      } else {
+        missingBases.put(change.id(), change.stamp().version());
+      }
+    }
+    return new RowHeads(heads, missingBases);
+  }
+
+  /** A missing base that the state covers is left only on rows that the state did not contain. */
+  private void mergeOmittedRows(ApplyTransaction transaction) throws SQLException {
+    Map<RowKey, Change> page = new HashMap<>();
+    SlowPath.Merger merger =
+        (key, heads, isKnown) -> heads.mergeOmittedState(header.covered()::contains);
+    Sql.forEachRow(
+        transaction.getConnection(),
+        "SELECT table_id, key, origin, counter FROM rowship.missing_base",
+        row -> {
+          ChangeId id = new ChangeId(row.getLong(3), row.getLong(4));
+          if (header.covered().contains(id)) {
+            RowKey key = new RowKey(row.getInt(1), row.getBytes(2));
+            page.put(
+                key,
+                ConflictStore.createMissingBase(
+                    key, transaction.getCatalog().getTable(key.tableId()).shape().id(), id, 0));
+          }
+          if (page.size() == OMITTED_PAGE_SIZE) {
+            SlowPath.mergeRows(transaction, List.copyOf(page.values()), merger);
+            page.clear();
+          }
+        });
+    SlowPath.mergeRows(transaction, List.copyOf(page.values()), merger);
+  }
+}

@@ -1,0 +1,34 @@
+package org.rowship.transfer;
+
+import org.rowship.core.change.Change;
+import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.knowledge.ChangeId;
+
+/**
+ * What a change in a state transfer stands for. Such a change has no base, so that field carries
+ * the role. The heads and missing bases of one row are consecutive.
+ */
+enum StateRole {
+  HEAD(0),
+  MISSING_BASE(1),
+  SUPERSEDED_LOSER(2);
+
+  private final ChangeId tag;
+
+  StateRole(int number) {
+    tag = new ChangeId(0, number);
+  }
+
+  static StateRole of(Change change) {
+    for (StateRole role : values()) {
+      if (role.tag.equals(change.base())) {
+        return role;
+      }
+    }
+    throw new MalformedDataException("a state transfer has the unknown role " + change.base());
+  }
+
+  Change assignTo(Change change) {
+    return change.withBase(tag);
+  }
+}

@@ -1,0 +1,114 @@
+package org.rowship.transfer;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.Encoder;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.StateHeader;
+import org.rowship.database.Database;
+import org.rowship.database.Sql;
+import org.rowship.log.LogWriter;
+import org.rowship.log.Marks;
+import org.rowship.log.ParcelWriter;
+import org.rowship.task.TaskGroup;
+
+/**
+ * Builds the states that peers request, and keeps each until it is merged, so a transfer can
+ * resume.
+ */
+public final class StateSender {
+  private final int officeId;
+  private final Database database;
+  private final LogWriter writer;
+  private final TaskGroup tasks;
+  private final Map<Integer, Lock> locksByPeer = new ConcurrentHashMap<>();
+
+  public StateSender(int officeId, Database database, LogWriter writer, TaskGroup tasks) {
+    this.officeId = officeId;
+    this.database = database;
+    this.writer = writer;
+    this.tasks = tasks;
+  }
+
+  /** Passes to {@code consumer}, on another thread, a state for a peer that has {@code applied}. */
+  public void prepareState(int peerId, Knowledge applied, Consumer<StateHeader> consumer) {
+    tasks.start(
+        "state-builder-" + peerId,
+        () -> {
+          Lock lock = getLock(peerId);
+          lock.lockInterruptibly();
+          try (Connection connection = database.connect(tasks)) {
+            consumer.accept(findOrBuildState(connection, peerId, applied));
+          } finally {
+            lock.unlock();
+          }
+        });
+  }
+
+  /** Deletes the states that are merged, or whose receiver is no longer a neighbor. */
+  public void deleteFinishedStates(Connection connection, Marks marks, List<Integer> neighborIds)
+      throws SQLException {
+    for (int peerId :
+        Sql.query(connection, "SELECT peer_id FROM rowship.outgoing_state", row -> row.getInt(1))) {
+      Lock lock = getLock(peerId);
+      if (lock.tryLock()) {
+        try {
+          for (StateHeader header : readState(connection, peerId)) {
+            if (!neighborIds.contains(peerId)
+                || marks.get(peerId).knowledge().containsAll(header.covered())) {
+              deleteState(connection, peerId);
+            }
+          }
+        } finally {
+          lock.unlock();
+        }
+      }
+    }
+  }
+
+  private StateHeader findOrBuildState(Connection connection, int peerId, Knowledge applied)
+      throws SQLException, InterruptedException {
+    for (StateHeader header : readState(connection, peerId)) {
+      if (applied.containsAll(header.since()) && !applied.containsAll(header.covered())) {
+        return header;
+      }
+    }
+    deleteState(connection, peerId);
+    StateHeader header =
+        new StateBuilder(connection, new ParcelWriter(writer, officeId), applied).build();
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.outgoing_state VALUES (?, ?, ?)",
+        peerId,
+        header.parcel().id(),
+        header.encode(new Encoder()).toByteArray());
+    return header;
+  }
+
+  private Lock getLock(int peerId) {
+    return locksByPeer.computeIfAbsent(peerId, id -> new ReentrantLock());
+  }
+
+  private static List<StateHeader> readState(Connection connection, int peerId)
+      throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT header FROM rowship.outgoing_state WHERE peer_id = ?",
+        row -> StateHeader.decode(new Decoder(row.getBytes(1))),
+        peerId);
+  }
+
+  private static void deleteState(Connection connection, int peerId) throws SQLException {
+    Sql.update(
+        connection,
+        "WITH deleted AS (DELETE FROM rowship.outgoing_state WHERE peer_id = ? RETURNING parcel_id) DELETE FROM rowship.part WHERE parcel_id = (TABLE deleted)",
+        peerId);
+  }
+}

@@ -1,0 +1,52 @@
+-- The parts of capture that are the same for every table. Only the triggers call them.
+
+-- Writes the tombstone and the outbox row of a delete. The arguments describe the deleted row.
+CREATE FUNCTION rowship.capture_delete(
+  deleted_table_id int, deleted_shape_id int, key_image bytea, relation regclass,
+  old_origin bigint, old_counter bigint, old_version bigint, old_holder int, old_epoch bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  stamp rowship.tombstone;
+BEGIN
+  INSERT INTO rowship.tombstone AS t (origin, counter, version, edited_at, token_epoch, token_holder, table_id, key)
+  VALUES (rowship.get_origin(), nextval('rowship.change_counter'), old_version + 1, clock_timestamp(),
+    old_epoch, old_holder, deleted_table_id, key_image)
+  ON CONFLICT ON CONSTRAINT tombstone_pkey DO UPDATE SET
+    origin = excluded.origin, counter = excluded.counter, version = excluded.version, edited_at = excluded.edited_at,
+    token_epoch = excluded.token_epoch, token_holder = excluded.token_holder, placeholder_counter = NULL
+  -- A placeholder of this transaction that is newer than the deleted row belongs to a re-insert that
+  -- a trigger made before this delete was captured.
+  WHERE t.placeholder_counter IS NULL OR age(t.xmin) > 0
+    OR NOT rowship.is_own_uncommitted_row(t.xmin)
+    OR (old_origin = rowship.get_origin() AND t.placeholder_counter <= old_counter)
+  RETURNING t.* INTO stamp;
+  IF NOT FOUND THEN
+    RAISE triggered_data_change_violation USING
+      MESSAGE = format('a trigger re-inserted a row of %s while the statement that deleted it was running', relation),
+      HINT = 'Insert the row in a later statement, or from a deferred trigger.';
+  END IF;
+  ${append_to_outbox}
+END $$;
+
+-- Returns whether a visible row with this xmin was written by the current transaction.
+CREATE FUNCTION rowship.is_own_uncommitted_row(row_xmin xid) RETURNS boolean LANGUAGE sql
+RETURN pg_xact_status((pg_current_xact_id()::text::bigint - age(row_xmin))::text::xid8) = 'in progress';
+
+-- Corrects the stamp of a row whose key was deleted while the insert ran. No trigger fires for it.
+CREATE FUNCTION rowship.restamp_row(relation regclass, key_condition text, new_row anyelement) RETURNS void
+LANGUAGE plpgsql SET session_replication_role = replica AS $$
+DECLARE
+  row_count bigint;
+BEGIN
+  EXECUTE format('UPDATE %s t SET _version = ($1)._version, _token_holder = ($1)._token_holder,
+    _token_epoch = ($1)._token_epoch WHERE %s AND t._origin = ($1)._origin AND t._origin_counter = ($1)._origin_counter',
+    relation, key_condition) USING new_row;
+  GET DIAGNOSTICS row_count = ROW_COUNT;
+  IF row_count <> 1 THEN
+    RAISE triggered_data_change_violation USING
+      MESSAGE = format('a trigger changed a re-inserted row of %s while the statement that inserted it was running', relation),
+      HINT = 'Change the row in a later statement, or from a deferred trigger.';
+  END IF;
+END $$;
+
+REVOKE ALL ON FUNCTION rowship.capture_delete, rowship.is_own_uncommitted_row, rowship.restamp_row FROM PUBLIC;

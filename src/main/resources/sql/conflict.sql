@@ -1,0 +1,87 @@
+-- The conflict log as applications see it.
+
+-- A role sees the conflicts of a table only if it can read all of that table's rows and columns.
+-- The winner is read from the table, so it costs a lookup only in queries that select it.
+CREATE VIEW rowship.conflict_detail WITH (security_barrier) AS
+SELECT e.conflict_id, t.relation, e.row_key, e.losing_row, e.exact_values, e.kind, e.detected_at,
+  e.origin AS losing_origin, e.edited_at AS losing_edited_at,
+  d.origin AS deleting_origin, d.edited_at AS deleted_at,
+  CASE WHEN r.conflict_id IS NOT NULL THEN 'resolved' WHEN e.is_head THEN 'open' ELSE 'superseded' END AS state,
+  r.keep AS kept, r.resolved_at, r.resolved_by
+FROM rowship.conflict_entry e
+  JOIN rowship.replicated_table t USING (table_id)
+  JOIN pg_class c ON c.oid = t.relation
+  LEFT JOIN rowship.resolution r USING (conflict_id)
+  LEFT JOIN rowship.tombstone d ON d.table_id = e.table_id AND d.key = e.key AND d.placeholder_counter IS NULL
+WHERE e.is_reported AND c.relnamespace <> 'rowship'::regnamespace AND has_schema_privilege(c.relnamespace, 'USAGE')
+  AND has_table_privilege(t.relation, 'SELECT') AND NOT row_security_active(t.relation);
+
+CREATE VIEW rowship.conflict AS
+SELECT conflict_id, relation::text AS table_name, row_key, losing_row,
+  rowship.get_stamped_row(relation, row_key) - ${stamp_column_names}::text[] AS winning_row,
+  rowship.get_office_name(losing_origin >> 48) AS losing_office,
+  rowship.get_office_name(
+    coalesce(deleting_origin, (rowship.get_stamped_row(relation, row_key) ->> '_origin')::bigint) >> 48) AS winning_office,
+  losing_edited_at,
+  coalesce(deleted_at, (rowship.get_stamped_row(relation, row_key) ->> '_edited_at')::timestamptz) AS winning_edited_at,
+  kind, state, detected_at, kept, resolved_at, resolved_by
+FROM rowship.conflict_detail;
+GRANT SELECT ON rowship.conflict_detail, rowship.conflict TO PUBLIC;
+
+ALTER TABLE rowship.resolution ENABLE ROW LEVEL SECURITY;
+CREATE POLICY writers_resolve ON rowship.resolution FOR INSERT WITH CHECK (EXISTS (
+  SELECT FROM rowship.conflict_detail c
+  WHERE c.conflict_id = resolution.conflict_id AND has_table_privilege(c.relation, 'UPDATE')));
+GRANT INSERT (conflict_id, keep) ON rowship.resolution TO PUBLIC;
+
+-- Writes the given column values, as text, to the row with this key. Null deletes the row.
+CREATE FUNCTION rowship.write_row(relation regclass, key jsonb, row_values jsonb) RETURNS void
+LANGUAGE plpgsql SET DateStyle = 'ISO,MDY' SET IntervalStyle = postgres SET lc_monetary = 'C' AS $$
+DECLARE
+  key_condition text := rowship.get_key_condition(relation, key);
+  names text;
+  literals text;
+  assignments text;
+  row_count bigint;
+BEGIN
+  IF row_values IS NULL THEN
+    EXECUTE format('DELETE FROM %s t WHERE %s', relation, key_condition);
+    RETURN;
+  END IF;
+  SELECT string_agg(quote_ident(v.key), ', '), string_agg(quote_nullable(v.value), ', '),
+    string_agg(format('%I = %L', v.key, v.value), ', ') FILTER (WHERE NOT write_row.key ? v.key)
+  INTO names, literals, assignments
+  FROM jsonb_each_text(row_values) v
+    JOIN pg_attribute a ON a.attrelid = relation AND a.attname = v.key AND a.attgenerated = '';
+  EXECUTE format('UPDATE %s t SET %s WHERE %s', relation, coalesce(assignments, '_version = _version'), key_condition);
+  GET DIAGNOSTICS row_count = ROW_COUNT;
+  IF row_count = 0 THEN
+    EXECUTE format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)', relation, names, literals);
+  END IF;
+END $$;
+
+-- Marks a conflict as resolved. Keeping the loser writes it as a new edit, with the caller's privileges.
+CREATE FUNCTION rowship.resolve_conflict(conflict_id bigint, keep text) RETURNS void LANGUAGE plpgsql AS $$
+#variable_conflict use_variable
+DECLARE
+  conflict rowship.conflict_detail;
+BEGIN
+  IF keep IS NULL OR keep NOT IN ('winner', 'loser') THEN
+    RAISE invalid_parameter_value USING MESSAGE = format('keep is %L, expected ''winner'' or ''loser''', keep);
+  END IF;
+  SELECT * INTO conflict FROM rowship.conflict_detail c WHERE c.conflict_id = conflict_id;
+  IF NOT FOUND THEN
+    RAISE no_data_found USING MESSAGE = format('conflict %s does not exist, or you cannot read its table', conflict_id);
+  ELSIF conflict.kept = keep THEN
+    RETURN;
+  ELSIF conflict.kept IS NOT NULL THEN
+    RAISE object_not_in_prerequisite_state USING
+      MESSAGE = format('conflict %s was already resolved by keeping the %s', conflict_id, conflict.kept);
+  ELSIF NOT has_table_privilege(conflict.relation, 'UPDATE') THEN
+    RAISE insufficient_privilege USING MESSAGE = format('resolving conflict %s needs UPDATE on %s', conflict_id, conflict.relation);
+  END IF;
+  INSERT INTO rowship.resolution (conflict_id, keep) VALUES (conflict_id, keep);
+  IF keep = 'loser' THEN
+    PERFORM rowship.write_row(conflict.relation, conflict.row_key, conflict.losing_row || conflict.exact_values);
+  END IF;
+END $$;
