@@ -61,7 +61,9 @@ public final class Agent {
   private void logFailure(Throwable failure) {
     String cause = String.valueOf(failure.getMessage());
     if (!cause.equals(lastFailure)) {
-      boolean isFromDatabase = failure instanceof java.sql.SQLException || failure.getCause() instanceof java.sql.SQLException;
+      boolean isFromDatabase =
+          failure instanceof java.sql.SQLException
+              || failure.getCause() instanceof java.sql.SQLException;
       LOG.warn("replication stopped and will resume: {}", cause, isFromDatabase ? null : failure);
     }
     lastFailure = cause;

@@ -42,6 +42,7 @@ import org.rowship.transfer.StateReceiver;
 import org.rowship.transfer.StateSender;
 
 /** Loads an office's durable state, and connects capture, log, links and apply. */
+@SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 final class Engine implements Replication {
   private static final Duration REFRESH_INTERVAL = Duration.ofMillis(200);
   private static final Duration RETENTION_INTERVAL = Duration.ofSeconds(1);

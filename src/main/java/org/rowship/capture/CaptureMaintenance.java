@@ -11,6 +11,7 @@ import org.rowship.log.SegmentLog;
  * Frees what capture leaves behind: sealed outbox rows, placeholders and retained WAL. Outbox
  * tables are truncated in rotation, which an old snapshot does not prevent as it would a vacuum.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 public final class CaptureMaintenance {
   private static final int OUTBOX_COUNT = 3;
   private static final long ROTATION_BYTES = 1 << 20;

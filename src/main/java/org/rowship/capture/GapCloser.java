@@ -22,7 +22,9 @@ public final class GapCloser {
   private final LogWriter writer;
   private final Sealer sealer;
 
-  /** Each of these counters belongs to a transaction with an ID below {@link #laterTransactionId}. */
+  /**
+   * Each of these counters belongs to a transaction with an ID below {@link #laterTransactionId}.
+   */
   private CounterSet candidates = CounterSet.EMPTY;
 
   private String laterTransactionId = "";
@@ -44,12 +46,17 @@ public final class GapCloser {
     if (candidates.isEmpty()) {
       candidates = log.getLogged().getCounters(origin).getGaps();
       if (!candidates.isEmpty()) {
-        laterTransactionId = Sql.queryOne(connection, "SELECT pg_current_xact_id()::text", row -> row.getString(1));
+        laterTransactionId =
+            Sql.queryOne(connection, "SELECT pg_current_xact_id()::text", row -> row.getString(1));
       }
-    } else if (Sql.queryOne(connection, "SELECT pg_snapshot_xmin(pg_current_snapshot()) > ?::text::xid8", row -> row.getBoolean(1), laterTransactionId)) {
+    } else if (Sql.queryOne(
+        connection,
+        "SELECT pg_snapshot_xmin(pg_current_snapshot()) > ?::text::xid8",
+        row -> row.getBoolean(1),
+        laterTransactionId)) {
       CounterSet ended = candidates;
       candidates = CounterSet.EMPTY;
-      closing = sealer.writeMarker(connection).thenCompose(sealed -> closeUnsealed(ended));
+      closing = sealer.writeMarker(connection).thenCompose(unused -> closeUnsealed(ended));
     }
   }
 

@@ -24,6 +24,7 @@ import org.rowship.task.TaskGroup;
  * Moves committed outbox rows to the log, in commit order. The slot advances only at a marker, once
  * everything before it is durable; what the slot repeats after a crash is skipped by knowledge.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 public final class Sealer {
   private final SegmentLog log;
   private final SegmentAssembler assembler;

@@ -16,6 +16,7 @@ import org.rowship.log.ParcelWriter;
  * Packs committed transactions into segments, in bounded memory. Small transactions wait for the
  * log's next commit and share a segment. A transaction of more than one block becomes a parcel.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 final class SegmentAssembler {
   private static final int MAX_QUEUED_SEGMENT_COUNT = 32;
 

@@ -14,12 +14,16 @@ import org.rowship.database.Sql;
 import org.rowship.database.SqlTemplate;
 import org.rowship.log.KnowledgeStore;
 
-/** Creates the schema {@code rowship} in an office's database. A failed installation leaves nothing. */
+/**
+ * Creates the schema {@code rowship} in an office's database. A failed installation leaves nothing.
+ */
 public final class Installer {
   public static final int FORMAT_VERSION = 1;
 
-  private static final List<String> SCRIPTS = List.of("schema.sql", "identity.sql", "row_status.sql", "conflict.sql");
-  private static final List<String> INTERNAL_TABLES = List.of("rowship.office", "rowship.resolution");
+  private static final List<String> SCRIPTS =
+      List.of("schema.sql", "identity.sql", "row_status.sql", "conflict.sql");
+  private static final List<String> INTERNAL_TABLES =
+      List.of("rowship.office", "rowship.resolution");
 
   private Installer() {}
 
@@ -28,42 +32,69 @@ public final class Installer {
     void run(Connection connection, ChangeId seed) throws SQLException;
   }
 
-  /** Installs the head office of a new network. The rows in {@code tables} become the first copy. */
-  public static void initialize(Database database, Topology topology, List<TableConfig> tables) throws SQLException {
-    install(database, topology.getHead().id(), tables, (connection, seed) -> {
-      Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = true");
-      for (Office office : topology.offices()) {
-        Sql.update(connection, "INSERT INTO rowship.office (id, name, parent_id, address) VALUES (?, ?, ?, ?)",
-            office.id(), office.name(), office.parentId(), office.address());
-      }
-      KnowledgeStore.APPLIED.append(connection, Knowledge.of(seed));
-      KnowledgeStore.FLOOR.append(connection, Knowledge.of(seed));
-    });
+  /**
+   * Installs the head office of a new network. The rows in {@code tables} become the first copy.
+   */
+  public static void initialize(Database database, Topology topology, List<TableConfig> tables)
+      throws SQLException {
+    install(
+        database,
+        topology.getHead().id(),
+        tables,
+        (connection, seed) -> {
+          Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = true");
+          for (Office office : topology.offices()) {
+            Sql.update(
+                connection,
+                "INSERT INTO rowship.office (id, name, parent_id, address) VALUES (?, ?, ?, ?)",
+                office.id(),
+                office.name(),
+                office.parentId(),
+                office.address());
+          }
+          KnowledgeStore.APPLIED.append(connection, Knowledge.of(seed));
+          KnowledgeStore.FLOOR.append(connection, Knowledge.of(seed));
+        });
   }
 
   /** Installs a new or rebuilt office, whose agent then gets the rows from a neighbor. */
-  public static void join(Database database, int officeId, List<TableConfig> tables) throws SQLException {
-    install(database, officeId, tables, (connection, seed) -> {
-      for (Table table : CatalogReader.readCatalog(connection).getTables()) {
-        if (Sql.queryOne(connection, "SELECT EXISTS (TABLE " + table.name() + ")", row -> row.getBoolean(1))) {
-          throw new IllegalArgumentException("table " + table.name() + " is not empty");
-        }
-      }
-    });
+  public static void join(Database database, int officeId, List<TableConfig> tables)
+      throws SQLException {
+    install(
+        database,
+        officeId,
+        tables,
+        (connection, seed) -> {
+          for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+            if (Sql.queryOne(
+                connection,
+                "SELECT EXISTS (TABLE " + table.name() + ")",
+                row -> row.getBoolean(1))) {
+              throw new IllegalArgumentException("table " + table.name() + " is not empty");
+            }
+          }
+        });
   }
 
   /**
    * The slot must be newer than the publication and older than the first captured change, and
    * cannot be created in a transaction that has written. So there are three steps.
    */
-  private static void install(Database database, int officeId, List<TableConfig> tables, Step lastStep) throws SQLException {
+  private static void install(
+      Database database, int officeId, List<TableConfig> tables, Step lastStep)
+      throws SQLException {
     try (Connection connection = database.connect()) {
       removeIncompleteInstallation(connection);
       try {
         createSchema(connection, officeId);
         String slotName = ReplicationSlot.create(connection);
         connection.setAutoCommit(false);
-        Sql.update(connection, "INSERT INTO rowship.local_state VALUES (?, ?, false, ?)", FORMAT_VERSION, officeId, slotName);
+        Sql.update(
+            connection,
+            "INSERT INTO rowship.local_state VALUES (?, ?, false, ?)",
+            FORMAT_VERSION,
+            officeId,
+            slotName);
         ChangeId seed = drawChangeId(connection);
         for (String name : INTERNAL_TABLES) {
           TableInstaller.enableTable(connection, new TableConfig(name, false, null), seed);
@@ -85,11 +116,19 @@ public final class Installer {
   }
 
   private static ChangeId drawChangeId(Connection connection) throws SQLException {
-    return Sql.queryOne(connection, "SELECT rowship.get_origin(), nextval('rowship.change_counter')", row -> new ChangeId(row.getLong(1), row.getLong(2)));
+    return Sql.queryOne(
+        connection,
+        "SELECT rowship.get_origin(), nextval('rowship.change_counter')",
+        row -> new ChangeId(row.getLong(1), row.getLong(2)));
   }
 
   private static void createSchema(Connection connection, int officeId) throws SQLException {
-    Map<String, Object> variables = Map.of("office_id", officeId, "stamp_column_names", "'{" + String.join(",", StampColumns.NAMES) + "}'");
+    Map<String, Object> variables =
+        Map.of(
+            "office_id",
+            officeId,
+            "stamp_column_names",
+            "'{" + String.join(",", StampColumns.NAMES) + "}'");
     connection.setAutoCommit(false);
     for (String script : SCRIPTS) {
       Sql.execute(connection, SqlTemplate.render(script, variables));
@@ -100,12 +139,17 @@ public final class Installer {
   }
 
   private static void removeIncompleteInstallation(Connection connection) throws SQLException {
-    if (Sql.queryOne(connection, "SELECT to_regclass('rowship.local_state') IS NULL", row -> row.getBoolean(1))) {
+    if (Sql.queryOne(
+        connection,
+        "SELECT to_regclass('rowship.local_state') IS NULL",
+        row -> row.getBoolean(1))) {
       return;
     }
-    List<Integer> officeIds = Sql.query(connection, "SELECT office_id FROM rowship.local_state", row -> row.getInt(1));
+    List<Integer> officeIds =
+        Sql.query(connection, "SELECT office_id FROM rowship.local_state", row -> row.getInt(1));
     if (!officeIds.isEmpty()) {
-      throw new IllegalArgumentException("this database already belongs to the office with ID " + officeIds.get(0));
+      throw new IllegalArgumentException(
+          "this database already belongs to the office with ID " + officeIds.get(0));
     }
     ReplicationSlot.dropAll(connection);
     Sql.execute(connection, "DROP PUBLICATION rowship_outbox; DROP SCHEMA rowship CASCADE");

@@ -27,6 +27,7 @@ import org.rowship.task.Signal;
  * The replication protocol on one link, run by one thread. Both sides send {@link Message.Hello},
  * and then ship what the other lacks. Nothing outlives the link but the peer's mark.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 final class PeerSession implements LinkListener {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
   private static final int MAX_INBOX_BYTES = 48 << 20;
