@@ -13,15 +13,15 @@ enum StateRole {
   MISSING_BASE(1),
   SUPERSEDED_LOSER(2);
 
-  private final ChangeId tag;
+  private final int number;
 
   StateRole(int number) {
-    tag = new ChangeId(0, number);
+    this.number = number;
   }
 
   static StateRole of(Change change) {
     for (StateRole role : values()) {
-      if (role.tag.equals(change.base())) {
+      if (change.base().origin() == 0 && change.base().counter() == role.number) {
         return role;
       }
     }
@@ -29,6 +29,6 @@ enum StateRole {
   }
 
   Change assignTo(Change change) {
-    return change.withBase(tag);
+    return change.withBase(new ChangeId(0, number));
   }
 }
