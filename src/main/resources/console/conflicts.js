@@ -10,7 +10,7 @@ let loadCount = 0;
 let detailId = null;
 let stopRequested = false;
 
-const getFilter = () => ({ state: getElement("conflict-state").value, table: getElement("conflict-table").value || null });
+const getFilter = () => ({ state: getElement("conflict-state").value.toUpperCase(), table: getElement("conflict-table").value || null });
 const getCheckboxes = () => [...getElement("conflict-rows").querySelectorAll("input")];
 
 export function loadConflicts() {
@@ -25,7 +25,7 @@ export function loadConflicts() {
     getElement("conflict-select-page").checked = false;
     getElement("conflict-previous").disabled = pageCursors.length === 1;
     getElement("conflict-next").disabled = page.next_cursor === null;
-    getElement("bulk-actions").hidden = getFilter().state === "resolved";
+    getElement("bulk-actions").hidden = getFilter().state === "RESOLVED";
     await showDetail(page.conflicts[0]?.conflict_id ?? null);
   });
 }
@@ -80,7 +80,7 @@ async function resolveConflicts(keep, ids) {
   await reportErrors(MESSAGE_ID, async () => {
     let [resolvedCount, failedCount, firstError, after] = [0, 0, null, null];
     do {
-      const batch = await callApi("console/resolve", { keep, ids, filter, after });
+      const batch = await callApi("console/resolve", { keep: keep.toUpperCase(), ids, filter, after });
       resolvedCount += batch.resolved_count;
       failedCount += batch.failed_count;
       firstError ??= batch.first_error;
@@ -102,7 +102,7 @@ function resolveInBulk(keep) {
   const { state, table } = getFilter();
   const selectedIds = getCheckboxes().filter((checkbox) => checkbox.checked).map((checkbox) => checkbox.value);
   if (getElement("bulk-scope").value === "all") {
-    if (confirm(`Keep the ${keep} of every ${state} conflict in ${table ?? "all tables"}, at all offices?`)) resolveConflicts(keep, null);
+    if (confirm(`Keep the ${keep} of every ${state.toLowerCase()} conflict in ${table ?? "all tables"}, at all offices?`)) resolveConflicts(keep, null);
   } else if (selectedIds.length) {
     resolveConflicts(keep, selectedIds);
   } else {

@@ -115,7 +115,7 @@ function changeLink(action, confirmation) {
       office: selectedName,
       action,
       delay_ms: getElement("link-delay").valueAsNumber,
-      mbit_s: getElement("link-rate").valueAsNumber,
+      bandwidth_mbit: getElement("link-rate").valueAsNumber,
     });
     showMessage("link-message", confirmation);
   });

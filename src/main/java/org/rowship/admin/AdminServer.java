@@ -62,7 +62,7 @@ public final class AdminServer implements AutoCloseable {
       server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 0);
     } catch (BindException e) {
       throw new IOException(
-          "cannot listen on admin_listen %s: %s; is another agent running?"
+          "cannot listen on admin_listen %s: %s; another agent is already running, or another program has the port"
               .formatted(address, e.getMessage()),
           e);
     }
@@ -98,10 +98,6 @@ public final class AdminServer implements AutoCloseable {
   /** Sets why the session's endpoints are missing, or null while a session runs. */
   public void setUnavailableCause(@Nullable String cause) {
     unavailableCause = cause;
-  }
-
-  public @Nullable String getUnavailableCause() {
-    return unavailableCause;
   }
 
   public Credentials getCredentials() {

@@ -1,8 +1,13 @@
 package org.rowship.agent;
 
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.config.OfficeDirectory;
+import org.rowship.doctor.SettingChecks;
 import org.rowship.task.TaskGroup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,47 +18,54 @@ public final class Agent {
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
 
   private final OfficeDirectory directory;
-  private volatile @Nullable Session session;
-  private volatile @Nullable String lastFailure;
+  private @Nullable String lastFailure;
 
   public Agent(OfficeDirectory directory) {
     this.directory = directory;
   }
 
-  /** Returns the running session, or null while the agent is reconnecting to its database. */
-  public @Nullable Session getSession() {
-    return session;
-  }
-
-  /** Returns why the last session ended or could not start. */
-  public @Nullable String getLastFailure() {
-    return lastFailure;
-  }
-
   /** Blocks until the thread is interrupted or throws {@link FatalAgentException}. */
-  public void run() throws InterruptedException {
+  public void run() throws IOException, InterruptedException {
+    try (Operations operations = new Operations(directory)) {
+      runSessions(operations);
+    }
+  }
+
+  private void runSessions(Operations operations) throws InterruptedException {
     for (boolean isFirstSession = true; ; isFirstSession = false) {
-      Throwable failure = runSession();
+      Throwable failure = runSession(operations);
       if (failure instanceof FatalAgentException fatal) {
         throw fatal;
       } else if (isFirstSession && DatabaseClaim.isRefusal(failure)) {
         throw new FatalAgentException(String.valueOf(failure.getMessage()));
       }
       logFailure(failure);
+      operations
+          .getAdmin()
+          .setUnavailableCause("the agent has no database session: " + lastFailure);
       Thread.sleep(RETRY_DELAY.toMillis());
     }
   }
 
-  private Throwable runSession() throws InterruptedException {
+  private Throwable runSession(Operations operations) throws InterruptedException {
     try (TaskGroup tasks = new TaskGroup()) {
-      session = new Session(directory, tasks);
+      requireSafeSettings();
+      operations.attachSession(new Session(directory, operations.getAdmin(), tasks));
       return tasks.awaitFailure();
     } catch (InterruptedException e) {
       throw e;
     } catch (Exception e) {
       return e;
-    } finally {
-      session = null;
+    }
+  }
+
+  private void requireSafeSettings() throws SQLException {
+    try (Connection connection = directory.getDatabase().connect()) {
+      List<String> errors = SettingChecks.findErrors(connection);
+      if (!errors.isEmpty()) {
+        throw new FatalAgentException(
+            "the database's settings are not safe: " + String.join("\n", errors));
+      }
     }
   }
 
@@ -62,8 +74,7 @@ public final class Agent {
     String cause = String.valueOf(failure.getMessage());
     if (!cause.equals(lastFailure)) {
       boolean isFromDatabase =
-          failure instanceof java.sql.SQLException
-              || failure.getCause() instanceof java.sql.SQLException;
+          failure instanceof SQLException || failure.getCause() instanceof SQLException;
       LOG.warn("replication stopped and will resume: {}", cause, isFromDatabase ? null : failure);
     }
     lastFailure = cause;

@@ -1,9 +1,11 @@
 package org.rowship.agent;
 
+import org.rowship.admin.AdminServer;
 import org.rowship.catalog.Catalog;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.database.Database;
 import org.rowship.routing.Router;
+import org.rowship.routing.Rpc;
 import org.rowship.task.TaskGroup;
 
 /** The agent's work from one connection to its database until the first failure. */
@@ -11,11 +13,15 @@ public final class Session {
   private final OfficeDirectory directory;
   private final TaskGroup tasks;
   private final Engine engine;
+  private final Rpc rpc;
+  private final AdminServer admin;
 
-  Session(OfficeDirectory directory, TaskGroup tasks) throws Exception {
+  Session(OfficeDirectory directory, AdminServer admin, TaskGroup tasks) throws Exception {
     this.directory = directory;
     this.tasks = tasks;
+    this.admin = admin;
     engine = new Engine(directory, tasks);
+    rpc = new Rpc(engine.getRouter(), tasks);
   }
 
   public OfficeDirectory getDirectory() {
@@ -36,6 +42,15 @@ public final class Session {
 
   public Router getRouter() {
     return engine.getRouter();
+  }
+
+  public Rpc getRpc() {
+    return rpc;
+  }
+
+  /** Returns the agent's HTTP server. Pass each registration to {@link TaskGroup#register}. */
+  public AdminServer getAdmin() {
+    return admin;
   }
 
   public Catalog getCatalog() {

@@ -21,7 +21,7 @@ public final class Installer {
   public static final int FORMAT_VERSION = 1;
 
   private static final List<String> SCRIPTS =
-      List.of("schema.sql", "identity.sql", "row_status.sql", "conflict.sql");
+      List.of("schema.sql", "identity.sql", "row_status.sql", "conflict.sql", "status.sql");
   private static final List<String> INTERNAL_TABLES =
       List.of("rowship.office", "rowship.resolution");
 

@@ -7,5 +7,9 @@ import picocli.CommandLine.Command;
     name = "conflict",
     description = "Lists and resolves conflicts.",
     footer = "  rowship conflict list",
-    subcommands = {})
+    subcommands = {
+      ConflictListCommand.class,
+      ConflictShowCommand.class,
+      ConflictResolveCommand.class
+    })
 final class ConflictCommand {}

@@ -21,6 +21,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       StatusCommand.class,
       WaitCommand.class,
+      DoctorCommand.class,
+      ConsoleCommand.class,
       ClusterCommand.class,
       InitCommand.class,
       JoinCommand.class,

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.config.Json;
+import org.rowship.conflict.ConflictReader;
 import org.rowship.database.Sql;
 import org.rowship.status.OfficeReport.Aged;
 import org.rowship.status.OfficeReport.Batch;
@@ -72,11 +73,7 @@ final class StatusStore {
     long startNanos = System.nanoTime();
     if (countDurationNanos < ALWAYS_COUNT_DURATION.toNanos()
         || startNanos - countedAtNanos >= countDurationNanos * factor) {
-      openConflictCount =
-          Sql.queryOne(
-              connection,
-              "SELECT count(*) FROM rowship.conflict WHERE state = 'open'",
-              row -> row.getLong(1));
+      openConflictCount = new ConflictReader(connection).countOpen();
       countedAtNanos = System.nanoTime();
       countDurationNanos = countedAtNanos - startNanos;
     }

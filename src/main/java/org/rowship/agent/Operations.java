@@ -1,0 +1,66 @@
+package org.rowship.agent;
+
+import java.io.IOException;
+import org.rowship.admin.AdminServer;
+import org.rowship.catalog.Table;
+import org.rowship.config.OfficeDirectory;
+import org.rowship.config.OfficeSettings;
+import org.rowship.console.ConflictEndpoints;
+import org.rowship.console.ConsoleSite;
+import org.rowship.console.LinkEndpoint;
+import org.rowship.console.OverviewEndpoint;
+import org.rowship.console.TokenEndpoints;
+import org.rowship.convergence.ProbeService;
+import org.rowship.status.MonitoringEndpoints;
+import org.rowship.status.StatusService;
+import org.rowship.task.TaskGroup;
+
+/** What an agent serves to administrators: status, wait, monitoring and the console. */
+final class Operations implements AutoCloseable {
+  private static final String CONNECTING = "the agent is connecting to its database";
+
+  private final AdminServer admin;
+  private final MonitoringEndpoints monitoring;
+  private final boolean hasLinkControls;
+
+  Operations(OfficeDirectory directory) throws IOException {
+    OfficeSettings settings = directory.getSettings();
+    admin = new AdminServer(settings.adminListen(), directory.getPath());
+    admin.setUnavailableCause(CONNECTING);
+    monitoring = new MonitoringEndpoints(admin);
+    ConsoleSite.register(admin);
+    ConflictEndpoints.register(admin, directory.getDatabase());
+    TokenEndpoints.register(admin, directory.getDatabase());
+    hasLinkControls = settings.clusterDirectory() != null;
+    if (settings.clusterDirectory() != null) {
+      LinkEndpoint.register(admin, settings.clusterDirectory());
+    }
+  }
+
+  AdminServer getAdmin() {
+    return admin;
+  }
+
+  /** Starts the services that end with {@code session}. */
+  void attachSession(Session session) {
+    TaskGroup tasks = session.getTasks();
+    Replication replication = session.getReplication();
+    StatusService status =
+        new StatusService(
+            replication,
+            session.getRpc(),
+            () -> session.getCatalog().getTables().stream().anyMatch(Table::token));
+    status.start(session.getDatabase(), tasks);
+    tasks.register(admin.register(StatusService.GET, status::getStatus));
+    tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
+    tasks.register(monitoring.attachSession(status, replication));
+    tasks.register(new ProbeService(replication, session.getRpc(), tasks).registerEndpoint(admin));
+    admin.setUnavailableCause(null);
+    tasks.<AutoCloseable>register(() -> admin.setUnavailableCause(CONNECTING));
+  }
+
+  @Override
+  public void close() {
+    admin.close();
+  }
+}

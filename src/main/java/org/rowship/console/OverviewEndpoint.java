@@ -1,0 +1,36 @@
+package org.rowship.console;
+
+import java.util.List;
+import org.rowship.admin.Access;
+import org.rowship.admin.AdminServer;
+import org.rowship.routing.Endpoint;
+import org.rowship.status.LagHistory;
+import org.rowship.status.NetworkStatus;
+import org.rowship.status.StatusRequest;
+import org.rowship.status.StatusService;
+
+/** The data that the console polls. */
+public final class OverviewEndpoint {
+  private static final Endpoint<Request, Response> GET =
+      new Endpoint<>("console/status", Request.class, Response.class);
+
+  /** {@code afterMillis} is the time of the last history point that the page has. */
+  record Request(long afterMillis) {}
+
+  record Response(NetworkStatus status, List<LagHistory.Point> history, boolean linkControls) {}
+
+  private OverviewEndpoint() {}
+
+  /** Serves {@code status} until the result is closed. */
+  public static AutoCloseable register(
+      AdminServer admin, StatusService status, boolean linkControls) {
+    return admin.register(
+        GET,
+        Access.CONSOLE,
+        request ->
+            new Response(
+                status.getStatus(StatusRequest.CONTINUOUS),
+                status.getHistory().getPointsAfter(request.afterMillis()),
+                linkControls));
+  }
+}
