@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -28,6 +29,8 @@ import org.rowship.cluster.process.Commands;
 import org.rowship.cluster.process.ExitCleanup;
 import org.rowship.cluster.process.Parallel;
 import org.rowship.cluster.proxy.LinkConditions;
+import org.rowship.config.OfficeDirectory;
+import org.rowship.convergence.Convergence;
 import org.rowship.database.Sql;
 
 /**
@@ -251,6 +254,11 @@ public final class TestCluster
 
   /** Waits until every office has applied every change, and all copies are equal. */
   public void waitUntilConverged() {
+    try {
+      Convergence.await(OfficeDirectory.open(cluster.getHead().getDirectory()), TIMEOUT);
+    } catch (IOException | InterruptedException | TimeoutException e) {
+      throw new AssertionError(e.getMessage(), e);
+    }
     Waits.waitUntilAsserted(this::assertCopiesEqual);
   }
 
