@@ -2,7 +2,9 @@ package org.rowship.cli;
 
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
+import org.rowship.cli.cluster.BenchCommand;
 import org.rowship.cli.cluster.ClusterCommand;
+import org.rowship.cli.cluster.DemoCommand;
 import org.rowship.config.OfficeSettings;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,6 +25,8 @@ import picocli.CommandLine.ScopeType;
       WaitCommand.class,
       DoctorCommand.class,
       ConsoleCommand.class,
+      DemoCommand.class,
+      BenchCommand.class,
       ClusterCommand.class,
       InitCommand.class,
       JoinCommand.class,

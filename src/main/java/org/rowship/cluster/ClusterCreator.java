@@ -85,10 +85,7 @@ final class ClusterCreator {
   /** Removes what a failed attempt has left, and refuses to overwrite anything else. */
   private void clearDirectory(NetworkConfig network) throws IOException {
     if (Files.exists(layout.getIncompleteMarker())) {
-      if (Files.exists(layout.getStateFile())) {
-        new LocalCluster(layout).destroy();
-      }
-      ClusterLayout.deleteRecursively(layout.getStateDirectory());
+      LocalCluster.destroyIfPresent(layout.root());
     }
     List<Path> paths = new ArrayList<>(List.of(layout.getStateDirectory(), layout.getUrlFile()));
     for (Office office : network.topology().offices()) {
@@ -99,7 +96,7 @@ final class ClusterCreator {
       paths.add(directory);
     }
     for (Path path : paths) {
-      if (Files.isRegularFile(path) || !OfficeBuilder.isMissingOrEmpty(path)) {
+      if (Files.isRegularFile(path) || !LocalCluster.isMissingOrEmpty(path)) {
         throw new IllegalArgumentException(
             path + " already exists, and the cluster needs that name; use another directory");
       }

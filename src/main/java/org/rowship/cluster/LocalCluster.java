@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.rowship.cluster.process.Commands;
 import org.rowship.cluster.process.ExitCleanup;
 import org.rowship.cluster.process.FileMutex;
@@ -66,6 +67,24 @@ public final class LocalCluster {
           layout.root() + " holds no cluster; create one with 'rowship cluster up'");
     }
     return new LocalCluster(layout);
+  }
+
+  /** Stops all processes and deletes the cluster's files, also after a failed creation. */
+  public static void destroyIfPresent(Path directory) throws IOException {
+    ClusterLayout layout = new ClusterLayout(directory);
+    if (Files.exists(layout.getStateFile())) {
+      new LocalCluster(layout).destroyOffices();
+    }
+    ClusterLayout.deleteRecursively(layout.getStateDirectory());
+  }
+
+  public static boolean isMissingOrEmpty(Path directory) throws IOException {
+    if (!Files.exists(directory)) {
+      return true;
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.findAny().isEmpty();
+    }
   }
 
   public Path getDirectory() {
@@ -148,14 +167,12 @@ public final class LocalCluster {
     }
   }
 
-  /** Stops all processes and deletes the cluster's files. */
-  public void destroy() throws IOException {
+  private void destroyOffices() throws IOException {
     Parallel.forEach(offices.values(), LocalOffice::stopImmediately);
     proxy.kill();
     Parallel.forEach(
         offices.values(), office -> ClusterLayout.deleteRecursively(office.getDirectory()));
     Files.deleteIfExists(layout.getUrlFile());
-    ClusterLayout.deleteRecursively(layout.getStateDirectory());
   }
 
   /** Silently drops the traffic between an office and its parent. */
@@ -166,6 +183,14 @@ public final class LocalCluster {
   /** Sets the one-way delay, and the bandwidth in each direction (0 for no limit). */
   public void slowLink(String officeName, int delayMs, double bandwidthMbitS) throws IOException {
     updateLink(officeName, conditions -> conditions.withSpeed(delayMs, bandwidthMbitS));
+  }
+
+  /** Ends a cut, and keeps a slowdown. */
+  public void endLinkCut(String officeName) throws IOException {
+    updateLink(
+        officeName,
+        conditions ->
+            LinkConditions.HEALTHY.withSpeed(conditions.delayMs(), conditions.bandwidthMbitS()));
   }
 
   /** Ends both a cut and a slowdown. */

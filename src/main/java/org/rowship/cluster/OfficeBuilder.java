@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.cluster.process.Commands;
 import org.rowship.config.NetworkConfig;
@@ -27,15 +26,6 @@ final class OfficeBuilder {
     incompleteMarker = office.getDirectory().resolve("incomplete");
   }
 
-  static boolean isMissingOrEmpty(Path directory) throws IOException {
-    if (!Files.exists(directory)) {
-      return true;
-    }
-    try (Stream<Path> files = Files.list(directory)) {
-      return files.findAny().isEmpty();
-    }
-  }
-
   /** Creates an office of a new cluster. Only the head office runs {@code seedFile}. */
   void createOffice(Path schemaFile, @Nullable Path seedFile) throws IOException, SQLException {
     createDatabase(schemaFile);
@@ -51,7 +41,7 @@ final class OfficeBuilder {
   }
 
   void rebuildIfMissing() throws IOException {
-    if (!isMissingOrEmpty(office.getDirectory()) && !Files.exists(incompleteMarker)) {
+    if (!LocalCluster.isMissingOrEmpty(office.getDirectory()) && !Files.exists(incompleteMarker)) {
       return;
     }
     office.kill(ProcessKind.BOTH);

@@ -322,9 +322,7 @@ public final class TestCluster
   }
 
   private void destroyCluster() throws IOException {
-    if (Files.exists(directory.resolve("_cluster/state.json"))) {
-      LocalCluster.open(directory).destroy();
-    }
+    LocalCluster.destroyIfPresent(directory);
     Commands.runCommand("rm", "-rf", directory.toString());
   }
 }

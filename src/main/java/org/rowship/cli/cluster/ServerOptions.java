@@ -10,7 +10,7 @@ import org.rowship.cluster.ClusterOptions;
 import picocli.CommandLine.Option;
 
 /** The options for the ports, servers and agents of a new cluster. */
-public final class ServerOptions {
+final class ServerOptions {
   @Option(
       names = "--base-port",
       paramLabel = "N",
@@ -41,7 +41,7 @@ public final class ServerOptions {
       description = "A JVM option for every agent, such as -Xmx1g.")
   private List<String> agentJavaOptions = new ArrayList<>();
 
-  public ClusterOptions createOptions(Path configFile, Path schemaFile, @Nullable Path seedFile) {
+  ClusterOptions createOptions(Path configFile, Path schemaFile, @Nullable Path seedFile) {
     return new ClusterOptions(
         configFile,
         schemaFile,

@@ -1,0 +1,213 @@
+package org.rowship.cli.cluster;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rowship.bench.FreightNetwork;
+import org.rowship.bench.Scenario;
+import org.rowship.bench.ScenarioOptions;
+import org.rowship.bench.ScenarioResult;
+import org.rowship.cli.JsonOption;
+import org.rowship.cluster.LocalCluster;
+import org.rowship.cluster.postgres.ServerSettings;
+import org.rowship.cluster.process.ExitCleanup;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * What {@code demo} and {@code bench} share: the options, and a cluster for the length of the run.
+ */
+abstract class ScenarioCommand implements Callable<Integer> {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final long GIB = 1L << 30;
+
+  @Mixin private ServerOptions servers;
+  @Mixin private JsonOption json;
+
+  @Option(
+      names = "--offices",
+      paramLabel = "N",
+      description = "Default: 40 with 24 cores, 30 GiB of memory and 30 GiB of disk, else 7.")
+  private @Nullable Integer officeCount;
+
+  @Option(
+      names = "--rows",
+      paramLabel = "N",
+      defaultValue = "100000",
+      description = "Seeded shipments. Default: ${DEFAULT-VALUE}.")
+  private int rowCount;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Live edits/s of all offices. Default: 125 a core, up to 3000.")
+  private int editsPerSecond = Math.min(3000, 125 * CORE_COUNT);
+
+  @Option(
+      names = "--backlog-rows",
+      paramLabel = "N",
+      description = "Shipments that the cut depot changes. Default: a fifth.")
+  private @Nullable Integer backlogRowCount;
+
+  @Option(
+      names = "--missed-rows",
+      paramLabel = "N",
+      description = "Shipments that the others change. Default: as many.")
+  private @Nullable Integer missedRowCount;
+
+  @Option(
+      names = "--conflict-share",
+      paramLabel = "X",
+      defaultValue = "0.01",
+      description = "The share of the backlog that both sides change. Default: ${DEFAULT-VALUE}.")
+  private double conflictShare;
+
+  @Option(
+      names = "--transaction-rows",
+      paramLabel = "N",
+      defaultValue = "10",
+      description = "Rows in each transaction of the backlogs. Default: ${DEFAULT-VALUE}.")
+  private int transactionRowCount;
+
+  @Option(
+      names = "--delay-ms",
+      paramLabel = "N",
+      description = "One-way delay of every link. Default: 0.")
+  private int delayMs;
+
+  @Option(
+      names = "--mbit-s",
+      paramLabel = "N",
+      description = "Bandwidth of every link. Default: 0, for no limit.")
+  private double bandwidthMbitS;
+
+  @Option(
+      names = "--live-duration",
+      paramLabel = "DURATION",
+      defaultValue = "20s",
+      description = "Measured time before the cut. Default: ${DEFAULT-VALUE}.")
+  private Duration liveDuration;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "30m",
+      description = "Limit on each wait for replication. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  @Option(
+      names = "--directory",
+      paramLabel = "DIR",
+      description = "An empty directory for the cluster. Default: a temporary one.")
+  private @Nullable Path directory;
+
+  @Option(names = "--keep", description = "Leave the cluster running afterwards.")
+  private boolean keep;
+
+  /** Runs after the scenario, while the cluster is still up. */
+  abstract void inspectCluster(LocalCluster cluster, PrintStream log) throws Exception;
+
+  @Override
+  public Integer call() throws Exception {
+    ScenarioOptions options = createOptions();
+    PrintStream log = json.isEnabled() ? System.err : System.out;
+    Path clusterDirectory = createDirectory();
+    ExitCleanup cleanup = ExitCleanup.register(() -> deleteCluster(clusterDirectory));
+    try {
+      LocalCluster cluster = startCluster(clusterDirectory, options, log);
+      ScenarioResult result = new Scenario(cluster, options, log).run();
+      if (result.problems().isEmpty()) {
+        inspectCluster(cluster, log);
+      }
+      log.println();
+      json.print(result, result::formatText);
+      result.checkCorrect();
+    } finally {
+      if (keep) {
+        cleanup.cancel();
+        log.println("Stop the cluster with: rowship cluster down --directory " + clusterDirectory);
+      }
+      cleanup.runNow();
+    }
+    return 0;
+  }
+
+  private ScenarioOptions createOptions() throws IOException {
+    int backlogRows = Objects.requireNonNullElse(backlogRowCount, rowCount / 5);
+    return new ScenarioOptions(
+        officeCount != null ? officeCount : chooseOfficeCount(),
+        rowCount,
+        editsPerSecond,
+        backlogRows,
+        Objects.requireNonNullElse(missedRowCount, backlogRows),
+        conflictShare,
+        transactionRowCount,
+        delayMs,
+        bandwidthMbitS,
+        liveDuration,
+        timeout);
+  }
+
+  private int chooseOfficeCount() throws IOException {
+    Path path =
+        directory != null
+            ? directory.toAbsolutePath()
+            : Path.of(System.getProperty("java.io.tmpdir"));
+    while (!Files.exists(path)) {
+      path = Objects.requireNonNull(path.getParent());
+    }
+    boolean isLarge =
+        CORE_COUNT >= 24
+            && ServerSettings.getMemoryBytes() >= 30 * GIB
+            && Files.getFileStore(path).getUsableSpace() >= 30 * GIB;
+    return isLarge ? 40 : 7;
+  }
+
+  private Path createDirectory() throws IOException {
+    if (directory == null) {
+      return Files.createTempDirectory("rowship-");
+    }
+    if (!LocalCluster.isMissingOrEmpty(directory)) {
+      throw new IllegalArgumentException("--directory must be empty, but " + directory + " is not");
+    }
+    return Files.createDirectories(directory);
+  }
+
+  private LocalCluster startCluster(Path clusterDirectory, ScenarioOptions options, PrintStream log)
+      throws IOException {
+    FreightNetwork network = new FreightNetwork(options);
+    log.printf(
+        Locale.ROOT,
+        "Starting %s with %,d shipments in %s%n",
+        network.describeOffices(),
+        rowCount,
+        clusterDirectory);
+    long startNanos = System.nanoTime();
+    FreightNetwork.InputFiles files = network.writeFiles(clusterDirectory);
+    LocalCluster cluster =
+        LocalCluster.create(
+            clusterDirectory, servers.createOptions(files.config(), files.schema(), files.seed()));
+    log.printf(
+        Locale.ROOT,
+        "Every office has the rows after %.1f s%n",
+        (System.nanoTime() - startNanos) / 1e9);
+    return cluster;
+  }
+
+  private void deleteCluster(Path clusterDirectory) throws IOException {
+    LocalCluster.destroyIfPresent(clusterDirectory);
+    for (String name : List.of("network.yaml", "schema.sql", "seed.sql")) {
+      Files.deleteIfExists(clusterDirectory.resolve(name));
+    }
+    if (directory == null) {
+      Files.delete(clusterDirectory);
+    }
+  }
+}
