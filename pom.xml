@@ -253,6 +253,9 @@
         <configuration>
           <forkCount>${it.forkCount}</forkCount>
           <argLine>-Xmx2g</argLine>
+          <systemPropertyVariables>
+            <rowship.version>${project.version}</rowship.version>
+          </systemPropertyVariables>
         </configuration>
         <executions>
           <execution>
