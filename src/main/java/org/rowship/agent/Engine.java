@@ -23,6 +23,7 @@ import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.topology.Topology;
 import org.rowship.database.Database;
 import org.rowship.database.Sql;
+import org.rowship.link.EnrolmentHandler;
 import org.rowship.link.LinkConfig;
 import org.rowship.link.LinkManager;
 import org.rowship.log.AppliedKnowledge;
@@ -57,7 +58,7 @@ final class Engine implements Replication {
   private final Applier applier;
   private final Peers peers;
   private final BlockingQueue<CompletableFuture<Void>> sealRequests = new LinkedBlockingQueue<>();
-  private volatile @Nullable LinkManager links;
+  private final CompletableFuture<LinkManager> links = new CompletableFuture<>();
 
   /** Claims the database and starts all threads. */
   Engine(OfficeDirectory directory, TaskGroup tasks) throws Exception {
@@ -107,7 +108,7 @@ final class Engine implements Replication {
     sealEarlierIncarnations(connection);
     tasks.start("applier", applier::run);
     startMaintenance(connection);
-    links = tasks.register(new LinkManager(getLinkConfig(directory), topology, peers));
+    links.complete(tasks.register(new LinkManager(getLinkConfig(directory), topology, peers)));
   }
 
   /**
@@ -188,6 +189,10 @@ final class Engine implements Replication {
     return peers.getRouter();
   }
 
+  void setEnrolmentHandler(EnrolmentHandler handler) {
+    links.thenAccept(manager -> manager.setEnrolmentHandler(handler));
+  }
+
   CatalogCache getCatalogs() {
     return local.catalogs();
   }
@@ -236,7 +241,7 @@ final class Engine implements Replication {
 
   @Override
   public List<PeerStatus> getPeerStatuses() {
-    LinkManager manager = links;
+    LinkManager manager = links.getNow(null);
     return peers.getStatuses(peerId -> manager == null ? null : manager.getLastError(peerId));
   }
 

@@ -4,6 +4,7 @@ import org.rowship.admin.AdminServer;
 import org.rowship.catalog.Catalog;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.database.Database;
+import org.rowship.enrolment.EnrolmentService;
 import org.rowship.routing.Router;
 import org.rowship.routing.Rpc;
 import org.rowship.task.TaskGroup;
@@ -22,6 +23,7 @@ public final class Session {
     this.admin = admin;
     engine = new Engine(directory, tasks);
     rpc = new Rpc(engine.getRouter(), tasks);
+    engine.setEnrolmentHandler(EnrolmentService.startService(directory, engine, rpc, admin, tasks));
   }
 
   public OfficeDirectory getDirectory() {

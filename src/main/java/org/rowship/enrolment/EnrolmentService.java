@@ -5,7 +5,7 @@ import org.rowship.admin.AdminServer;
 import org.rowship.agent.Replication;
 import org.rowship.config.Json;
 import org.rowship.config.OfficeDirectory;
-import org.rowship.link.LinkManager;
+import org.rowship.link.EnrolmentHandler;
 import org.rowship.routing.Rpc;
 import org.rowship.task.TaskGroup;
 
@@ -15,12 +15,11 @@ public final class EnrolmentService {
 
   private EnrolmentService() {}
 
-  /** Serves until {@code tasks} is closed. */
-  public static void startService(
+  /** Serves until {@code tasks} is closed. Returns the handler for invited offices' connections. */
+  public static EnrolmentHandler startService(
       OfficeDirectory office,
       Replication replication,
       Rpc rpc,
-      LinkManager links,
       AdminServer admin,
       TaskGroup tasks) {
     int headId = replication.getTopology().getHead().id();
@@ -31,16 +30,15 @@ public final class EnrolmentService {
         admin.register(
             InvitationRequest.ENDPOINT,
             request -> rpc.call(headId, InvitationRequest.ENDPOINT, request, CALL_TIMEOUT)));
-    links.setEnrolmentHandler(
-        (invitation, request) -> {
-          var redemption =
-              new HeadEnrolmentService.Redemption(
-                  invitation.getSerialNumber(), Json.decode(request, Enrolment.Request.class));
-          return rpc.callAsync(headId, HeadEnrolmentService.REDEEM, redemption, CALL_TIMEOUT)
-              .thenApply(Json::encode);
-        });
     CertificateRenewer renewer = new CertificateRenewer(office.getTlsDirectory(), rpc);
     tasks.startPeriodic(
         "certificate-renewer", CertificateRenewer.CHECK_INTERVAL, () -> renewer.renewIfDue(headId));
+    return (invitation, request) -> {
+      var redemption =
+          new HeadEnrolmentService.Redemption(
+              invitation.getSerialNumber(), Json.decode(request, Enrolment.Request.class));
+      return rpc.callAsync(headId, HeadEnrolmentService.REDEEM, redemption, CALL_TIMEOUT)
+          .thenApply(Json::encode);
+    };
   }
 }
