@@ -1,6 +1,4 @@
 -- Stored format version 1: the tables of the schema rowship.
-CREATE SCHEMA rowship;
-GRANT USAGE ON SCHEMA rowship TO PUBLIC;
 
 -- One row, written when the installation is complete.
 CREATE TABLE rowship.local_state (
@@ -29,7 +27,6 @@ CREATE TABLE rowship.catalog_change (changed_at timestamptz NOT NULL DEFAULT now
 
 -- Gap closing relies on CACHE 1: a lower counter was drawn earlier.
 CREATE SEQUENCE rowship.change_counter CACHE 1;
-CREATE SEQUENCE rowship.key_counter MAXVALUE 2251799813685247;
 
 -- Triggers append to the outbox table that outbox_index names; the agent truncates the others.
 -- A row with table_id 0 is a marker of the agent. Keys and values are in binary record format.

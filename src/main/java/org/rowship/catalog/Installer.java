@@ -15,15 +15,29 @@ import org.rowship.database.SqlTemplate;
 import org.rowship.log.KnowledgeStore;
 
 /**
- * Creates the schema {@code rowship} in an office's database. A failed installation leaves nothing.
+ * Creates the schema {@code rowship} in an office's database. A failed installation leaves only
+ * {@code rowship.next_key()}, which column defaults may name.
  */
 public final class Installer {
   public static final int FORMAT_VERSION = 1;
 
   private static final List<String> SCRIPTS =
-      List.of("schema.sql", "identity.sql", "row_status.sql", "conflict.sql", "status.sql");
+      List.of(
+          "keys.sql", "schema.sql", "identity.sql", "row_status.sql", "conflict.sql", "status.sql");
   private static final List<String> INTERNAL_TABLES =
       List.of("rowship.office", "rowship.resolution");
+
+  /** Moves the key generator aside, or CASCADE would drop the column defaults that name it. */
+  private static final String REMOVAL_SCRIPT =
+      """
+      DROP PUBLICATION rowship_outbox;
+      CREATE SCHEMA rowship_keys;
+      ALTER FUNCTION rowship.next_key SET SCHEMA rowship_keys;
+      ALTER SEQUENCE rowship.key_counter SET SCHEMA rowship_keys;
+      DROP SCHEMA rowship CASCADE;
+      ALTER SCHEMA rowship_keys RENAME TO rowship;
+      GRANT USAGE ON SCHEMA rowship TO PUBLIC;
+      """;
 
   private Installer() {}
 
@@ -55,6 +69,20 @@ public final class Installer {
           KnowledgeStore.APPLIED.append(connection, Knowledge.of(seed));
           KnowledgeStore.FLOOR.append(connection, Knowledge.of(seed));
         });
+  }
+
+  /**
+   * Installs only {@code rowship.next_key()}, so that tables can be created with it as a default.
+   */
+  public static void prepare(Database database, int officeId) throws SQLException {
+    if (officeId < 1 || officeId > Office.MAX_ID) {
+      throw new IllegalArgumentException(
+          "the office ID must be from 1 to " + Office.MAX_ID + ", but is " + officeId);
+    }
+    try (Connection connection = database.connect()) {
+      removeIncompleteInstallation(connection);
+      Sql.execute(connection, SqlTemplate.render("keys.sql", Map.of("office_id", officeId)));
+    }
   }
 
   /** Installs a new or rebuilt office, whose agent then gets the rows from a neighbor. */
@@ -152,6 +180,6 @@ public final class Installer {
           "this database already belongs to the office with ID " + officeIds.get(0));
     }
     ReplicationSlot.dropAll(connection);
-    Sql.execute(connection, "DROP PUBLICATION rowship_outbox; DROP SCHEMA rowship CASCADE");
+    Sql.execute(connection, REMOVAL_SCRIPT);
   }
 }

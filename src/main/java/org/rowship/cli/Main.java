@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       BenchCommand.class,
       ClusterCommand.class,
+      PrepareCommand.class,
       InitCommand.class,
       JoinCommand.class,
       RunCommand.class,

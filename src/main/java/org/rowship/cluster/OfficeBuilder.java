@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
+import org.rowship.catalog.Installer;
 import org.rowship.cluster.process.Commands;
 import org.rowship.config.NetworkConfig;
+import org.rowship.database.Database;
 import org.rowship.pki.CertificateAuthority;
 import org.rowship.setup.OfficeSetup;
 
@@ -55,7 +57,7 @@ final class OfficeBuilder {
     Files.delete(incompleteMarker);
   }
 
-  private void createDatabase(Path schemaFile) throws IOException {
+  private void createDatabase(Path schemaFile) throws IOException, SQLException {
     Files.createDirectories(office.getDirectory());
     Files.createFile(incompleteMarker);
     if (isHead()) {
@@ -66,6 +68,7 @@ final class OfficeBuilder {
           OfficeSetup.getAuthorityDirectory(office.getDirectory()).toString());
     }
     office.createServer();
+    Installer.prepare(new Database(office.getServer().getAdminUrl()), office.getId());
     office.getServer().runScript("the schema file", schemaFile);
   }
 

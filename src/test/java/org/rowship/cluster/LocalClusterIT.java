@@ -13,17 +13,22 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.rowship.cluster.process.ManagedProcess;
 import org.rowship.config.Json;
 import org.rowship.database.Database;
 import org.rowship.database.Sql;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
 /** The {@code cluster} commands on real processes. */
 class LocalClusterIT {
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(TestCluster.CHAIN, "item: {}", "CREATE TABLE item (id int PRIMARY KEY)")
+      new TestCluster(
+              TestCluster.CHAIN,
+              "item: {}",
+              "CREATE TABLE item (id bigint PRIMARY KEY DEFAULT rowship.next_key())")
           .withSeed("INSERT INTO item VALUES (0)");
 
   @Test
@@ -122,6 +127,35 @@ class LocalClusterIT {
 
     cluster.runCommand("cluster", "up").assertSuccess();
     cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id = 5", 1);
+  }
+
+  @Test
+  void schemaFileCanUseNextKeyAsDefault() throws Exception {
+    long key = cluster.queryLong("depot-1", "INSERT INTO item DEFAULT VALUES RETURNING id");
+    assertThat(key >> 51).isEqualTo(3);
+    cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id = " + key, 1);
+  }
+
+  @Test
+  void failedInitKeepsColumnDefaultsAndCanBeRepeated(@TempDir Path directory) throws Exception {
+    cluster.executeAsAdmin("head", "CREATE DATABASE other");
+    String url = cluster.getOffice("head").getServer().getAdminUrl().replaceAll("app$", "other");
+    Path config =
+        Files.writeString(
+            directory.resolve("input.yaml"), "offices: {solo: {id: 9}}\ntables: {a: {}, b: {}}");
+    String[] init = {"init", "--config=" + config, "--database=" + url, "--directory=" + directory};
+    CommandResult.runRowship("prepare", "--office-id=9", "--database=" + url).assertSuccess();
+    try (Connection connection = new Database(url).connectWithDefaults()) {
+      Sql.execute(
+          connection,
+          "CREATE TABLE a (id bigint PRIMARY KEY DEFAULT rowship.next_key()); CREATE TABLE b (id int)");
+      CommandResult.runRowship(init).assertFailure("primary key");
+      Sql.execute(connection, "INSERT INTO a DEFAULT VALUES; ALTER TABLE b ADD PRIMARY KEY (id)");
+      CommandResult.runRowship(init).assertSuccess();
+      CommandResult.runRowship(init).assertFailure("already holds an office");
+      CommandResult.runRowship("prepare", "--office-id=8", "--database=" + url)
+          .assertFailure("already belongs");
+    }
   }
 
   @Test

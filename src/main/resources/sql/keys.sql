@@ -1,0 +1,27 @@
+-- The key generator. It can be installed before the rest, so that a column default can name it.
+CREATE SCHEMA IF NOT EXISTS rowship;
+GRANT USAGE ON SCHEMA rowship TO PUBLIC;
+CREATE SEQUENCE IF NOT EXISTS rowship.key_counter MAXVALUE 2251799813685247;
+
+-- The office ID above a 51-bit counter. The counter is kept within 100 ms of the microseconds since
+-- 2025, so a restored database continues above the keys that it issued after the backup.
+CREATE OR REPLACE FUNCTION rowship.next_key() RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  counter bigint := nextval('rowship.key_counter');
+  clock_micros bigint := (date_part('epoch', clock_timestamp()) - 1735689600) * 1e6;
+BEGIN
+  IF counter < clock_micros - 100000 THEN
+    -- The lock keeps two callers from setting the counter back. The exception releases it at once.
+    BEGIN
+      PERFORM pg_advisory_xact_lock('rowship.key_counter'::regclass::int, 0);
+      IF nextval('rowship.key_counter') < clock_micros - 100000 THEN
+        PERFORM setval('rowship.key_counter', clock_micros);
+      END IF;
+      RAISE SQLSTATE 'RS999';
+    EXCEPTION WHEN SQLSTATE 'RS999' THEN
+      counter := nextval('rowship.key_counter');
+    END;
+  END IF;
+  RETURN (${office_id}::bigint << 51) | counter;
+END $$;
