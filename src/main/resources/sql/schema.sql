@@ -108,7 +108,8 @@ CREATE TABLE rowship.conflict_entry (
   exact_values jsonb,
   PRIMARY KEY (table_id, key, origin, counter)
 );
-CREATE INDEX ON rowship.conflict_entry (conflict_id);
+-- With table_id, a lookup by ID needs no second index, even before the table has statistics.
+CREATE INDEX ON rowship.conflict_entry (conflict_id, table_id) INCLUDE (is_head, is_reported);
 CREATE INDEX ON rowship.conflict_entry (table_id, key) WHERE is_head;
 
 -- The segment log. position re-stamps each segment, and source is the office that it came from.

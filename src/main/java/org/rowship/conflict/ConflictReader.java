@@ -14,8 +14,7 @@ import org.rowship.database.Sql;
 public final class ConflictReader {
   public static final int MAX_PAGE_SIZE = 10_000;
 
-  private static final String IS_RESOLVED =
-      "EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)";
+  private static final long BEFORE_FIRST_ID = -1;
   private static final String APPLICATION_TABLES =
       """
       rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation AND c.relnamespace <> 'rowship'::regnamespace
@@ -30,7 +29,8 @@ public final class ConflictReader {
   public long countOpen() throws SQLException {
     return Sql.queryOne(
         connection,
-        "SELECT count(*) " + createFromClause(new Conflict.Filter(Conflict.State.OPEN, null)),
+        "SELECT count(*) "
+            + createFromClause(new Conflict.Filter(Conflict.State.OPEN, null), BEFORE_FIRST_ID),
         row -> row.getLong(1));
   }
 
@@ -98,15 +98,14 @@ public final class ConflictReader {
     return Sql.query(
         connection,
         "SELECT conflict_id "
-            + createFromClause(filter)
-            + " AND conflict_id > ? ORDER BY conflict_id LIMIT "
+            + createFromClause(filter, afterId == null ? BEFORE_FIRST_ID : afterId)
+            + " ORDER BY conflict_id LIMIT "
             + limit,
-        row -> row.getLong(1),
-        afterId == null ? -1L : afterId);
+        row -> row.getLong(1));
   }
 
-  /** The table IDs are literals, so that the planner can use their statistics. */
-  private String createFromClause(Conflict.Filter filter) throws SQLException {
+  /** The IDs are literals, so that the planner can use their statistics. */
+  private String createFromClause(Conflict.Filter filter, long afterId) throws SQLException {
     String tableName =
         filter.table() == null ? null : TableInstaller.resolveName(connection, filter.table());
     List<String> tableIds =
@@ -120,13 +119,18 @@ public final class ConflictReader {
     if (tableName != null && tableIds.isEmpty()) {
       throw new IllegalArgumentException("table " + tableName + " is not replicated");
     }
+    // Repeating the bound lets a merge join skip the resolutions before it.
+    String isResolved =
+        "EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id AND r.conflict_id > "
+            + afterId
+            + ")";
     String stateCondition =
         switch (filter.state()) {
-          case OPEN -> "is_head AND NOT " + IS_RESOLVED;
-          case SUPERSEDED -> "NOT is_head AND NOT " + IS_RESOLVED;
-          case RESOLVED -> IS_RESOLVED;
+          case OPEN -> "is_head AND NOT " + isResolved;
+          case SUPERSEDED -> "NOT is_head AND NOT " + isResolved;
+          case RESOLVED -> isResolved;
         };
-    return "FROM rowship.conflict_entry e WHERE is_reported AND table_id = ANY ('{%s}') AND %s"
-        .formatted(String.join(",", tableIds), stateCondition);
+    return "FROM rowship.conflict_entry e WHERE conflict_id > %s AND is_reported AND table_id = ANY ('{%s}') AND %s"
+        .formatted(afterId, String.join(",", tableIds), stateCondition);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
@@ -20,8 +21,10 @@ import org.rowship.status.OfficeStatus.LinkState;
 
 /** Combines the reports of both ends of each link into the status of each office. */
 final class TreeAnalyzer {
-  /** A shorter lag is that of live traffic. */
+  /** Live traffic stays below both this lag and this backlog. */
   private static final double SIGNIFICANT_LAG_SECONDS = 2;
+
+  private static final long SIGNIFICANT_BACKLOG_ROWS = 50_000;
 
   private static final Direction NO_TRAFFIC = new Direction(0, 0, 0, 0, 0);
 
@@ -89,7 +92,7 @@ final class TreeAnalyzer {
                         lane.blockedMillis() / 1000.0,
                         lane.cause()))
             .toList();
-    Bottleneck bottleneck = findBottleneck(link, linkLag, applyLag, transfers, blockedLanes);
+    Bottleneck bottleneck = findBottleneck(link, report.apply(), transfers, blockedLanes);
     return new OfficeStatus(
         office.id(),
         office.name(),
@@ -151,8 +154,7 @@ final class TreeAnalyzer {
   /** Changes wait for the apply only if the network delivers them faster than they are applied. */
   private static Bottleneck findBottleneck(
       OfficeStatus.@Nullable Link link,
-      double linkLag,
-      double applyLag,
+      Backlog apply,
       List<OfficeStatus.StateTransfer> transfers,
       List<OfficeStatus.BlockedLane> blockedLanes) {
     if (link != null && link.state() != LinkState.CONNECTED) {
@@ -165,10 +167,19 @@ final class TreeAnalyzer {
       boolean merging =
           transfer.totalBytes() > 0 && transfer.receivedBytes() >= transfer.totalBytes();
       return merging ? Bottleneck.APPLY : Bottleneck.NETWORK;
-    } else if (applyLag >= SIGNIFICANT_LAG_SECONDS) {
+    } else if (isSignificant(apply.rows(), apply.lagMillis() / 1000.0)) {
       return Bottleneck.APPLY;
     }
-    return linkLag >= SIGNIFICANT_LAG_SECONDS ? Bottleneck.NETWORK : Bottleneck.NONE;
+    boolean waitsForLink =
+        link != null
+            && Stream.of(link.fromParent(), link.toParent())
+                .anyMatch(
+                    direction -> isSignificant(direction.backlogRows(), direction.lagSeconds()));
+    return waitsForLink ? Bottleneck.NETWORK : Bottleneck.NONE;
+  }
+
+  private static boolean isSignificant(long backlogRows, double lagSeconds) {
+    return backlogRows >= SIGNIFICANT_BACKLOG_ROWS || lagSeconds >= SIGNIFICANT_LAG_SECONDS;
   }
 
   private @Nullable Double estimateSeconds(
@@ -200,7 +211,7 @@ final class TreeAnalyzer {
   }
 
   private static double getDrainSeconds(Backlog backlog) {
-    if (backlog.lagMillis() / 1000.0 < SIGNIFICANT_LAG_SECONDS) {
+    if (!isSignificant(backlog.rows(), backlog.lagMillis() / 1000.0)) {
       return 0;
     }
     return backlog.drainRate() > 0
