@@ -56,6 +56,10 @@ BEGIN
     END IF;
     -- The row insert has waited for any delete of this key, so only now is its tombstone certain.
     key_image := ${new_key};
+    IF length(key_image) > ${max_key_bytes} THEN
+      RAISE program_limit_exceeded USING MESSAGE = format('a key of %s has %s bytes; Rowship replicates at most %s',
+        TG_RELID::regclass, length(key_image), ${max_key_bytes});
+    END IF;
     INSERT INTO rowship.tombstone AS t (table_id, key, placeholder_counter)
     VALUES (${table_id}, key_image, NEW._origin_counter)
     ON CONFLICT ON CONSTRAINT tombstone_pkey DO UPDATE SET placeholder_counter = excluded.placeholder_counter

@@ -14,6 +14,9 @@ import org.rowship.database.SqlTemplate;
 
 /** Generates the stamp and capture triggers. */
 public final class CaptureTriggers {
+  /** A key must fit an index entry of the conflict log at every office. */
+  private static final int MAX_KEY_BYTES = 2500;
+
   private CaptureTriggers() {}
 
   static void installSupport(Connection connection) throws SQLException {
@@ -34,6 +37,7 @@ public final class CaptureTriggers {
     variables.put("table_id", table.id());
     variables.put("shape_id", shape.id());
     variables.put("office_id", officeId);
+    variables.put("max_key_bytes", MAX_KEY_BYTES);
     variables.put("max_image_bytes", Change.MAX_IMAGE_BYTES);
     variables.put("key_settings", getSettings(shape.keyColumns()));
     variables.put("value_settings", getSettings(shape.getColumns()));
@@ -53,6 +57,7 @@ public final class CaptureTriggers {
                 + shape.id()
                 + ", key_image, values_image"));
     Sql.execute(connection, SqlTemplate.render("capture.sql", variables));
+    DdlGuard.installStatementTriggers(connection, table.name());
   }
 
   private static String matchKey(Shape shape, Function<String, String> comparison) {

@@ -15,7 +15,7 @@ public final class CatalogReader {
   private static final String TABLES =
       """
       SELECT t.table_id, t.relation::text, t.token, t.token_condition,
-        EXISTS (SELECT FROM pg_trigger g WHERE g.tgenabled IN ('A', 'R')
+        EXISTS (SELECT FROM pg_trigger g WHERE g.tgenabled IN ('A', 'R') AND g.tgname <> 'rowship_nested_write'
           AND t.relation IN (g.tgrelid, pg_partition_root(g.tgrelid))),
         greatest(c.reltuples, 0)::bigint
       FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation ORDER BY t.table_id

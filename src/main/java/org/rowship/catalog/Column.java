@@ -46,7 +46,8 @@ public record Column(
 
   /** Returns the text form of {@code value}, without running any cast that a user has defined. */
   public String toText(String value) {
-    return STRING_TYPES.contains(baseType)
+    // The output function of xml rewrites the XML declaration, and its cast does not.
+    return STRING_TYPES.contains(baseType) || baseType.equals("xml")
         ? value + "::text"
         : "CASE WHEN num_nulls(" + value + ") = 0 THEN concat(" + value + ") END";
   }

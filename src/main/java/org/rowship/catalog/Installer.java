@@ -23,7 +23,13 @@ public final class Installer {
 
   private static final List<String> SCRIPTS =
       List.of(
-          "keys.sql", "schema.sql", "identity.sql", "row_status.sql", "conflict.sql", "status.sql");
+          "keys.sql",
+          "schema.sql",
+          "identity.sql",
+          "row_status.sql",
+          "conflict.sql",
+          "status.sql",
+          "table_check.sql");
   private static final List<String> INTERNAL_TABLES =
       List.of("rowship.office", "rowship.resolution");
 
@@ -48,10 +54,11 @@ public final class Installer {
 
   /**
    * Installs the head office of a new network. The rows in {@code tables} become the first copy.
+   * Returns the login for its agent.
    */
-  public static void initialize(Database database, Topology topology, List<TableConfig> tables)
+  public static Database initialize(Database database, Topology topology, List<TableConfig> tables)
       throws SQLException {
-    install(
+    return install(
         database,
         topology.getHead().id(),
         tables,
@@ -85,10 +92,13 @@ public final class Installer {
     }
   }
 
-  /** Installs a new or rebuilt office, whose agent then gets the rows from a neighbor. */
-  public static void join(Database database, int officeId, List<TableConfig> tables)
+  /**
+   * Installs a new or rebuilt office, whose agent then gets the rows from a neighbor. Returns the
+   * login for that agent.
+   */
+  public static Database join(Database database, int officeId, List<TableConfig> tables)
       throws SQLException {
-    install(
+    return install(
         database,
         officeId,
         tables,
@@ -108,11 +118,14 @@ public final class Installer {
    * The slot must be newer than the publication and older than the first captured change, and
    * cannot be created in a transaction that has written. So there are three steps.
    */
-  private static void install(
+  private static Database install(
       Database database, int officeId, List<TableConfig> tables, Step lastStep)
       throws SQLException {
     try (Connection connection = database.connect()) {
+      checkServer(connection);
       removeIncompleteInstallation(connection);
+      boolean hasAgentRole = AgentRole.isNeeded(connection, tables);
+      Database login = hasAgentRole ? AgentRole.createLogin(database, connection) : database;
       try {
         createSchema(connection, officeId);
         String slotName = ReplicationSlot.create(connection);
@@ -130,8 +143,17 @@ public final class Installer {
         for (TableConfig table : tables) {
           TableInstaller.enableTable(connection, table, seed);
         }
+        List<String> cascades = DdlGuard.findLocalCascades(connection);
+        if (!cascades.isEmpty()) {
+          throw new IllegalArgumentException(cascades.get(0));
+        }
         lastStep.run(connection, seed);
+        if (hasAgentRole) {
+          AgentRole.transferOwnership(connection);
+        }
+        DdlGuard.recordDefinitions(connection);
         connection.commit();
+        return login;
       } catch (SQLException | RuntimeException e) {
         if (!connection.getAutoCommit()) {
           connection.rollback();
@@ -140,6 +162,19 @@ public final class Installer {
         removeIncompleteInstallation(connection);
         throw e;
       }
+    }
+  }
+
+  private static void checkServer(Connection connection) throws SQLException {
+    if (!AgentRole.isSuperuser(connection)) {
+      throw new IllegalArgumentException(
+          "installing Rowship creates event triggers and roles; pass a superuser's URL with --database");
+    }
+    String encoding = Sql.queryOne(connection, "SHOW server_encoding", row -> row.getString(1));
+    if (!encoding.equals("UTF8")) {
+      throw new IllegalArgumentException(
+          "the database has the encoding %s, which cannot hold all text of other offices; create it with ENCODING 'UTF8'"
+              .formatted(encoding));
     }
   }
 
@@ -162,6 +197,7 @@ public final class Installer {
       Sql.execute(connection, SqlTemplate.render(script, variables));
     }
     CaptureTriggers.installSupport(connection);
+    Sql.execute(connection, Sql.readScript("ddl_guard.sql"));
     connection.commit();
     connection.setAutoCommit(true);
   }

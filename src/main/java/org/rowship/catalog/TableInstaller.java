@@ -34,20 +34,9 @@ public final class TableInstaller {
   public static void enableTable(Connection connection, TableConfig config, ChangeId seed)
       throws SQLException {
     String name = resolveName(connection, config.name());
-    if (!Sql.queryOne(
-        connection,
-        "SELECT rowship.get_key_columns(?::regclass) IS NOT NULL",
-        row -> row.getBoolean(1),
-        name)) {
-      throw new IllegalArgumentException(
-          "table "
-              + name
-              + " has no primary key; add one with ALTER TABLE "
-              + name
-              + " ADD PRIMARY KEY (...)");
-    }
+    checkColumnNames(connection, name);
     int tableId = Shape.computeId(name);
-    StampColumns.addColumns(connection, name, seed, config.token() ? seed.getOfficeId() : 0);
+
     Sql.update(
         connection,
         "INSERT INTO rowship.replicated_table VALUES (?, ?::regclass, ?, ?)",
@@ -55,8 +44,34 @@ public final class TableInstaller {
         name,
         config.token(),
         config.tokenCondition());
+    SerialColumns.adaptColumns(connection, name);
+    DdlGuard.checkTable(connection, name);
+    StampColumns.addColumns(connection, name, seed, config.token() ? seed.getOfficeId() : 0);
     CaptureTriggers.install(
         connection, CatalogReader.readCatalog(connection).getTable(tableId), seed.getOfficeId());
     Sql.execute(connection, "INSERT INTO rowship.catalog_change DEFAULT VALUES");
+  }
+
+  private static void checkColumnNames(Connection connection, String name) throws SQLException {
+    if (!Sql.query(
+            connection,
+            "SELECT FROM rowship.replicated_table WHERE relation = ?::regclass",
+            row -> true,
+            name)
+        .isEmpty()) {
+      throw new IllegalArgumentException("table " + name + " is already replicated");
+    }
+    List<String> clashes =
+        Sql.query(
+            connection,
+            "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attname::text = ANY (?)",
+            row -> row.getString(1),
+            name,
+            StampColumns.NAMES.toArray(String[]::new));
+    if (!clashes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "table %1$s has the column %2$s, and Rowship adds one of that name; run ALTER TABLE %1$s RENAME %2$s TO another name"
+              .formatted(name, clashes.get(0)));
+    }
   }
 }

@@ -39,6 +39,11 @@ public record OfficeSettings(
     }
   }
 
+  public OfficeSettings withDatabaseUrl(String url) {
+    return new OfficeSettings(
+        name, id, url, listen, adminListen, socksProxy, bandwidthMbitS, clusterDirectory);
+  }
+
   /** Parses {@code host:port}. */
   public static HostAndPort parseAddress(String text) {
     HostAndPort address = HostAndPort.fromString(text);

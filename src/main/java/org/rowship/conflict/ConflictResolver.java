@@ -103,7 +103,7 @@ public final class ConflictResolver {
 
   private record OwnerBatch(String owner, String ids) {}
 
-  /** A loser is written as the table's owner, and not as the agent's superuser. */
+  /** A loser is written as the table's owner, and not as the agent's role. */
   private List<OwnerBatch> groupByOwner(List<Long> ids) throws SQLException {
     return Sql.query(
         connection,

@@ -40,11 +40,13 @@ public final class Database {
       SET standard_conforming_strings = on;
       """;
 
+  private final String url;
   private final String jdbcUrl;
   private final Properties credentials = new Properties();
 
   /** Takes a libpq URL: {@code postgresql://user:password@host:port/database?option=value}. */
   public Database(String url) {
+    this.url = url;
     URI uri = parseUrl(url);
     String authority = uri.getRawAuthority();
     int hostIndex = authority.lastIndexOf('@') + 1;
@@ -59,6 +61,19 @@ public final class Database {
     String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
     String path = uri.getRawPath().isEmpty() ? "/" : uri.getRawPath();
     jdbcUrl = "jdbc:postgresql://" + authority.substring(hostIndex) + path + query;
+  }
+
+  public String getUrl() {
+    return url;
+  }
+
+  /** Returns the same database with another login, whose parts need no percent-encoding. */
+  public Database withLogin(String user, String password) {
+    String address =
+        jdbcUrl
+            .substring("jdbc:postgresql://".length())
+            .replaceAll("(?<=[?&])(user|password)=[^&]*&?", "");
+    return new Database("postgresql://" + user + ":" + password + "@" + address);
   }
 
   /** Opens a connection with the server's default settings, as an application would. */

@@ -84,7 +84,7 @@ final class SchemaChecks {
         names.isEmpty(),
         "enabled",
         names.isEmpty() ? "enabled" : "disabled: " + String.join(", ", names),
-        "ALTER EVENT TRIGGER name ENABLE ALWAYS, for each");
+        "ALTER EVENT TRIGGER name ENABLE, for each; ENABLE ALWAYS for rowship_record_catalog_change");
   }
 
   private static Check checkRetainedWal(Connection connection) throws SQLException {

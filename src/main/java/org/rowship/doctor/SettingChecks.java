@@ -71,16 +71,14 @@ public final class SettingChecks {
   private static Check checkRole(Connection connection) throws SQLException {
     return Sql.queryOne(
         connection,
-        "SELECT quote_ident(rolname), rolsuper FROM pg_roles WHERE rolname = current_user",
+        "SELECT quote_ident(rolname), rolsuper OR rolreplication AND rolbypassrls FROM pg_roles WHERE rolname = current_user",
         row ->
             Check.require(
                 "role " + row.getString(1),
                 row.getBoolean(2),
-                "superuser",
-                row.getBoolean(2) ? "superuser" : "no superuser",
-                "ALTER ROLE "
-                    + row.getString(1)
-                    + " SUPERUSER, or name another role in the database URL"));
+                "REPLICATION and BYPASSRLS",
+                row.getBoolean(2) ? "both" : "not both",
+                "ALTER ROLE " + row.getString(1) + " REPLICATION BYPASSRLS"));
   }
 
   private static Check checkEquals(

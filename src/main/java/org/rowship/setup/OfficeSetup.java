@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.rowship.catalog.AgentRole;
 import org.rowship.catalog.Installer;
 import org.rowship.config.NetworkConfig;
 import org.rowship.config.OfficeDirectory;
@@ -45,9 +46,10 @@ public final class OfficeSetup {
             ? CertificateAuthority.open(authorityDirectory)
             : CertificateAuthority.create(authorityDirectory);
     authority.issue(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    Installer.initialize(
-        new Database(settings.databaseUrl()), network.topology(), network.tables());
-    return OfficeDirectory.write(directory, settings, network);
+    Database login =
+        Installer.initialize(
+            new Database(settings.databaseUrl()), network.topology(), network.tables());
+    return OfficeDirectory.write(directory, settings.withDatabaseUrl(login.getUrl()), network);
   }
 
   /** Adds or rebuilds an office with empty tables. Its agent then fetches the rows. */
@@ -55,9 +57,10 @@ public final class OfficeSetup {
       Path directory, OfficeSettings settings, NetworkConfig network, CredentialSource credentials)
       throws IOException, SQLException {
     checkDirectory(directory, settings.name());
-    Installer.join(new Database(settings.databaseUrl()), settings.id(), network.tables());
+    Database login =
+        Installer.join(new Database(settings.databaseUrl()), settings.id(), network.tables());
     credentials.issue(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    return OfficeDirectory.write(directory, settings, network);
+    return OfficeDirectory.write(directory, settings.withDatabaseUrl(login.getUrl()), network);
   }
 
   /** Replaces the credentials and files of an office whose database is intact. */
@@ -83,7 +86,8 @@ public final class OfficeSetup {
       }
     }
     credentials.issue(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    return OfficeDirectory.write(directory, settings, network);
+    Database login = AgentRole.renewLogin(new Database(settings.databaseUrl()));
+    return OfficeDirectory.write(directory, settings.withDatabaseUrl(login.getUrl()), network);
   }
 
   /**
