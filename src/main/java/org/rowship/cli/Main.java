@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       StatusCommand.class,
       WaitCommand.class,
+      VerifyCommand.class,
       DoctorCommand.class,
       ConsoleCommand.class,
       DemoCommand.class,

@@ -22,6 +22,7 @@ import org.rowship.log.KnowledgeStore;
 import org.rowship.log.ParcelWriter;
 import org.rowship.store.ConflictStore;
 import org.rowship.store.RowStore;
+import org.rowship.store.SnapshotKnowledge;
 import org.rowship.store.StoredChanges;
 import org.rowship.store.TombstoneStore;
 
@@ -35,13 +36,6 @@ final class StateBuilder {
   private static final String FORKED_KEYS =
       "(SELECT key FROM rowship.conflict_entry WHERE table_id = %1$s AND is_head UNION SELECT key FROM rowship.missing_base WHERE table_id = %1$s)";
 
-  private static final String OUTBOX_RANGES =
-      """
-      SELECT origin, min(counter), max(counter) FROM (
-        SELECT origin, counter, counter - row_number() OVER (PARTITION BY origin ORDER BY counter) AS run
-        FROM rowship.outbox WHERE table_id <> 0) o
-      GROUP BY origin, run ORDER BY 1, 2
-      """;
 
   private final Connection connection;
   private final ParcelWriter output;
@@ -57,12 +51,7 @@ final class StateBuilder {
   }
 
   StateHeader build() throws SQLException, InterruptedException {
-    connection.setAutoCommit(false);
-    // TRUNCATE ignores snapshots, so the outbox is locked before the snapshot is taken.
-    Sql.execute(
-        connection,
-        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; LOCK TABLE rowship.outbox IN ACCESS SHARE MODE");
-    Knowledge covered = readSnapshotKnowledge();
+    Knowledge covered = SnapshotKnowledge.beginSnapshot(connection);
     for (Table table : CatalogReader.readCatalog(connection).getTables()) {
       writeTable(table.shape());
     }
@@ -75,15 +64,6 @@ final class StateBuilder {
     connection.commit();
     connection.setAutoCommit(true);
     return new StateHeader(since, covered, rowCount, output.finish());
-  }
-
-  private Knowledge readSnapshotKnowledge() throws SQLException {
-    Knowledge.Builder knowledge = KnowledgeStore.APPLIED.read(connection).toBuilder();
-    Sql.forEachRow(
-        connection,
-        OUTBOX_RANGES,
-        row -> knowledge.add(row.getLong(1), CounterSet.ofRange(row.getLong(2), row.getLong(3))));
-    return knowledge.build();
   }
 
   private void writeTable(Shape shape) throws SQLException, InterruptedException {

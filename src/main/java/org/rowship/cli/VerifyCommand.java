@@ -1,0 +1,40 @@
+package org.rowship.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.rowship.verify.Verifier;
+import org.rowship.verify.VerifyReport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code rowship verify} command. */
+@Command(
+    name = "verify",
+    description = {
+      "Compares the rows, deletions and open conflicts of all offices, also under live traffic.",
+      "It names the rows that differ, and exits with 1 if there is one or an office was not compared."
+    },
+    footer = "  rowship verify")
+final class VerifyCommand implements Callable<Integer> {
+  @Mixin private OfficeOptions office;
+  @Mixin private JsonOption json;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "2m",
+      description = "How long to wait for offices that are behind. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    VerifyReport report = Verifier.verify(office.open(), timeout);
+    json.print(report, report::formatText);
+    if (!report.identical()) {
+      System.err.println("rowship: verification failed. " + report.formatSummary());
+    }
+    return report.identical() ? 0 : 1;
+  }
+}

@@ -1,0 +1,54 @@
+package org.rowship.core.verify;
+
+import java.util.Comparator;
+import java.util.List;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Knowledge;
+
+/**
+ * What one office's snapshot holds for one key. Two snapshots are taken at different moments, so
+ * they differ only if no change in transit can explain it.
+ */
+public record RowCopy(List<HeadDigest> digests, Knowledge knowledge) {
+  /** Returns the heads in an order that is the same at every office. */
+  public List<HeadDigest> getHeads() {
+    return digests.stream()
+        .filter(digest -> digest.role() != HeadDigest.Role.MISSING_BASE)
+        .sorted(Comparator.comparing(HeadDigest::toId).thenComparing(HeadDigest::role))
+        .toList();
+  }
+
+  public boolean differsFrom(RowCopy other) {
+    return hasOtherValues(other) || (isComparableWith(other) && !getHeads().equals(other.getHeads()));
+  }
+
+  /** Returns whether both offices have applied the same changes of this row. */
+  public boolean isComparableWith(RowCopy other) {
+    return isCoveredBy(other.knowledge) && other.isCoveredBy(knowledge);
+  }
+
+  /** Returns whether both offices hold one change ID with different stamps or values. */
+  public boolean hasOtherValues(RowCopy other) {
+    List<HeadDigest> otherHeads = other.getHeads();
+    return getHeads().stream()
+        .anyMatch(
+            head ->
+                otherHeads.stream()
+                    .anyMatch(peer -> peer.toId().equals(head.toId()) && peer.hash() != head.hash()));
+  }
+
+  /** A head that its own office does not know was written without capture and will never arrive. */
+  private boolean isCoveredBy(Knowledge otherKnowledge) {
+    for (HeadDigest digest : digests) {
+      ChangeId id = digest.toId();
+      boolean isInTransit =
+          digest.role() == HeadDigest.Role.MISSING_BASE
+              ? otherKnowledge.contains(id)
+              : knowledge.contains(id) && !otherKnowledge.contains(id);
+      if (isInTransit) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,38 @@
+package org.rowship.store;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.rowship.core.knowledge.CounterSet;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.database.Sql;
+import org.rowship.log.KnowledgeStore;
+
+/** Opens a snapshot together with the knowledge that describes it, unsealed changes included. */
+public final class SnapshotKnowledge {
+  private static final String OUTBOX_RANGES =
+      """
+      SELECT origin, min(counter), max(counter) FROM (
+        SELECT origin, counter, counter - row_number() OVER (PARTITION BY origin ORDER BY counter) AS run
+        FROM rowship.outbox WHERE table_id <> 0) o
+      GROUP BY origin, run ORDER BY 1, 2
+      """;
+
+  private SnapshotKnowledge() {}
+
+  /** Starts a repeatable read transaction on an auto-commit connection. */
+  public static Knowledge beginSnapshot(Connection connection) throws SQLException {
+    connection.setAutoCommit(false);
+    // TRUNCATE ignores snapshots, so the outbox is locked before the snapshot is taken.
+    Sql.execute(
+        connection,
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SAVEPOINT outbox_lock; LOCK TABLE rowship.outbox IN ACCESS SHARE MODE");
+    Knowledge.Builder knowledge = KnowledgeStore.APPLIED.read(connection).toBuilder();
+    Sql.forEachRow(
+        connection,
+        OUTBOX_RANGES,
+        row -> knowledge.add(row.getLong(1), CounterSet.ofRange(row.getLong(2), row.getLong(3))));
+    // This releases the lock and keeps the snapshot.
+    Sql.execute(connection, "ROLLBACK TO outbox_lock; RELEASE outbox_lock");
+    return knowledge.build();
+  }
+}
