@@ -8,6 +8,7 @@ import org.rowship.enrolment.EnrolmentService;
 import org.rowship.routing.Router;
 import org.rowship.routing.Rpc;
 import org.rowship.task.TaskGroup;
+import org.rowship.verify.VerifyService;
 
 /** The agent's work from one connection to its database until the first failure. */
 public final class Session {
@@ -24,6 +25,7 @@ public final class Session {
     engine = new Engine(directory, tasks);
     rpc = new Rpc(engine.getRouter(), tasks);
     engine.setEnrolmentHandler(EnrolmentService.startService(directory, engine, rpc, admin, tasks));
+    new VerifyService(getDatabase(), engine, rpc, admin, tasks).start();
   }
 
   public OfficeDirectory getDirectory() {

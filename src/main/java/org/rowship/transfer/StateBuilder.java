@@ -13,12 +13,10 @@ import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.knowledge.ChangeId;
-import org.rowship.core.knowledge.CounterSet;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.StateHeader;
 import org.rowship.database.CopyReader;
 import org.rowship.database.Sql;
-import org.rowship.log.KnowledgeStore;
 import org.rowship.log.ParcelWriter;
 import org.rowship.store.ConflictStore;
 import org.rowship.store.RowStore;
@@ -35,7 +33,6 @@ final class StateBuilder {
 
   private static final String FORKED_KEYS =
       "(SELECT key FROM rowship.conflict_entry WHERE table_id = %1$s AND is_head UNION SELECT key FROM rowship.missing_base WHERE table_id = %1$s)";
-
 
   private final Connection connection;
   private final ParcelWriter output;

@@ -20,7 +20,8 @@ import org.rowship.store.ConflictStore;
 
 /** SQL that hashes the heads of one table: its rows, tombstones, open losers and missing bases. */
 final class HeadQueries {
-  static final String BUCKET = "(hash_array_extended(ARRAY[h.key], 0) & " + (VerifyProtocol.BUCKET_COUNT - 1) + ")::int";
+  static final String BUCKET =
+      "(hash_array_extended(ARRAY[h.key], 0) & " + (VerifyProtocol.BUCKET_COUNT - 1) + ")::int";
 
   /**
    * A record's hash is linear in its columns, so it is mixed once more, as a seed. Otherwise two
@@ -60,36 +61,48 @@ final class HeadQueries {
             ChangeRelation.STAMP);
   }
 
-  /** Looks {@code keys} up by index. The columns after the digest's are available to the consumer. */
-  void forEachDigest(Connection connection, List<String> keys, Sql.RowConsumer consumer) throws SQLException {
-    ChangeRelation relation = new ChangeRelation(toChanges(keys)).withRowKey().withKeyColumns(shape.keyColumns());
+  /**
+   * Looks {@code keys} up by index. The columns after the digest's are available to the consumer.
+   */
+  void forEachDigest(Connection connection, List<String> keys, Sql.RowConsumer consumer)
+      throws SQLException {
+    ChangeRelation relation =
+        new ChangeRelation(toChanges(keys)).withRowKey().withKeyColumns(shape.keyColumns());
     List<String> comparisons = new ArrayList<>();
     for (Column column : shape.keyColumns()) {
-      comparisons.add("t." + column.getQuotedName() + " = " + column.fromWire("u.k" + comparisons.size()));
+      comparisons.add(
+          "t." + column.getQuotedName() + " = " + column.fromWire("u.k" + comparisons.size()));
     }
     Sql.forEachRow(
         connection,
         "SELECT x.* FROM %s, LATERAL (SELECT %s, %s FROM %s WHERE h.key = u.key OFFSET 0) x"
-            .formatted(relation.toSql(), DIGEST_COLUMNS, BUCKET, getRelation(String.join(" AND ", comparisons), "t.key = u.key")),
+            .formatted(
+                relation.toSql(),
+                DIGEST_COLUMNS,
+                BUCKET,
+                getRelation(String.join(" AND ", comparisons), "t.key = u.key")),
         consumer,
         relation.getParameters());
   }
 
-  Map<String, List<HeadDigest>> readDigests(Connection connection, List<String> keys) throws SQLException {
+  Map<String, List<HeadDigest>> readDigests(Connection connection, List<String> keys)
+      throws SQLException {
     Map<String, List<HeadDigest>> digests = new HashMap<>();
     forEachDigest(connection, keys, row -> addDigest(digests, row));
     return digests;
   }
 
   List<String> formatKeys(Connection connection, List<String> keys) throws SQLException {
-    ChangeRelation relation = new ChangeRelation(toChanges(keys)).withKeyColumns(shape.keyColumns());
+    ChangeRelation relation =
+        new ChangeRelation(toChanges(keys)).withKeyColumns(shape.keyColumns());
     List<String> columns = new ArrayList<>();
     for (Column column : shape.keyColumns()) {
       columns.add(column.fromWire("u.k" + columns.size()) + " AS " + column.getQuotedName());
     }
     return Sql.query(
         connection,
-        "SELECT (SELECT to_jsonb(k.*) FROM (SELECT %s) k)::text FROM %s ORDER BY u.n".formatted(String.join(", ", columns), relation.toSql()),
+        "SELECT (SELECT to_jsonb(k.*) FROM (SELECT %s) k)::text FROM %s ORDER BY u.n"
+            .formatted(String.join(", ", columns), relation.toSql()),
         row -> row.getString(1),
         relation.getParameters());
   }
@@ -110,6 +123,11 @@ final class HeadQueries {
   static void addDigest(Map<String, List<HeadDigest>> digests, ResultSet row) throws SQLException {
     digests
         .computeIfAbsent(encodeKey(row.getBytes(1)), key -> new ArrayList<>(1))
-        .add(new HeadDigest(row.getLong(2), row.getLong(3), row.getLong(4), HeadDigest.Role.valueOf(row.getString(5))));
+        .add(
+            new HeadDigest(
+                row.getLong(2),
+                row.getLong(3),
+                row.getLong(4),
+                HeadDigest.Role.valueOf(row.getString(5))));
   }
 }

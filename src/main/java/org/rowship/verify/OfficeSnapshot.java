@@ -61,7 +61,9 @@ final class OfficeSnapshot {
   Snapshot getSummary() {
     return new Snapshot(
         knowledge,
-        catalog.getTables().stream().map(table -> new TableVersion(table.id(), table.name(), table.shape().id())).toList());
+        catalog.getTables().stream()
+            .map(table -> new TableVersion(table.id(), table.name(), table.shape().id()))
+            .toList());
   }
 
   Shape getScannedShape() {
@@ -87,7 +89,11 @@ final class OfficeSnapshot {
         SELECT %s, CASE WHEN h.role = 'MISSING_BASE' OR %s THEN h.key END, bit_xor(%s), count(*), count(*) FILTER (WHERE h.role = 'ROW')
         FROM %s GROUP BY 1, 2
         """
-            .formatted(HeadQueries.BUCKET, getMembership(inTransit), HeadQueries.HASH, getQueries().getRelation());
+            .formatted(
+                HeadQueries.BUCKET,
+                getMembership(inTransit),
+                HeadQueries.HASH,
+                getQueries().getRelation());
     // A query with a fetch size would not run in parallel.
     try (var statement = connection.createStatement();
         var rows = statement.executeQuery(query)) {
@@ -96,9 +102,12 @@ final class OfficeSnapshot {
         counts[rows.getInt(1)] += rows.getInt(4);
         rowCount += rows.getLong(5);
         byte[] key = rows.getBytes(2);
-        if (key != null && keys.add(HeadQueries.encodeKey(key)) && keys.size() > MAX_KEYS_IN_TRANSIT) {
+        if (key != null
+            && keys.add(HeadQueries.encodeKey(key))
+            && keys.size() > MAX_KEYS_IN_TRANSIT) {
           throw new IllegalStateException(
-              "more than %s rows of %s have changes in transit; run 'rowship wait' first".formatted(MAX_KEYS_IN_TRANSIT, getScannedShape().tableName()));
+              "more than %s rows of %s have changes in transit; run 'rowship wait' first"
+                  .formatted(MAX_KEYS_IN_TRANSIT, getScannedShape().tableName()));
         }
       }
     }
@@ -110,7 +119,10 @@ final class OfficeSnapshot {
       return "false";
     }
     return changes.asMap().entrySet().stream()
-        .map(entry -> "WHEN %s THEN h.counter >= %s AND h.counter <@ '%s'::int8multirange".formatted(entry.getKey(), entry.getValue().getBound(0), entry.getValue()))
+        .map(
+            entry ->
+                "WHEN %s THEN h.counter >= %s AND h.counter <@ '%s'::int8multirange"
+                    .formatted(entry.getKey(), entry.getValue().getBound(0), entry.getValue()))
         .collect(Collectors.joining(" ", "CASE h.origin ", " END"));
   }
 
@@ -132,11 +144,15 @@ final class OfficeSnapshot {
 
   Sums getSums(List<Integer> groups) {
     if (groups.isEmpty()) {
-      return new Sums(IntStream.range(0, GROUP_COUNT).mapToObj(group -> sumBuckets(group * BUCKETS_PER_GROUP, BUCKETS_PER_GROUP)).toList());
+      return new Sums(
+          IntStream.range(0, GROUP_COUNT)
+              .mapToObj(group -> sumBuckets(group * BUCKETS_PER_GROUP, BUCKETS_PER_GROUP))
+              .toList());
     }
     List<Sum> sums = new ArrayList<>();
     for (int group : groups) {
-      IntStream.range(0, BUCKETS_PER_GROUP).forEach(offset -> sums.add(sumBuckets(group * BUCKETS_PER_GROUP + offset, 1)));
+      IntStream.range(0, BUCKETS_PER_GROUP)
+          .forEach(offset -> sums.add(sumBuckets(group * BUCKETS_PER_GROUP + offset, 1)));
     }
     return new Sums(sums);
   }
@@ -163,7 +179,8 @@ final class OfficeSnapshot {
   }
 
   Digests fetchBuckets(List<Integer> buckets) throws SQLException {
-    long count = buckets.stream().mapToLong(bucket -> counts[bucket] + extractedCounts[bucket]).sum();
+    long count =
+        buckets.stream().mapToLong(bucket -> counts[bucket] + extractedCounts[bucket]).sum();
     Map<String, List<HeadDigest>> digests = new HashMap<>();
     if (count > 0) {
       try (var statement = connection.createStatement();

@@ -20,11 +20,21 @@ record RowDifference(String key, List<Variant> variants) {
 
   static RowDifference compare(String key, Map<Office, RowCopy> copies) {
     Map<List<HeadDigest>, Variant> variants = new LinkedHashMap<>();
-    copies.forEach((office, copy) -> variants.computeIfAbsent(copy.getHeads(), heads -> new Variant(copy, new ArrayList<>())).offices().add(office));
+    copies.forEach(
+        (office, copy) ->
+            variants
+                .computeIfAbsent(copy.getHeads(), heads -> new Variant(copy, new ArrayList<>()))
+                .offices()
+                .add(office));
     // A variant that only changes in transit distinguish from each other one is left out.
     List<Variant> differing =
         variants.values().stream()
-            .filter(variant -> variants.size() > 1 && variant.offices().stream().map(copies::get).anyMatch(copy -> copies.values().stream().anyMatch(copy::differsFrom)))
+            .filter(
+                variant ->
+                    variants.size() > 1
+                        && variant.offices().stream()
+                            .map(copies::get)
+                            .anyMatch(copy -> copies.values().stream().anyMatch(copy::differsFrom)))
             .sorted(Comparator.comparingInt(variant -> -variant.offices().size()))
             .toList();
     return new RowDifference(key, differing);
@@ -32,7 +42,11 @@ record RowDifference(String key, List<Variant> variants) {
 
   List<VerifyReport.Copy> describeCopies() {
     return variants.stream()
-        .map(variant -> new VerifyReport.Copy(variant.offices().stream().map(Office::name).toList(), describeHeads(variant.copy().getHeads())))
+        .map(
+            variant ->
+                new VerifyReport.Copy(
+                    variant.offices().stream().map(Office::name).toList(),
+                    describeHeads(variant.copy().getHeads())))
         .toList();
   }
 
@@ -43,10 +57,11 @@ record RowDifference(String key, List<Variant> variants) {
             .map(
                 head ->
                     switch (head.role()) {
-                      case ROW -> "row";
-                      case TOMBSTONE -> "deleted row";
-                      case LOSER, MISSING_BASE -> "conflict";
-                    } + " with hash %016x".formatted(head.hash()))
+                          case ROW -> "row";
+                          case TOMBSTONE -> "deleted row";
+                          case LOSER, MISSING_BASE -> "conflict";
+                        }
+                        + " with hash %016x".formatted(head.hash()))
             .collect(Collectors.joining(", "));
   }
 }

@@ -55,13 +55,19 @@ final class SnapshotSet implements AutoCloseable {
     snapshots = callEach(offices, VerifyProtocol.OPEN, target -> target, openTimeout);
     openedOffices.addAll(offices);
     Knowledge saved = getUnion();
-    for (long intervalMillis = 100; ; intervalMillis = Math.min(MAX_POLL_INTERVAL_MILLIS, intervalMillis * 2)) {
-      List<Office> behind = offices.stream().filter(office -> !getKnowledge(office).containsAll(saved)).toList();
+    for (long intervalMillis = 100;
+        ;
+        intervalMillis = Math.min(MAX_POLL_INTERVAL_MILLIS, intervalMillis * 2)) {
+      List<Office> behind =
+          offices.stream().filter(office -> !getKnowledge(office).containsAll(saved)).toList();
       if (behind.isEmpty()) {
         return;
       } else if (System.nanoTime() - startNanos > timeout.toNanos()) {
         for (Office office : behind) {
-          removeOffice(office, "it has not applied up to %s earlier changes; see 'rowship status'".formatted(saved.subtract(getKnowledge(office)).getCount()));
+          removeOffice(
+              office,
+              "it has not applied up to %s earlier changes; see 'rowship status'"
+                  .formatted(saved.subtract(getKnowledge(office)).getCount()));
         }
         return;
       }
@@ -105,19 +111,30 @@ final class SnapshotSet implements AutoCloseable {
     problems.add(new VerifyReport.Problem(office.name(), cause));
   }
 
-  <Q extends Request, R> Map<Office, R> callAll(Endpoint<Q, R> endpoint, Function<Target, Q> request) {
+  <Q extends Request, R> Map<Office, R> callAll(
+      Endpoint<Q, R> endpoint, Function<Target, Q> request) {
     return callEach(offices, endpoint, request, SCAN_TIMEOUT);
   }
 
-  <Q extends Request, R> R call(Office office, Endpoint<Q, R> endpoint, Function<Target, Q> request) throws IOException {
+  <Q extends Request, R> R call(Office office, Endpoint<Q, R> endpoint, Function<Target, Q> request)
+      throws IOException {
     return call(office, endpoint, request, SCAN_TIMEOUT);
   }
 
-  private <Q extends Request, R> R call(Office office, Endpoint<Q, R> endpoint, Function<Target, Q> request, Duration timeout) throws IOException {
-    return client.call(endpoint, request.apply(new Target(office.id(), snapshotId, timeout.toMillis())), timeout.plus(FORWARDING_MARGIN));
+  private <Q extends Request, R> R call(
+      Office office, Endpoint<Q, R> endpoint, Function<Target, Q> request, Duration timeout)
+      throws IOException {
+    return client.call(
+        endpoint,
+        request.apply(new Target(office.id(), snapshotId, timeout.toMillis())),
+        timeout.plus(FORWARDING_MARGIN));
   }
 
-  private <Q extends Request, R> Map<Office, R> callEach(Collection<Office> receivers, Endpoint<Q, R> endpoint, Function<Target, Q> request, Duration timeout) {
+  private <Q extends Request, R> Map<Office, R> callEach(
+      Collection<Office> receivers,
+      Endpoint<Q, R> endpoint,
+      Function<Target, Q> request,
+      Duration timeout) {
     Map<Office, R> responses = new LinkedHashMap<>();
     startCalls(receivers, endpoint, request, timeout)
         .forEach(
@@ -131,7 +148,11 @@ final class SnapshotSet implements AutoCloseable {
     return responses;
   }
 
-  private <Q extends Request, R> Map<Office, CompletableFuture<R>> startCalls(Collection<Office> receivers, Endpoint<Q, R> endpoint, Function<Target, Q> request, Duration timeout) {
+  private <Q extends Request, R> Map<Office, CompletableFuture<R>> startCalls(
+      Collection<Office> receivers,
+      Endpoint<Q, R> endpoint,
+      Function<Target, Q> request,
+      Duration timeout) {
     Map<Office, CompletableFuture<R>> calls = new LinkedHashMap<>();
     for (Office office : receivers) {
       calls.put(
@@ -152,7 +173,9 @@ final class SnapshotSet implements AutoCloseable {
   /** A snapshot that cannot be closed expires, so failures are ignored. */
   @Override
   public void close() {
-    startCalls(openedOffices, VerifyProtocol.CLOSE, target -> target, CLOSE_TIMEOUT).values().forEach(call -> call.handle((response, failure) -> true).join());
+    startCalls(openedOffices, VerifyProtocol.CLOSE, target -> target, CLOSE_TIMEOUT)
+        .values()
+        .forEach(call -> call.handle((response, failure) -> true).join());
     executor.shutdownNow();
   }
 }

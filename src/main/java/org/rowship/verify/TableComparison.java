@@ -54,40 +54,60 @@ final class TableComparison {
   /** Returns false if {@code consumer} stopped it before the last difference. */
   boolean compare(int tableId, Consumer consumer) throws IOException {
     var inTransit = snapshots.getChangesInTransit();
-    for (ScanResult result : snapshots.callAll(VerifyProtocol.SCAN, target -> new VerifyProtocol.Scan(target, tableId, inTransit)).values()) {
+    for (ScanResult result :
+        snapshots
+            .callAll(
+                VerifyProtocol.SCAN, target -> new VerifyProtocol.Scan(target, tableId, inTransit))
+            .values()) {
       rowCount = Math.max(rowCount, result.rowCount());
       keysInTransit.addAll(result.keysInTransit());
     }
     boolean continues = true;
     for (List<String> keys : Lists.partition(List.copyOf(keysInTransit), PAGE_KEY_COUNT)) {
-      continues &= consumer.accept(findDifferences(snapshots.callAll(VerifyProtocol.EXTRACT, target -> new Keys(target, keys)), Set.of()));
+      continues &=
+          consumer.accept(
+              findDifferences(
+                  snapshots.callAll(VerifyProtocol.EXTRACT, target -> new Keys(target, keys)),
+                  Set.of()));
     }
     Map<Integer, Long> sizeByBucket = findDifferingBuckets();
     if (sizeByBucket.isEmpty()) {
       return true;
     }
-    snapshots.callAll(VerifyProtocol.SELECT, target -> new Indexes(target, List.copyOf(sizeByBucket.keySet())));
+    snapshots.callAll(
+        VerifyProtocol.SELECT, target -> new Indexes(target, List.copyOf(sizeByBucket.keySet())));
     for (List<Integer> buckets : splitIntoPages(sizeByBucket)) {
       if (!continues) {
         return false;
       }
-      continues = consumer.accept(findDifferences(snapshots.callAll(VerifyProtocol.FETCH, target -> new Indexes(target, buckets)), keysInTransit));
+      continues =
+          consumer.accept(
+              findDifferences(
+                  snapshots.callAll(VerifyProtocol.FETCH, target -> new Indexes(target, buckets)),
+                  keysInTransit));
     }
     return true;
   }
 
   private Map<Integer, Long> findDifferingBuckets() {
     Map<Integer, Long> sizeByBucket = new TreeMap<>();
-    for (List<Integer> groups : Lists.partition(List.copyOf(findDifferingSums(List.of()).keySet()), PAGE_GROUP_COUNT)) {
+    for (List<Integer> groups :
+        Lists.partition(List.copyOf(findDifferingSums(List.of()).keySet()), PAGE_GROUP_COUNT)) {
       findDifferingSums(groups)
-          .forEach((index, size) -> sizeByBucket.put(groups.get(index / BUCKETS_PER_GROUP) * BUCKETS_PER_GROUP + index % BUCKETS_PER_GROUP, size));
+          .forEach(
+              (index, size) ->
+                  sizeByBucket.put(
+                      groups.get(index / BUCKETS_PER_GROUP) * BUCKETS_PER_GROUP
+                          + index % BUCKETS_PER_GROUP,
+                      size));
     }
     return sizeByBucket;
   }
 
   /** Returns the largest count of each sum on which the offices disagree, by its index. */
   private Map<Integer, Long> findDifferingSums(List<Integer> groups) {
-    Collection<Sums> responses = snapshots.callAll(VerifyProtocol.GET_SUMS, target -> new Indexes(target, groups)).values();
+    Collection<Sums> responses =
+        snapshots.callAll(VerifyProtocol.GET_SUMS, target -> new Indexes(target, groups)).values();
     Map<Integer, Long> sizes = new TreeMap<>();
     List<Sum> expected = responses.stream().findFirst().map(Sums::sums).orElse(List.of());
     for (Sums response : responses) {
@@ -115,14 +135,21 @@ final class TableComparison {
     return pages;
   }
 
-  private List<RowDifference> findDifferences(Map<Office, Digests> responses, Set<String> comparedKeys) {
+  private List<RowDifference> findDifferences(
+      Map<Office, Digests> responses, Set<String> comparedKeys) {
     Set<String> keys = new TreeSet<>();
     responses.values().forEach(digests -> keys.addAll(digests.byKey().keySet()));
     keys.removeIf(comparedKeys::contains);
     List<RowDifference> differences = new ArrayList<>();
     for (String key : keys) {
       Map<Office, RowCopy> copies = new LinkedHashMap<>();
-      responses.forEach((office, digests) -> copies.put(office, new RowCopy(digests.byKey().getOrDefault(key, List.of()), snapshots.getKnowledge(office))));
+      responses.forEach(
+          (office, digests) ->
+              copies.put(
+                  office,
+                  new RowCopy(
+                      digests.byKey().getOrDefault(key, List.of()),
+                      snapshots.getKnowledge(office))));
       RowDifference difference = RowDifference.compare(key, copies);
       if (!difference.variants().isEmpty()) {
         differences.add(difference);

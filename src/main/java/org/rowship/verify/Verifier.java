@@ -27,10 +27,13 @@ public final class Verifier {
   /**
    * @param timeout how long to wait for offices to apply what was saved before the call
    */
-  public static VerifyReport verify(OfficeDirectory office, Duration timeout) throws IOException, InterruptedException {
+  public static VerifyReport verify(OfficeDirectory office, Duration timeout)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     AdminClient client = new AdminClient(office);
-    try (SnapshotSet snapshots = new SnapshotSet(client, client.call(VerifyProtocol.GET_NETWORK, new Json.Empty()).offices())) {
+    try (SnapshotSet snapshots =
+        new SnapshotSet(
+            client, client.call(VerifyProtocol.GET_NETWORK, new Json.Empty()).offices())) {
       snapshots.open(timeout);
       Verifier verifier = new Verifier(snapshots);
       List<VerifyReport.TableResult> tables = new ArrayList<>();
@@ -49,11 +52,19 @@ public final class Verifier {
 
   /** Returns the tables of most offices, and removes the offices that have others. */
   private List<TableVersion> selectTables() {
-    List<List<TableVersion>> schemas = snapshots.getOffices().stream().map(office -> snapshots.getSnapshot(office).tables()).toList();
-    List<TableVersion> expected = schemas.stream().max(Comparator.comparingInt(schema -> Collections.frequency(schemas, schema))).orElse(List.of());
+    List<List<TableVersion>> schemas =
+        snapshots.getOffices().stream()
+            .map(office -> snapshots.getSnapshot(office).tables())
+            .toList();
+    List<TableVersion> expected =
+        schemas.stream()
+            .max(Comparator.comparingInt(schema -> Collections.frequency(schemas, schema)))
+            .orElse(List.of());
     for (Office office : snapshots.getOffices()) {
       if (!snapshots.getSnapshot(office).tables().equals(expected)) {
-        snapshots.removeOffice(office, "its replicated tables or their columns differ from those of the other offices");
+        snapshots.removeOffice(
+            office,
+            "its replicated tables or their columns differ from those of the other offices");
       }
     }
     return expected.stream().sorted(Comparator.comparing(TableVersion::name)).toList();
@@ -71,18 +82,36 @@ public final class Verifier {
               return differingRowCount - previousCount < MAX_NAMED_ROW_COUNT;
             });
     return new VerifyReport.TableResult(
-        table.name(), comparison.getRowCount(), comparison.getInTransitRowCount(), differingRowCount - previousCount, isComplete);
+        table.name(),
+        comparison.getRowCount(),
+        comparison.getInTransitRowCount(),
+        differingRowCount - previousCount,
+        isComplete);
   }
 
-  private void nameDifferences(TableVersion table, List<RowDifference> differences) throws IOException {
-    List<String> keys = differences.stream().limit(MAX_NAMED_ROW_COUNT - namedDifferences.size()).map(RowDifference::key).toList();
+  private void nameDifferences(TableVersion table, List<RowDifference> differences)
+      throws IOException {
+    List<String> keys =
+        differences.stream()
+            .limit(MAX_NAMED_ROW_COUNT - namedDifferences.size())
+            .map(RowDifference::key)
+            .toList();
     if (keys.isEmpty()) {
       return;
     }
     Office office = differences.get(0).variants().get(0).offices().get(0);
-    List<String> texts = snapshots.call(office, VerifyProtocol.FORMAT_KEYS, target -> new VerifyProtocol.Keys(target, keys)).texts();
+    List<String> texts =
+        snapshots
+            .call(
+                office, VerifyProtocol.FORMAT_KEYS, target -> new VerifyProtocol.Keys(target, keys))
+            .texts();
     for (int index = 0; index < texts.size(); index++) {
-      namedDifferences.add(new VerifyReport.Difference(table.name(), Json.MAPPER.readTree(texts.get(index)), differences.get(index).describeCopies(), null));
+      namedDifferences.add(
+          new VerifyReport.Difference(
+              table.name(),
+              Json.MAPPER.readTree(texts.get(index)),
+              differences.get(index).describeCopies(),
+              null));
     }
   }
 }

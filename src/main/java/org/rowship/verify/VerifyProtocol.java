@@ -17,27 +17,36 @@ final class VerifyProtocol {
   static final int BUCKETS_PER_GROUP = 256;
   static final int BUCKET_COUNT = GROUP_COUNT * BUCKETS_PER_GROUP;
 
-  static final Endpoint<Json.Empty, Network> GET_NETWORK = new Endpoint<>("verify/network", Json.Empty.class, Network.class);
-  static final Endpoint<Target, Snapshot> OPEN = new Endpoint<>("verify/open", Target.class, Snapshot.class);
-  static final Endpoint<Target, Json.Empty> CLOSE = new Endpoint<>("verify/close", Target.class, Json.Empty.class);
+  static final Endpoint<Json.Empty, Network> GET_NETWORK =
+      new Endpoint<>("verify/network", Json.Empty.class, Network.class);
+  static final Endpoint<Target, Snapshot> OPEN =
+      new Endpoint<>("verify/open", Target.class, Snapshot.class);
+  static final Endpoint<Target, Json.Empty> CLOSE =
+      new Endpoint<>("verify/close", Target.class, Json.Empty.class);
 
   /** Hashes a table, and returns the keys that have one of the given changes or a missing base. */
-  static final Endpoint<Scan, ScanResult> SCAN = new Endpoint<>("verify/scan", Scan.class, ScanResult.class);
+  static final Endpoint<Scan, ScanResult> SCAN =
+      new Endpoint<>("verify/scan", Scan.class, ScanResult.class);
 
   /** Returns the digests of keys of the scanned table, and removes them from their buckets. */
-  static final Endpoint<Keys, Digests> EXTRACT = new Endpoint<>("verify/extract", Keys.class, Digests.class);
+  static final Endpoint<Keys, Digests> EXTRACT =
+      new Endpoint<>("verify/extract", Keys.class, Digests.class);
 
   /** Returns the sum of each bucket in the given groups, or of each group if none is given. */
-  static final Endpoint<Indexes, Sums> GET_SUMS = new Endpoint<>("verify/sums", Indexes.class, Sums.class);
+  static final Endpoint<Indexes, Sums> GET_SUMS =
+      new Endpoint<>("verify/sums", Indexes.class, Sums.class);
 
   /** Opens a cursor over the digests in the given buckets. */
-  static final Endpoint<Indexes, Json.Empty> SELECT = new Endpoint<>("verify/select", Indexes.class, Json.Empty.class);
+  static final Endpoint<Indexes, Json.Empty> SELECT =
+      new Endpoint<>("verify/select", Indexes.class, Json.Empty.class);
 
   /** Returns the digests in the given buckets, which are the next ones of the cursor. */
-  static final Endpoint<Indexes, Digests> FETCH = new Endpoint<>("verify/fetch", Indexes.class, Digests.class);
+  static final Endpoint<Indexes, Digests> FETCH =
+      new Endpoint<>("verify/fetch", Indexes.class, Digests.class);
 
   /** Returns keys of the scanned table as JSON. */
-  static final Endpoint<Keys, Texts> FORMAT_KEYS = new Endpoint<>("verify/format-keys", Keys.class, Texts.class);
+  static final Endpoint<Keys, Texts> FORMAT_KEYS =
+      new Endpoint<>("verify/format-keys", Keys.class, Texts.class);
 
   private VerifyProtocol() {}
 

@@ -25,12 +25,18 @@ public record VerifyReport(
    * @param inTransitRowCount rows that were compared only between offices with the same changes
    * @param complete false if there may be more than {@code differingRowCount} differing rows
    */
-  public record TableResult(String table, long rowCount, long inTransitRowCount, long differingRowCount, boolean complete) {}
+  public record TableResult(
+      String table,
+      long rowCount,
+      long inTransitRowCount,
+      long differingRowCount,
+      boolean complete) {}
 
   /**
    * @param repair what the repair did or would do, if one was requested
    */
-  public record Difference(String table, JsonNode key, List<Copy> copies, @Nullable String repair) {}
+  public record Difference(
+      String table, JsonNode key, List<Copy> copies, @Nullable String repair) {}
 
   /** Offices that hold the same content for a key. */
   public record Copy(List<String> offices, String content) {}
@@ -52,24 +58,33 @@ public record VerifyReport(
     text.append(table.toString().stripTrailing()).append("\n\n");
     for (Difference difference : differences) {
       appendLine(text, difference.table() + " " + difference.key());
-      difference.copies().forEach(copy -> appendLine(text, "  " + String.join(", ", copy.offices()) + ": " + copy.content()));
+      difference
+          .copies()
+          .forEach(
+              copy ->
+                  appendLine(
+                      text, "  " + String.join(", ", copy.offices()) + ": " + copy.content()));
       if (difference.repair() != null) {
         appendLine(text, "  " + difference.repair());
       }
     }
-    problems.forEach(problem -> appendLine(text, problem.office() + " was not compared: " + problem.cause()));
+    problems.forEach(
+        problem -> appendLine(text, problem.office() + " was not compared: " + problem.cause()));
     return text.append(formatSummary()).toString();
   }
 
   public String formatSummary() {
     if (identical) {
-      return "All %s copies are identical (%s).".formatted(offices.size(), Units.formatSeconds(elapsedSeconds));
+      return "All %s copies are identical (%s)."
+          .formatted(offices.size(), Units.formatSeconds(elapsedSeconds));
     }
     return "Differing rows: %s%s. Offices not compared: %s."
         .formatted(
             tables.stream().allMatch(TableResult::complete) ? "" : "at least ",
             Units.formatCount(tables.stream().mapToLong(TableResult::differingRowCount).sum()),
-            problems.isEmpty() ? "none" : String.join(", ", problems.stream().map(Problem::office).toList()));
+            problems.isEmpty()
+                ? "none"
+                : String.join(", ", problems.stream().map(Problem::office).toList()));
   }
 
   private static void appendLine(StringBuilder text, String line) {

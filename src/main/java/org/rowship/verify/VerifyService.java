@@ -39,7 +39,8 @@ public final class VerifyService {
     R handle(OfficeSnapshot snapshot, Q request) throws SQLException;
   }
 
-  public VerifyService(Database database, Replication replication, Rpc rpc, AdminServer admin, TaskGroup tasks) {
+  public VerifyService(
+      Database database, Replication replication, Rpc rpc, AdminServer admin, TaskGroup tasks) {
     this.database = database;
     this.replication = replication;
     this.rpc = rpc;
@@ -48,13 +49,20 @@ public final class VerifyService {
   }
 
   public void start() {
-    tasks.register(admin.register(VerifyProtocol.GET_NETWORK, request -> new VerifyProtocol.Network(replication.getTopology().getActiveOffices())));
+    tasks.register(
+        admin.register(
+            VerifyProtocol.GET_NETWORK,
+            request -> new VerifyProtocol.Network(replication.getTopology().getActiveOffices())));
     serve(VerifyProtocol.OPEN, (senderId, target) -> openSnapshot(target));
     serve(VerifyProtocol.CLOSE, (senderId, target) -> closeSnapshot(target.snapshotId()));
-    serveSnapshot(VerifyProtocol.SCAN, (snapshot, request) -> snapshot.scan(request.tableId(), request.inTransit()));
+    serveSnapshot(
+        VerifyProtocol.SCAN,
+        (snapshot, request) -> snapshot.scan(request.tableId(), request.inTransit()));
     serveSnapshot(VerifyProtocol.EXTRACT, (snapshot, request) -> snapshot.extract(request.keys()));
-    serveSnapshot(VerifyProtocol.GET_SUMS, (snapshot, request) -> snapshot.getSums(request.indexes()));
-    serveSnapshot(VerifyProtocol.FETCH, (snapshot, request) -> snapshot.fetchBuckets(request.indexes()));
+    serveSnapshot(
+        VerifyProtocol.GET_SUMS, (snapshot, request) -> snapshot.getSums(request.indexes()));
+    serveSnapshot(
+        VerifyProtocol.FETCH, (snapshot, request) -> snapshot.fetchBuckets(request.indexes()));
     serveSnapshot(
         VerifyProtocol.SELECT,
         (snapshot, request) -> {
@@ -63,7 +71,9 @@ public final class VerifyService {
         });
     serveSnapshot(
         VerifyProtocol.FORMAT_KEYS,
-        (snapshot, request) -> new VerifyProtocol.Texts(snapshot.getQueries().formatKeys(snapshot.getConnection(), request.keys())));
+        (snapshot, request) ->
+            new VerifyProtocol.Texts(
+                snapshot.getQueries().formatKeys(snapshot.getConnection(), request.keys())));
     tasks.startPeriodic("verify-expiry", EXPIRY_INTERVAL, () -> closeIdleSnapshots(IDLE_TIMEOUT));
     tasks.<AutoCloseable>register(() -> closeIdleSnapshots(Duration.ZERO));
   }
@@ -76,14 +86,19 @@ public final class VerifyService {
             request -> {
               Target target = request.target();
               try {
-                return rpc.call(target.officeId(), endpoint, request, Duration.ofMillis(target.timeoutMillis()));
+                return rpc.call(
+                    target.officeId(),
+                    endpoint,
+                    request,
+                    Duration.ofMillis(target.timeoutMillis()));
               } catch (RpcException e) {
                 throw AdminException.createUnavailable(String.valueOf(e.getMessage()));
               }
             }));
   }
 
-  private <Q extends Request, R> void serveSnapshot(Endpoint<Q, R> endpoint, SnapshotHandler<Q, R> handler) {
+  private <Q extends Request, R> void serveSnapshot(
+      Endpoint<Q, R> endpoint, SnapshotHandler<Q, R> handler) {
     serve(
         endpoint,
         (senderId, request) -> {
@@ -97,14 +112,18 @@ public final class VerifyService {
   }
 
   private OfficeSnapshot useSnapshot(long snapshotId) {
-    OpenSnapshot open = snapshots.computeIfPresent(snapshotId, (id, old) -> new OpenSnapshot(old.snapshot(), System.nanoTime()));
+    OpenSnapshot open =
+        snapshots.computeIfPresent(
+            snapshotId, (id, old) -> new OpenSnapshot(old.snapshot(), System.nanoTime()));
     if (open == null) {
       throw new IllegalStateException("the snapshot has expired, or the agent has restarted");
     }
     return open.snapshot();
   }
 
-  /** Replaces any snapshot with the same ID. At the limit, it closes the one that was idle longest. */
+  /**
+   * Replaces any snapshot with the same ID. At the limit, it closes the one that was idle longest.
+   */
   private synchronized VerifyProtocol.Snapshot openSnapshot(Target target) throws SQLException {
     if (!replication.hasRows()) {
       throw new IllegalStateException("the office does not have its first copy of the rows");
@@ -112,7 +131,10 @@ public final class VerifyService {
     closeSnapshot(target.snapshotId());
     if (snapshots.size() >= MAX_SNAPSHOT_COUNT) {
       closeSnapshot(
-          java.util.Collections.min(snapshots.entrySet(), java.util.Comparator.comparingLong(entry -> entry.getValue().usedAtNanos())).getKey());
+          java.util.Collections.min(
+                  snapshots.entrySet(),
+                  java.util.Comparator.comparingLong(entry -> entry.getValue().usedAtNanos()))
+              .getKey());
     }
     Connection connection = database.connect();
     try {

@@ -21,11 +21,16 @@ import org.rowship.testing.TestCluster;
 class VerifyIT {
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(TestCluster.CHAIN, "item: {}", "CREATE TABLE item (id int PRIMARY KEY, name text, price numeric)")
-          .withSeed("INSERT INTO item SELECT n, 'item ' || n, 1.0 FROM generate_series(1, 20000) n");
+      new TestCluster(
+              TestCluster.CHAIN,
+              "item: {}",
+              "CREATE TABLE item (id int PRIMARY KEY, name text, price numeric)")
+          .withSeed(
+              "INSERT INTO item SELECT n, 'item ' || n, 1.0 FROM generate_series(1, 20000) n");
 
   private static VerifyReport verify() throws Exception {
-    return Verifier.verify(OfficeDirectory.open(cluster.getOffice("head").getDirectory()), TestCluster.TIMEOUT);
+    return Verifier.verify(
+        OfficeDirectory.open(cluster.getOffice("head").getDirectory()), TestCluster.TIMEOUT);
   }
 
   private static void executeWithoutCapture(String office, String script) throws Exception {
@@ -36,9 +41,11 @@ class VerifyIT {
   void namesARowWhoseValueDiffersUnderTheSameStamp() throws Exception {
     cluster.runCommand("verify").assertSuccess();
     executeWithoutCapture("depot-1", "UPDATE public.item SET price = 1.00 WHERE id = 7000");
-    CommandResult result = cluster.runCommand("verify", "--json").assertFailure("Differing rows: 1.");
+    CommandResult result =
+        cluster.runCommand("verify", "--json").assertFailure("Differing rows: 1.");
     assertThat(result.parseJson().at("/differences/0/key").toString()).isEqualTo("{\"id\":7000}");
-    assertThat(result.parseJson().at("/differences/0/copies/1/offices").toString()).isEqualTo("[\"depot-1\"]");
+    assertThat(result.parseJson().at("/differences/0/copies/1/offices").toString())
+        .isEqualTo("[\"depot-1\"]");
     executeWithoutCapture("depot-1", "UPDATE public.item SET price = 1.0 WHERE id = 7000");
     assertThat(verify().identical()).isTrue();
   }
@@ -65,7 +72,8 @@ class VerifyIT {
       for (int round = 0; round < 5; round++) {
         VerifyReport report = verify();
         assertThat(report.identical()).as(report.formatText()).isTrue();
-        inTransitRowCount += report.tables().stream().mapToLong(VerifyReport.TableResult::inTransitRowCount).sum();
+        inTransitRowCount +=
+            report.tables().stream().mapToLong(VerifyReport.TableResult::inTransitRowCount).sum();
       }
       assertThat(inTransitRowCount).isPositive();
     } finally {

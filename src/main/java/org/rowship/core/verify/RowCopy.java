@@ -19,7 +19,8 @@ public record RowCopy(List<HeadDigest> digests, Knowledge knowledge) {
   }
 
   public boolean differsFrom(RowCopy other) {
-    return hasOtherValues(other) || (isComparableWith(other) && !getHeads().equals(other.getHeads()));
+    return hasOtherValues(other)
+        || (isComparableWith(other) && !getHeads().equals(other.getHeads()));
   }
 
   /** Returns whether both offices have applied the same changes of this row. */
@@ -34,7 +35,8 @@ public record RowCopy(List<HeadDigest> digests, Knowledge knowledge) {
         .anyMatch(
             head ->
                 otherHeads.stream()
-                    .anyMatch(peer -> peer.toId().equals(head.toId()) && peer.hash() != head.hash()));
+                    .anyMatch(
+                        peer -> peer.toId().equals(head.toId()) && peer.hash() != head.hash()));
   }
 
   /** A head that its own office does not know was written without capture and will never arrive. */
