@@ -22,6 +22,8 @@ public record VerifyReport(
     List<Difference> differences,
     List<Problem> problems) {
   /**
+   * The counts of one table.
+   *
    * @param inTransitRowCount rows that were compared only between offices with the same changes
    * @param complete false if there may be more than {@code differingRowCount} differing rows
    */
@@ -33,6 +35,8 @@ public record VerifyReport(
       boolean complete) {}
 
   /**
+   * A row that differs.
+   *
    * @param repair what the repair did or would do, if one was requested
    */
   public record Difference(
