@@ -25,6 +25,8 @@ public final class Verifier {
   }
 
   /**
+   * Compares each replicated table.
+   *
    * @param timeout how long to wait for offices to apply what was saved before the call
    */
   public static VerifyReport verify(OfficeDirectory office, Duration timeout)
