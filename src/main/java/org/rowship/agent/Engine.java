@@ -39,6 +39,7 @@ import org.rowship.ship.LocalOffice;
 import org.rowship.ship.PeerStatus;
 import org.rowship.ship.Peers;
 import org.rowship.task.TaskGroup;
+import org.rowship.transfer.KeyCounter;
 import org.rowship.transfer.StateReceiver;
 import org.rowship.transfer.StateSender;
 
@@ -130,6 +131,7 @@ final class Engine implements Replication {
     GapCloser gapCloser =
         new GapCloser(officeId, local.origin(), local.log(), local.writer(), sealer);
     Confirmations confirmations = new Confirmations(officeId);
+    KeyCounter keyCounter = new KeyCounter(local.origin());
     tasks.startPeriodic(
         "refresh",
         REFRESH_INTERVAL,
@@ -137,6 +139,7 @@ final class Engine implements Replication {
           topology.refresh(claimConnection);
           local.catalogs().refresh(claimConnection);
           gapCloser.run(claimConnection);
+          keyCounter.raiseIfNeeded(claimConnection, local.catalogs().get(), local.applied().get());
           confirmations.update(
               claimConnection, topology.get(), peers.getParentKnowledge(), local.applied().get());
         });

@@ -18,6 +18,11 @@ public record Table(
     return shape.tableId();
   }
 
+  /** Returns whether this is one of Rowship's own replicated tables. */
+  public boolean isInternal() {
+    return name().startsWith("rowship.");
+  }
+
   /** Returns the quoted, qualified name. */
   public String name() {
     return shape.tableName();

@@ -87,6 +87,9 @@ final class StateMerge implements ApplyJob {
     }
     mergeChunk(transaction, chunk);
     mergeOmittedRows(transaction);
+    if (isFirstCopy) {
+      KeyCounter.raiseAboveStoredKeys(connection, transaction.getCatalog());
+    }
     floorAddition = header.covered().subtract(log.getLogged());
     KnowledgeStore.FLOOR.append(connection, floorAddition);
     Sql.update(connection, "DELETE FROM rowship.part WHERE parcel_id = ?", header.parcel().id());
