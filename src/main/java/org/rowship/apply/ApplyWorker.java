@@ -14,15 +14,17 @@ import org.rowship.log.KnowledgeStore;
 /** One connection that runs apply transactions. */
 final class ApplyWorker {
   /**
-   * The replica role disables ordinary triggers, capture included. The commit need not be flushed,
-   * because the log can replay it. Each statement should probe an index once for each change.
+   * The applier checks for a deadlock as soon as it waits, so it is the victim of each cycle that
+   * it closes; its lock timeout ends the others. The replica role disables ordinary triggers,
+   * capture included. The commit need not be flushed, because the log can replay it. Each statement
+   * should probe an index once for each change.
    */
   private static final String SETTINGS =
       """
       SET session_replication_role = replica; SET synchronous_commit = off; SET plan_cache_mode = force_generic_plan;
       SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;
       SET enable_material = off; SET enable_memoize = off; SET max_parallel_workers_per_gather = 0; SET work_mem = '16MB';
-      SET lock_timeout =\s
+      SET deadlock_timeout = 1; SET lock_timeout =\s
       """
           + LockPolicy.FIRST_TIMEOUT_MILLIS;
 

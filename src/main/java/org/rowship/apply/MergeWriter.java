@@ -1,15 +1,17 @@
 package org.rowship.apply;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
+import org.rowship.core.conflict.LoserAction;
 import org.rowship.core.conflict.RowHeads;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.store.ConflictStore;
@@ -23,11 +25,7 @@ final class MergeWriter {
   private final List<Change> updates = new ArrayList<>();
   private final List<Change> inserts = new ArrayList<>();
   private final List<Change> tombstones = new ArrayList<>();
-  private final List<Change> reportedLosers = new ArrayList<>();
-  private final List<Change> unreportedLosers = new ArrayList<>();
-  private final List<Change> entriesToReport = new ArrayList<>();
-  private final List<Change> entriesToSupersede = new ArrayList<>();
-  private final List<Change> entriesToDelete = new ArrayList<>();
+  private final ListMultimap<LoserAction, Change> losers = ArrayListMultimap.create();
   private final List<Change> newMissingBases = new ArrayList<>();
   private final List<Change> arrivedBases = new ArrayList<>();
 
@@ -38,7 +36,7 @@ final class MergeWriter {
   void addRow(StoredRow stored, RowHeads merged) throws RetryException {
     Change winner = merged.getWinner();
     addWinner(stored.winner, winner);
-    addLosers(stored, merged, winner.id());
+    LoserAction.computeActions(stored.losers, merged, losers::put);
     Set<ChangeId> storedIds = new HashSet<>();
     for (Change base : stored.missingBases) {
       storedIds.add(base.id());
@@ -76,25 +74,6 @@ final class MergeWriter {
     }
   }
 
-  private void addLosers(StoredRow stored, RowHeads merged, ChangeId winnerId) {
-    List<Change> losers = merged.getLosers();
-    Set<ChangeId> newIds =
-        losers.stream().map(Change::id).collect(Collectors.toCollection(HashSet::new));
-    for (ConflictStore.Entry entry : stored.losers) {
-      if (!newIds.remove(entry.change().id())) {
-        boolean staysInLog = entry.isReported() && !entry.change().id().equals(winnerId);
-        (staysInLog ? entriesToSupersede : entriesToDelete).add(entry.change());
-      } else if (merged.isComplete() && !entry.isReported()) {
-        entriesToReport.add(entry.change());
-      }
-    }
-    for (Change loser : losers) {
-      if (newIds.contains(loser.id())) {
-        (merged.isComplete() ? reportedLosers : unreportedLosers).add(loser);
-      }
-    }
-  }
-
   void write() throws SQLException {
     for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(deletes).entrySet()) {
       checkWritten(getRowStore(group.getKey()).deleteRows(group.getValue()));
@@ -118,16 +97,16 @@ final class MergeWriter {
 
   private void writeConflicts(ConflictStore conflicts) throws SQLException {
     for (Map.Entry<Shape, List<Change>> group :
-        transaction.groupByShape(reportedLosers).entrySet()) {
+        transaction.groupByShape(losers.get(LoserAction.INSERT_REPORTED)).entrySet()) {
       conflicts.insertEntries(group.getKey(), group.getValue(), true, true);
     }
     for (Map.Entry<Shape, List<Change>> group :
-        transaction.groupByShape(unreportedLosers).entrySet()) {
+        transaction.groupByShape(losers.get(LoserAction.INSERT_UNREPORTED)).entrySet()) {
       conflicts.insertEntries(group.getKey(), group.getValue(), true, false);
     }
-    conflicts.markReported(entriesToReport);
-    conflicts.markSuperseded(entriesToSupersede);
-    conflicts.deleteEntries(entriesToDelete);
+    conflicts.markReported(losers.get(LoserAction.REPORT));
+    conflicts.markSuperseded(losers.get(LoserAction.SUPERSEDE));
+    conflicts.deleteEntries(losers.get(LoserAction.DELETE));
     conflicts.insertMissingBases(newMissingBases);
     conflicts.deleteMissingBases(arrivedBases);
   }

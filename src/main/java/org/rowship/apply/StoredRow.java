@@ -6,16 +6,16 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.core.conflict.Loser;
 import org.rowship.core.conflict.RowHeads;
 import org.rowship.core.knowledge.ChangeId;
-import org.rowship.store.ConflictStore;
 
 /** Everything that the database holds for one key. */
 final class StoredRow {
   /** The row or its tombstone. */
   @Nullable Change winner;
 
-  final List<ConflictStore.Entry> losers = new ArrayList<>(0);
+  final List<Loser> losers = new ArrayList<>(0);
   final List<Change> missingBases = new ArrayList<>(0);
 
   RowHeads toHeads() {

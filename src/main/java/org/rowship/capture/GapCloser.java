@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.rowship.core.knowledge.CounterSet;
+import org.rowship.core.knowledge.GapProof;
 import org.rowship.core.segment.Segment;
 import org.rowship.database.Sql;
 import org.rowship.log.LogWriter;
@@ -16,18 +17,28 @@ import org.rowship.log.SegmentLog;
  * be a transaction that was open in the backup and then committed and shipped.
  */
 public final class GapCloser {
+  /**
+   * nextval locks the sequence until the transaction ends. A prepared transaction has no process,
+   * and is idle for good.
+   */
+  private static final String WRITERS =
+      """
+      WITH lock AS MATERIALIZED (TABLE pg_locks)
+      SELECT x.transactionid::text,
+        CASE WHEN x.pid IS NULL THEN 'prepared' WHEN a.state LIKE 'idle in %' THEN a.state_change::text END
+      FROM lock s JOIN lock x USING (virtualtransaction) LEFT JOIN pg_stat_activity a ON a.pid = x.pid
+      WHERE s.relation = 'rowship.change_counter'::regclass AND s.mode = 'RowExclusiveLock'
+        AND s.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND x.locktype = 'transactionid' AND x.mode = 'ExclusiveLock'
+      """;
+
   private final int officeId;
   private final long origin;
   private final SegmentLog log;
   private final LogWriter writer;
   private final Sealer sealer;
 
-  /**
-   * Each of these counters belongs to a transaction with an ID below {@link #laterTransactionId}.
-   */
-  private CounterSet candidates = CounterSet.EMPTY;
-
-  private String laterTransactionId = "";
+  private final GapProof proof = new GapProof();
   private CompletableFuture<Void> closing = CompletableFuture.completedFuture(null);
 
   public GapCloser(int officeId, long origin, SegmentLog log, LogWriter writer, Sealer sealer) {
@@ -40,22 +51,18 @@ public final class GapCloser {
 
   /** Advances the proof by one step, without waiting. */
   public void run(Connection connection) throws SQLException {
-    if (!closing.isDone()) {
+    CounterSet gaps = log.getLogged().getCounters(origin).getGaps();
+    if (!closing.isDone() || gaps.isEmpty()) {
       return;
     }
-    if (candidates.isEmpty()) {
-      candidates = log.getLogged().getCounters(origin).getGaps();
-      if (!candidates.isEmpty()) {
-        laterTransactionId =
-            Sql.queryOne(connection, "SELECT pg_current_xact_id()::text", row -> row.getString(1));
-      }
-    } else if (Sql.queryOne(
-        connection,
-        "SELECT pg_snapshot_xmin(pg_current_snapshot()) > ?::text::xid8",
-        row -> row.getBoolean(1),
-        laterTransactionId)) {
-      CounterSet ended = candidates;
-      candidates = CounterSet.EMPTY;
+    List<GapProof.Writer> writers =
+        Sql.query(
+            connection, WRITERS, row -> new GapProof.Writer(row.getString(1), row.getString(2)));
+    long lastCounter =
+        Sql.queryOne(
+            connection, "SELECT last_value FROM rowship.change_counter", row -> row.getLong(1));
+    CounterSet ended = proof.addSample(gaps, writers, lastCounter);
+    if (!ended.isEmpty()) {
       closing = sealer.writeMarker(connection).thenCompose(unused -> closeUnsealed(ended));
     }
   }

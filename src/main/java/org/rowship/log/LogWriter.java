@@ -89,6 +89,10 @@ public final class LogWriter {
       writeParts(connection, batch);
       writeSegments(connection, batch);
       batch.forEach(request -> request.durable().complete(null));
+      if (requests.isEmpty()) {
+        // The batch can include the request that was to start the commit of later changes.
+        beforeCommit.run();
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
+import org.rowship.core.conflict.Loser;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.database.Sql;
 import org.rowship.database.WireType;
@@ -23,9 +24,6 @@ public final class ConflictStore {
   private static final String ID_MATCH =
       KEY_MATCH + " AND t.origin = u.origin AND t.counter = u.counter";
 
-  /** A loser that is a head. */
-  public record Entry(Change change, boolean isReported) {}
-
   private final Connection connection;
 
   public ConflictStore(Connection connection) {
@@ -37,7 +35,7 @@ public final class ConflictStore {
   }
 
   /** Returns the losers that are heads, for the keys of {@code changes}. */
-  public List<Entry> readHeads(List<Change> changes) throws SQLException {
+  public List<Loser> readHeads(List<Change> changes) throws SQLException {
     ChangeRelation relation = new ChangeRelation(changes).withRowKey();
     return Sql.query(
         connection,
@@ -48,7 +46,7 @@ public final class ConflictStore {
             + ", rowship.conflict_entry t"
             + KEY_MATCH
             + " AND t.is_head",
-        row -> new Entry(StoredChanges.readChange(row), row.getBoolean(2)),
+        row -> new Loser(StoredChanges.readChange(row), row.getBoolean(2)),
         relation.getParameters());
   }
 

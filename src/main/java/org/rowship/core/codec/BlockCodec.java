@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowImage;
 import org.rowship.core.change.RowKey;
 
 /**
@@ -21,6 +22,12 @@ public final class BlockCodec {
   public static final int MAX_BLOCK_BYTES = Change.MAX_IMAGE_BYTES + (8 << 20);
 
   private static final int MAX_CHANGE_COUNT = 1 << 17;
+
+  /**
+   * A null value takes 1 byte in a block and 12 while it is decoded, so their number is limited.
+   */
+  private static final int MAX_CELL_COUNT = 1 << 20;
+
   private static final int MIN_COMPRESSED_BYTES = 400;
   private static final int COMPRESSION_LEVEL = 1;
 
@@ -69,7 +76,12 @@ public final class BlockCodec {
   }
 
   public static List<Change> decode(byte[] block) {
-    Decoder input = decompress(block);
+    return decode(block, MAX_BLOCK_BYTES);
+  }
+
+  /** Refuses a block that decompresses to more than {@code maxBytes}. */
+  public static List<Change> decode(byte[] block, int maxBytes) {
+    Decoder input = decompress(block, maxBytes);
     int count =
         input.readInt("a change count", Math.min(MAX_CHANGE_COUNT, input.getBuffer().length));
     int[] tags = new int[count];
@@ -84,9 +96,10 @@ public final class BlockCodec {
       group.valueCount += 1 - tags[index] % 2;
     }
     StampCodec.Decoded decoded = StampCodec.decode(count, input);
+    int freeCellCount = MAX_CELL_COUNT;
     for (Group group : groups) {
-      group.keys.addAll(Arrays.asList(ImageCodec.decode(group.keyCount, input)));
-      group.values.addAll(Arrays.asList(ImageCodec.decode(group.valueCount, input)));
+      freeCellCount -= decodeImages(group.keyCount, freeCellCount, input, group.keys);
+      freeCellCount -= decodeImages(group.valueCount, freeCellCount, input, group.values);
     }
     if (input.hasRemaining()) {
       throw new MalformedDataException("a block has bytes after its " + count + " changes");
@@ -100,6 +113,12 @@ public final class BlockCodec {
           new Change(key, group.shapeId, values, decoded.stamps()[index], decoded.bases()[index]);
     }
     return Arrays.asList(changes);
+  }
+
+  /** Adds {@code count} images to {@code images}, and returns the number of their values. */
+  private static int decodeImages(int count, int maxCellCount, Decoder input, List<byte[]> images) {
+    images.addAll(Arrays.asList(ImageCodec.decode(count, maxCellCount, input)));
+    return count == 0 ? 0 : count * RowImage.getColumnCount(images.get(0));
   }
 
   private static byte[] compress(Encoder plain) {
@@ -119,13 +138,17 @@ public final class BlockCodec {
     return Arrays.copyOf(output.getBuffer(), start + (int) length);
   }
 
-  private static Decoder decompress(byte[] block) {
+  private static Decoder decompress(byte[] block, int maxBytes) {
     Decoder input = new Decoder(block);
-    int size = input.readInt("a block size", MAX_BLOCK_BYTES);
+    int size = input.readInt("a block size", maxBytes);
     if (size == 0) {
       return input;
     }
     int start = input.skip(0);
+    if (start == block.length
+        || Zstd.getFrameContentSize(block, start, block.length - start) != size) {
+      throw new MalformedDataException("a block does not have a zstd frame of " + size + " bytes");
+    }
     byte[] plain = new byte[size];
     try {
       long length = Zstd.decompressByteArray(plain, 0, size, block, start, block.length - start);

@@ -15,7 +15,6 @@ import org.rowship.core.change.RowImage;
 final class ImageCodec {
   private static final int MAX_TRANSPOSED_LENGTH = 16;
   private static final int MAX_COLUMN_COUNT = 1664;
-  private static final int MAX_CELL_COUNT = 1 << 20;
 
   private ImageCodec() {}
 
@@ -43,13 +42,14 @@ final class ImageCodec {
     }
   }
 
-  static byte[][] decode(int imageCount, Decoder input) {
+  /** Refuses images with more than {@code maxCellCount} values in total. */
+  static byte[][] decode(int imageCount, int maxCellCount, Decoder input) {
     byte[][] images = new byte[imageCount][];
     if (imageCount == 0) {
       return images;
     }
     int columnCount =
-        input.readInt("a column count", Math.min(MAX_COLUMN_COUNT, MAX_CELL_COUNT / imageCount));
+        input.readInt("a column count", Math.min(MAX_COLUMN_COUNT, maxCellCount / imageCount));
     int[] typeOids = new int[columnCount];
     int[][] lengths = new int[columnCount][imageCount];
     int[] sizes = createOffsets(imageCount);

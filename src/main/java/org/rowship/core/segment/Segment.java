@@ -27,6 +27,9 @@ public record Segment(
     byte[] block,
     @Nullable Parcel parcel) {
 
+  /** Changes beyond one block's target size go to a parcel. The factor allows for large stamps. */
+  private static final int MAX_INLINE_BYTES = 8 * BlockCodec.TARGET_BYTES;
+
   public static Segment ofChanges(long origin, CounterSet counters, List<Change> changes) {
     long imageBytes = changes.stream().mapToLong(Change::getByteCount).sum();
     byte[] block = changes.isEmpty() ? new byte[0] : BlockCodec.encode(changes);
@@ -72,7 +75,7 @@ public record Segment(
   }
 
   public List<Change> decodeBlock() {
-    return block.length == 0 ? List.of() : BlockCodec.decode(block);
+    return block.length == 0 ? List.of() : BlockCodec.decode(block, MAX_INLINE_BYTES);
   }
 
   /** Throws {@link MalformedDataException} unless the block agrees with the other fields. */
@@ -82,7 +85,15 @@ public record Segment(
       throw new MalformedDataException(
           "a segment has " + changes.size() + " changes, expected " + rowCount);
     }
+    long byteCount = changes.stream().mapToLong(Change::getByteCount).sum();
+    if (parcel == null && byteCount != imageBytes) {
+      throw new MalformedDataException(
+          "a segment has " + byteCount + " image bytes, expected " + imageBytes);
+    }
     for (Change change : changes) {
+      if (change.id().equals(change.base())) {
+        throw new MalformedDataException("change " + change.id() + " names itself as its base");
+      }
       if (change.id().origin() != origin || !counters.contains(change.id().counter())) {
         throw new MalformedDataException(
             "a segment of origin " + origin + " does not cover its change " + change.id());

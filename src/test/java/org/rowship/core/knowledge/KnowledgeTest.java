@@ -1,0 +1,93 @@
+package org.rowship.core.knowledge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.rowship.core.Samples;
+
+/** Compares {@link CounterSet} and {@link Knowledge} with plain sets on random values. */
+class KnowledgeTest {
+  private final Random random = new Random(1);
+
+  @Test
+  void counterSetAgreesWithABitSet() {
+    for (int round = 0; round < 5000; round++) {
+      long[] counters = random.longs(random.nextInt(60), 1, 60).toArray();
+      BitSet left = new BitSet();
+      Arrays.stream(counters).forEach(counter -> left.set((int) counter));
+      CounterSet leftSet = CounterSet.of(counters);
+      CounterSet rightSet =
+          round % 2 == 0
+              ? Samples.createCounters(random)
+              : CounterSet.ofRange(1 + random.nextInt(59), random.nextInt(59));
+      BitSet right = toBits(rightSet);
+      assertThat(toBits(leftSet)).isEqualTo(left);
+      assertThat(leftSet.getCount()).isEqualTo(left.cardinality());
+      assertThat(leftSet.getMax()).isEqualTo(Math.max(0, left.length() - 1));
+      assertThat(leftSet.containsAll(rightSet)).isEqualTo(right.stream().allMatch(left::get));
+      assertThat(leftSet.union(rightSet))
+          .isEqualTo(toSet(IntStream.concat(left.stream(), right.stream())));
+      assertThat(leftSet.subtract(rightSet))
+          .isEqualTo(toSet(left.stream().filter(bit -> !right.get(bit))));
+      assertThat(leftSet.getGaps())
+          .isEqualTo(toSet(IntStream.range(1, left.length()).filter(bit -> !left.get(bit))));
+    }
+  }
+
+  @Test
+  void invalidBoundsAreRefused() {
+    for (long[] bounds : new long[][] {{1}, {0, 2}, {2, 2}, {1, 3, 3, 4}, {5, Long.MIN_VALUE}}) {
+      assertThatThrownBy(() -> CounterSet.ofBounds(bounds))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
+  void knowledgeAgreesWithASetOfIds() {
+    for (int round = 0; round < 2000; round++) {
+      Knowledge left = Samples.createKnowledge(random);
+      Knowledge right = Samples.createKnowledge(random);
+      assertThat(toIds(left.union(right)))
+          .isEqualTo(com.google.common.collect.Sets.union(toIds(left), toIds(right)));
+      assertThat(toIds(left.subtract(right)))
+          .isEqualTo(com.google.common.collect.Sets.difference(toIds(left), toIds(right)));
+      assertThat(left.containsAll(right)).isEqualTo(toIds(left).containsAll(toIds(right)));
+      assertThat(left.subtract(left)).isEqualTo(Knowledge.EMPTY);
+      assertThat(left.getCount()).isEqualTo(toIds(left).size());
+      assertThat(toIds(left.filterOffice(2)))
+          .isEqualTo(
+              toIds(left).stream()
+                  .filter(id -> id.origin() >> 48 == 2)
+                  .collect(Collectors.toSet()));
+    }
+  }
+
+  private static BitSet toBits(CounterSet counters) {
+    BitSet bits = new BitSet();
+    IntStream.range(0, 64).filter(counters::contains).forEach(bits::set);
+    return bits;
+  }
+
+  private static CounterSet toSet(IntStream counters) {
+    return CounterSet.of(counters.asLongStream().toArray());
+  }
+
+  private static Set<ChangeId> toIds(Knowledge knowledge) {
+    Set<ChangeId> ids = new HashSet<>();
+    knowledge
+        .asMap()
+        .forEach(
+            (origin, counters) ->
+                toBits(counters).stream()
+                    .forEach(counter -> ids.add(new ChangeId(origin, counter))));
+    return ids;
+  }
+}

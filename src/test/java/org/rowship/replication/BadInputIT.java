@@ -1,0 +1,138 @@
+package org.rowship.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.PortRange;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.cluster.process.Commands;
+import org.rowship.config.OfficeDirectory;
+import org.rowship.core.codec.Encoder;
+import org.rowship.core.knowledge.CounterSet;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.shipping.MessageCodec;
+import org.rowship.core.topology.Topology;
+import org.rowship.link.LinkConfig;
+import org.rowship.link.LinkListener;
+import org.rowship.link.LinkManager;
+import org.rowship.log.KnowledgeStore;
+import org.rowship.testing.CommandResult;
+import org.rowship.testing.TestCluster;
+
+/** A second agent, and a child that sends invalid frames with its own certificate. */
+@Timeout(300)
+class BadInputIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      Fixtures.createCluster("head: {id: 1}\ndepot: {id: 2, parent: head}", "");
+
+  private static final long ORIGIN = (2L << 48) + 1;
+  private static final Message HELLO =
+      new Message.Hello(ORIGIN, true, false, Knowledge.EMPTY, Map.of());
+  private static final Message VALID_SEGMENT =
+      new Message.SegmentData(Segment.ofChanges(ORIGIN, CounterSet.of(1), List.of()));
+
+  @Test
+  void secondAgentOnOneDatabaseIsRefused() throws Exception {
+    Path original = cluster.getOffice("depot").getDirectory();
+    Path copy = Files.createDirectory(cluster.getDirectory().resolve("second-agent"));
+    Commands.runCommand(
+        "cp",
+        "-r",
+        original + "/tls",
+        original + "/network.yaml",
+        original + "/office.yaml",
+        copy.toString());
+    Path settings = copy.resolve("office.yaml");
+    // Another admin port leaves the database as all that the two agents share.
+    Files.writeString(
+        settings,
+        Files.readString(settings)
+            .replaceAll("(?m)^(admin\\w*: .*:)\\d+", "$1" + PortRange.reservePorts(1)));
+    CommandResult.runRowship("run", "--directory", copy.toString())
+        .assertFailure("another agent is already running on this database");
+    cluster.execute("depot", "INSERT INTO event VALUES (1)");
+    Fixtures.waitUntilAppliedInOrder(cluster, "head", 1);
+  }
+
+  @Test
+  void invalidFramesCloseTheLinkAndChangeNothing() throws Exception {
+    cluster.kill("depot", ProcessKind.AGENT);
+    byte[] wrongVersion = encode(HELLO, VALID_SEGMENT);
+    wrongVersion[1] = 99;
+    assertThat(sendFrame(wrongVersion))
+        .contains("protocol version 99, expected " + Message.PROTOCOL_VERSION);
+    byte[] twoSegments = encode(HELLO, VALID_SEGMENT, VALID_SEGMENT);
+    assertThat(sendFrame(Arrays.copyOf(twoSegments, twoSegments.length - 1)))
+        .contains("expected 1 bytes");
+    assertThat(sendFrame(encode(VALID_SEGMENT))).contains("expected exactly one hello");
+    Segment corrupt = new Segment(ORIGIN, CounterSet.of(2), 1, 50, new byte[] {50, 1, 2, 3}, null);
+    assertThat(sendFrame(encode(HELLO, VALID_SEGMENT, new Message.SegmentData(corrupt))))
+        .contains("a block");
+    assertThat(sendFrame(encode(HELLO, VALID_SEGMENT, new Message.Part(1, 5, new byte[1]))))
+        .contains("has 0 parts");
+    assertThat(sendFrame(encode(HELLO, VALID_SEGMENT, new Message.Acknowledgement(1000))))
+        .contains("acknowledged 1000 frames");
+
+    cluster.start("depot", ProcessKind.AGENT);
+    cluster.execute("depot", "INSERT INTO event VALUES (2)");
+    Fixtures.waitUntilAppliedInOrder(cluster, "head", 2);
+    try (Connection connection = cluster.connectAsAdmin("head")) {
+      assertThat(KnowledgeStore.APPLIED.read(connection).asMap()).doesNotContainKey(ORIGIN);
+    }
+    assertThat(cluster.readAgentLog("head")).doesNotContain("replication stopped");
+  }
+
+  private static byte[] encode(Message... messages) {
+    Encoder frame = new Encoder();
+    Arrays.stream(messages).forEach(message -> MessageCodec.encode(message, frame));
+    return frame.toByteArray();
+  }
+
+  /** Dials the head office as the depot, and returns the reason with which the link is closed. */
+  private static String sendFrame(byte[] frame) throws Exception {
+    OfficeDirectory directory = OfficeDirectory.open(cluster.getOffice("depot").getDirectory());
+    var proxy = directory.getSettings().socksProxy();
+    Topology topology = directory.getNetwork().topology();
+    CompletableFuture<String> closed = new CompletableFuture<>();
+    LinkListener listener =
+        new LinkListener() {
+          @Override
+          public void onFrame(byte[] received) {}
+
+          @Override
+          public void onClose(String reason) {
+            closed.complete(reason);
+          }
+        };
+    LinkManager links =
+        new LinkManager(
+            new LinkConfig(
+                2,
+                directory.getTlsDirectory(),
+                null,
+                new InetSocketAddress(proxy.getHost(), proxy.getPort()),
+                0),
+            () -> topology,
+            link -> {
+              link.send(frame);
+              return listener;
+            });
+    try (links) {
+      return closed.get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+  }
+}

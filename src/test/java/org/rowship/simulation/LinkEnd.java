@@ -1,0 +1,168 @@
+package org.rowship.simulation;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.rowship.core.codec.Encoder;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.LanePosition;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.shipping.MessageCodec;
+import org.rowship.core.shipping.PeerKnowledge;
+
+/** One office's side of one connection. Messages cross it in their wire format. */
+final class LinkEnd {
+  final Incarnation local;
+  private final Environment environment;
+  private final Deque<Runnable> inbox = new ArrayDeque<>();
+  private final Map<Integer, LanePosition> positions = new HashMap<>();
+  private final Set<ChangeId> receivedIds = new HashSet<>();
+  private LinkEnd remote;
+  private PeerKnowledge peerKnowledge;
+  private boolean peerHasRows;
+  private boolean isWaitingForState;
+  private Knowledge withheld = Knowledge.EMPTY;
+  private Message.Progress reported;
+
+  private LinkEnd(Incarnation local, Environment environment) {
+    this.local = local;
+    this.environment = environment;
+  }
+
+  static List<LinkEnd> connect(Incarnation child, Incarnation parent, Environment environment) {
+    List<LinkEnd> ends = List.of(new LinkEnd(child, environment), new LinkEnd(parent, environment));
+    for (int index = 0; index < 2; index++) {
+      LinkEnd end = ends.get(index);
+      end.remote = ends.get(1 - index);
+      end.sendMessage(
+          new Message.Hello(
+              end.local.origin, end.local.disk.hasRows, false, end.local.disk.logged, Map.of()));
+    }
+    return ends;
+  }
+
+  /** Handles the next message, and returns whether there was one. */
+  boolean receiveMessage() {
+    Runnable handler = inbox.poll();
+    if (handler != null) {
+      handler.run();
+    }
+    return handler != null;
+  }
+
+  void reportProgress() {
+    if (peerKnowledge == null) {
+      return;
+    }
+    Message.Progress progress =
+        new Message.Progress(local.disk.hasRows, local.disk.logged, Knowledge.EMPTY);
+    if (!progress.equals(reported)) {
+      reported = progress;
+      sendMessage(progress);
+    }
+    Knowledge offered = local.disk.floor.union(withheld).subtract(peerKnowledge.toKnowledge());
+    if (local.disk.hasRows && !offered.isEmpty()) {
+      sendMessage(new Message.StateOffer(offered));
+    }
+  }
+
+  /** Sends the next few segments of {@code lane}, sometimes joined, and returns whether it did. */
+  boolean shipLane(int lane) {
+    if (!peerHasRows
+        || (environment.fault() != Fault.IGNORE_FLOOR
+            && peerKnowledge.getLanesBelowFloor(local.disk.floor.union(withheld)).contains(lane))) {
+      return false;
+    }
+    int maxCount = 1 + environment.random().nextInt(3);
+    List<Segment> segments = new ArrayList<>();
+    for (var entry :
+        local
+            .disk
+            .lanes
+            .get(lane)
+            .tailMap(positions.getOrDefault(lane, LanePosition.START).position(), false)
+            .entrySet()) {
+      Segment segment = entry.getValue();
+      if (!peerKnowledge.covers(segment)) {
+        if (segments.size() == maxCount
+            || (!segments.isEmpty() && segment.origin() != segments.get(0).origin())) {
+          break;
+        }
+        environment.history().checkNoEcho(listIds(segment), receivedIds);
+        segments.add(segment);
+      }
+      positions.put(lane, new LanePosition(entry.getKey(), 0, 0));
+    }
+    if (segments.isEmpty()) {
+      return false;
+    }
+    Segment joined = Segment.concatenate(segments);
+    sendMessage(new Message.SegmentData(joined));
+    peerKnowledge.add(joined);
+    Mark mark = new Mark(Map.copyOf(positions), peerKnowledge.toKnowledge());
+    Runnable handleAcknowledgement =
+        () -> local.disk.marks.put(remote.local.getOfficeId(), Mark.decode(mark.encode()));
+    remote.inbox.add(() -> inbox.add(handleAcknowledgement));
+    return true;
+  }
+
+  private void sendMessage(Message message) {
+    byte[] frame = MessageCodec.encode(message, new Encoder()).toByteArray();
+    remote.inbox.add(() -> MessageCodec.decodeFrame(frame).forEach(remote::handleMessage));
+  }
+
+  private void handleMessage(Message message) {
+    Disk disk = local.disk;
+    if (message instanceof Message.Hello hello) {
+      Mark mark = disk.marks.getOrDefault(remote.local.getOfficeId(), Mark.START);
+      Mark resumePoint = mark.getResumePoint(hello.logged());
+      positions.putAll(
+          (environment.fault() == Fault.KEEP_MARK_AFTER_RESTORE ? mark : resumePoint).positions());
+      disk.marks.put(remote.local.getOfficeId(), resumePoint);
+      peerKnowledge = new PeerKnowledge(resumePoint.knowledge());
+      peerHasRows = hello.hasRows();
+      // As if the backlog were deeper than the tables are large.
+      withheld = environment.random().nextInt(8) == 0 ? disk.applied : Knowledge.EMPTY;
+    } else if (message instanceof Message.SegmentData data) {
+      receivedIds.addAll(listIds(data.segment()));
+      if (environment.fault() != Fault.FORGET_SOURCE) {
+        peerKnowledge.add(data.segment());
+      }
+      disk.appendSegment(data.segment());
+    } else if (message instanceof Message.Progress progress) {
+      peerKnowledge.add(progress.logged());
+      peerHasRows = progress.hasRows();
+    } else if (message instanceof Message.StateOffer offer) {
+      if (!isWaitingForState
+          && local.receivedState == null
+          && !(disk.hasRows && disk.logged.containsAll(offer.withheld()))) {
+        isWaitingForState = true;
+        sendMessage(new Message.StateRequest(disk.applied));
+      }
+    } else if (message instanceof Message.StateRequest request) {
+      State state = State.build(disk, request.applied());
+      remote.inbox.add(
+          () -> {
+            remote.isWaitingForState = false;
+            remote.local.receivedState = state;
+          });
+    }
+  }
+
+  private static Set<ChangeId> listIds(Segment segment) {
+    return LongStream.rangeClosed(1, segment.counters().getMax())
+        .filter(segment.counters()::contains)
+        .mapToObj(counter -> new ChangeId(segment.origin(), counter))
+        .collect(Collectors.toSet());
+  }
+}
