@@ -1,5 +1,6 @@
 package org.rowship.ship;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ final class Peer {
   volatile @Nullable PeerSession session;
   volatile @Nullable Instant lastContact;
   volatile @Nullable String lastError;
-  volatile @Nullable Instant oldestUnshippedAt;
+  volatile Duration backlogAge = Duration.ZERO;
 
   /** What the peer had logged when it first stated that it has rows. */
   volatile @Nullable Knowledge firstKnowledge;

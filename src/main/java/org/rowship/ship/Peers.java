@@ -2,6 +2,7 @@ package org.rowship.ship;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +92,7 @@ public final class Peers implements LinkAcceptor {
               linkError != null ? linkError : peer.lastError,
               backlog.rowTotal(),
               backlog.byteTotal(),
-              backlog.rowTotal() == 0 ? null : peer.oldestUnshippedAt,
+              backlog.rowTotal() == 0 ? null : Instant.now().minus(peer.backlogAge),
               peer.sentRows.sum(),
               peer.sentBytes.sum(),
               peer.receivedRows.sum(),
@@ -122,7 +123,9 @@ public final class Peers implements LinkAcceptor {
               row -> row.getTimestamp(1).toInstant(),
               lanes,
               positions);
-      getPeer(peerId).oldestUnshippedAt = times.isEmpty() ? null : times.get(0);
+      // The age is kept, not the time: that entry may be acknowledged before the next lookup.
+      getPeer(peerId).backlogAge =
+          times.isEmpty() ? Duration.ZERO : Duration.between(times.get(0), Instant.now());
     }
   }
 

@@ -18,6 +18,8 @@ import org.rowship.cli.JsonOption;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.postgres.ServerSettings;
 import org.rowship.cluster.process.ExitCleanup;
+import org.rowship.config.OfficeDirectory;
+import org.rowship.console.ConsoleSite;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -122,6 +124,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
     ExitCleanup cleanup = ExitCleanup.register(() -> deleteCluster(clusterDirectory));
     try {
       LocalCluster cluster = startCluster(clusterDirectory, options, log);
+      log.println(
+          "Web console: "
+              + ConsoleSite.createLoginUrl(OfficeDirectory.open(cluster.getHead().getDirectory())));
       ScenarioResult result = new Scenario(cluster, options, log).run();
       if (result.problems().isEmpty()) {
         inspectCluster(cluster, log);
