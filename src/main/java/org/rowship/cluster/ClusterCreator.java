@@ -52,8 +52,8 @@ final class ClusterCreator {
               new OfficeBuilder(layout, cluster, office)
                   .createOffice(options.schemaFile(), options.seedFile()));
       writeUrlFile(cluster);
-      cluster.startAll();
       Files.delete(layout.getIncompleteMarker());
+      cluster.startAll();
       cleanup.cancel();
     } finally {
       cleanup.runNow();

@@ -27,7 +27,7 @@ record ClusterLayout(Path root) {
     return getStateDirectory().resolve("state.json");
   }
 
-  /** Returns a file that exists until the cluster's creation has succeeded. */
+  /** Returns a file that exists until all offices are created. While it does, no data is kept. */
   Path getIncompleteMarker() {
     return getStateDirectory().resolve("incomplete");
   }

@@ -154,6 +154,10 @@ public final class LocalCluster {
   /** Starts an office's stopped processes. An office without a directory is rebuilt first. */
   public void start(String officeName, ProcessKind kind) throws IOException {
     LocalOffice office = getOffice(officeName);
+    if (!exists(layout.root())) {
+      throw new IllegalStateException(
+          "the cluster's creation has not finished; run 'rowship cluster up' again");
+    }
     startProxy();
     startProcesses(office, kind);
   }

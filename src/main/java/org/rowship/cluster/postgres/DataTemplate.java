@@ -41,6 +41,8 @@ public final class DataTemplate {
         installation.buildServerCommand(
             "initdb",
             data,
+            "-D",
+            PostgresInstallation.DATA_PATH,
             "--no-sync",
             "--auth=reject",
             "--encoding=UTF8",
@@ -51,7 +53,15 @@ public final class DataTemplate {
     runProgram(
         "creating the roles",
         installation.buildServerCommand(
-            "postgres", data, "--single", "-F", "-c", "exit_on_error=on"),
+            "postgres",
+            data,
+            "--single",
+            "-F",
+            "-c",
+            "exit_on_error=on",
+            "-D",
+            PostgresInstallation.DATA_PATH,
+            "postgres"),
         String.join(
             "\n",
             "ALTER ROLE %s PASSWORD '%s'"

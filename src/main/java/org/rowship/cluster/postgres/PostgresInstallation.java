@@ -16,6 +16,9 @@ import org.rowship.cluster.process.Commands;
 
 /** A directory of PostgreSQL programs. Root runs them as an unprivileged user. */
 public record PostgresInstallation(Path binDirectory) {
+  /** In the arguments of a server command, stands for the path of the data directory. */
+  static final String DATA_PATH = "DATA_PATH";
+
   private static final int MIN_VERSION = 15;
   private static final int MAX_VERSION = 18;
   private static final List<String> PROGRAMS = List.of("postgres", "initdb", "psql");
@@ -78,8 +81,9 @@ public record PostgresInstallation(Path binDirectory) {
               "--clear-groups"));
     }
     command.add(getProgram(program));
-    command.addAll(List.of(arguments));
-    command.addAll(List.of("-D", dataPath));
+    for (String argument : arguments) {
+      command.add(argument.equals(DATA_PATH) ? dataPath : argument);
+    }
     return command;
   }
 

@@ -40,7 +40,9 @@ public record PostgresServer(
       // directory, by its shared memory key.
       Files.deleteIfExists(getPidFile());
       PostgresInstallation.setOwnership(dataDirectory);
-      process.start(installation.buildServerCommand("postgres", dataDirectory));
+      process.start(
+          installation.buildServerCommand(
+              "postgres", dataDirectory, "-D", PostgresInstallation.DATA_PATH));
     }
     if (process.getState() != ManagedProcess.State.PAUSED) {
       process.waitUntilReady(this::isReady);

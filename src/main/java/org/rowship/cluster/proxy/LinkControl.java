@@ -38,7 +38,8 @@ public final class LinkControl {
   }
 
   public LinkConditions getConditions(String officeName) throws IOException {
-    return Objects.requireNonNull(readConfig(file).links().get(officeName)).conditions();
+    ProxyConfig.Entry entry = readConfig(file).links().get(officeName);
+    return entry == null ? LinkConditions.HEALTHY : entry.conditions();
   }
 
   /** Returns once the proxy applies the new conditions. */
