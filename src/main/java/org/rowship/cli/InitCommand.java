@@ -7,6 +7,8 @@ import java.util.concurrent.Callable;
 import org.rowship.config.NetworkConfig;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.config.OfficeSettings;
+import org.rowship.database.Database;
+import org.rowship.doctor.SettingChecks;
 import org.rowship.setup.OfficeSetup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +34,7 @@ final class InitCommand implements Callable<Integer> {
   public Integer call() throws IOException, SQLException {
     NetworkConfig network = NetworkConfig.read(configFile);
     OfficeSettings settings = setup.createSettings(network, network.topology().getHead());
+    SettingChecks.requireNoErrors(new Database(settings.databaseUrl()));
     OfficeDirectory office = OfficeSetup.initialize(setup.getDirectory(), settings, network);
     System.out.printf(
         "Created the head office %s. Back up %s, then start the agent: rowship run --directory %s%n",

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.admin.AdminClient;
+import org.rowship.admin.AdminException;
 import org.rowship.config.PrivateFiles;
 import org.rowship.enrolment.Invitation;
 import org.rowship.enrolment.InvitationRequest;
@@ -27,6 +28,8 @@ import picocli.CommandLine.Parameters;
       "  rowship office invite depot-34 --id 41 --parent hub-2"
     })
 final class InviteCommand implements Callable<Integer> {
+  private static final Duration AGENT_START_TIMEOUT = Duration.ofSeconds(10);
+
   @Mixin private OfficeOptions office;
   @Mixin private JsonOption json;
 
@@ -62,12 +65,8 @@ final class InviteCommand implements Callable<Integer> {
   record Report(String office, Instant expiresAt, @Nullable String invitation) {}
 
   @Override
-  public Integer call() throws IOException {
-    Invitation invitation =
-        new AdminClient(office.open())
-            .call(
-                InvitationRequest.ENDPOINT,
-                new InvitationRequest(officeName, id, parentName, address, lifetime));
+  public Integer call() throws IOException, InterruptedException {
+    Invitation invitation = requestInvitation(new AdminClient(office.open()));
     String text = invitation.formatText();
     if (outputFile == null) {
       json.print(new Report(officeName, invitation.expiresAt(), text), () -> text);
@@ -80,5 +79,22 @@ final class InviteCommand implements Callable<Integer> {
                   .formatted(officeName, invitation.expiresAt(), outputFile));
     }
     return 0;
+  }
+
+  /** Waits for an agent that has just been started. */
+  private Invitation requestInvitation(AdminClient agent) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return agent.call(
+            InvitationRequest.ENDPOINT,
+            new InvitationRequest(officeName, id, parentName, address, lifetime));
+      } catch (AdminException e) {
+        if (!e.isUnavailable() || System.nanoTime() - startNanos > AGENT_START_TIMEOUT.toNanos()) {
+          throw e;
+        }
+        Thread.sleep(200);
+      }
+    }
   }
 }

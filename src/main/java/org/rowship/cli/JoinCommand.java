@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.config.NetworkConfig;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.core.topology.Office;
+import org.rowship.database.Database;
+import org.rowship.doctor.SettingChecks;
 import org.rowship.enrolment.Invitation;
 import org.rowship.enrolment.Invitee;
 import org.rowship.pki.CertificateAuthority;
@@ -143,6 +145,7 @@ final class JoinCommand implements Callable<Integer> {
       NetworkConfig network, String name, OfficeSetup.CredentialSource credentials)
       throws IOException, SQLException {
     var settings = setup.createSettings(network, network.getOffice(name));
+    SettingChecks.requireNoErrors(new Database(settings.databaseUrl()));
     return keepsDatabase
         ? OfficeSetup.reenrol(setup.getDirectory(), settings, network, credentials)
         : OfficeSetup.join(setup.getDirectory(), settings, network, credentials);

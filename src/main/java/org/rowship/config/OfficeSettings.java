@@ -17,7 +17,7 @@ import org.rowship.core.topology.Office;
  * @param listen where the agent accepts its children; null if it accepts none
  * @param adminListen the loopback address of the agent's administration endpoint
  * @param socksProxy the SOCKS5 proxy through which the agent dials its parent
- * @param bandwidthMbitS the cap on the link to the parent
+ * @param bandwidthMbitS the cap of each of the office's links, in each direction
  * @param clusterDirectory the local cluster that this office belongs to
  */
 public record OfficeSettings(

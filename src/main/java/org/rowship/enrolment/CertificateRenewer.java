@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class CertificateRenewer {
   static final Endpoint<byte[], byte[]> ENDPOINT =
       new Endpoint<>("enrolment/renew", byte[].class, byte[].class);
-  static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);
+  static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
 
   private static final Logger LOG = LoggerFactory.getLogger(CertificateRenewer.class);
   private static final Duration RENEWAL_AGE = Duration.ofDays(90);

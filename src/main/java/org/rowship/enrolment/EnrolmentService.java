@@ -32,7 +32,16 @@ public final class EnrolmentService {
             request -> rpc.call(headId, InvitationRequest.ENDPOINT, request, CALL_TIMEOUT)));
     CertificateRenewer renewer = new CertificateRenewer(office.getTlsDirectory(), rpc);
     tasks.startPeriodic(
-        "certificate-renewer", CertificateRenewer.CHECK_INTERVAL, () -> renewer.renewIfDue(headId));
+        "certificate-renewer",
+        CertificateRenewer.CHECK_INTERVAL,
+        () -> {
+          int parentId = replication.getTopology().getParentId(office.getOfficeId());
+          if (headId == office.getOfficeId()
+              || replication.getPeerStatuses().stream()
+                  .anyMatch(peer -> peer.peerId() == parentId && peer.connected())) {
+            renewer.renewIfDue(headId);
+          }
+        });
     return (invitation, request) -> {
       var redemption =
           new HeadEnrolmentService.Redemption(
