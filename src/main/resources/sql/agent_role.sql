@@ -1,6 +1,6 @@
 -- Gives the schema rowship to roles that are no superusers. AgentRole substitutes the variables.
 GRANT pg_monitor TO ${agent};
-GRANT SET ON PARAMETER session_replication_role TO ${agent};
+GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO ${agent};
 GRANT CREATE ON SCHEMA rowship TO ${agent};
 GRANT SELECT, INSERT ON rowship.catalog_change, rowship.migration_column TO ${guard};
 

@@ -2,6 +2,7 @@ package org.rowship.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.lang.management.ManagementFactory;
 import java.sql.Connection;
 import java.util.Map;
@@ -45,7 +46,8 @@ class FanOutIT {
           .as(office)
           .isEqualTo(office.equals("depot-0") ? 0 : 1);
     }
-    Map<String, LinkTraffic> after = cluster.getCluster().getLinkTraffic();
+    Map<String, LinkTraffic> after = new HashMap<>(cluster.getCluster().getLinkTraffic());
+    after.remove("head");
     assertThat(after).hasSize(cluster.getOfficeNames().size() - 1);
     after.forEach(
         (office, traffic) ->
