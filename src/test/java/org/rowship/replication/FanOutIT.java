@@ -2,9 +2,9 @@ package org.rowship.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import java.lang.management.ManagementFactory;
 import java.sql.Connection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
