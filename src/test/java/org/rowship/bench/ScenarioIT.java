@@ -37,7 +37,11 @@ class ScenarioIT {
     CommandResult demo =
         CommandResult.runRowship(buildArguments("demo", 5, "--keep", "--json")).assertSuccess();
     assertThat(demo.stderr())
-        .contains("One of the conflicts", "depot-1 set status 'delivered'", "'rerouted'");
+        .contains(
+            "rowship verify: ",
+            "One of the conflicts",
+            "depot-1 set status 'delivered'",
+            "'rerouted'");
     JsonNode result = demo.parseJson();
     assertThat(result.get("catch_up_seconds").asDouble()).isPositive();
     assertThat(result.at("/before/latency/probe_count").asLong()).isPositive();

@@ -1,7 +1,5 @@
 package org.rowship.cli.cluster;
 
-import java.io.PrintStream;
-import org.rowship.cluster.LocalCluster;
 import picocli.CommandLine.Command;
 
 /** {@code rowship bench}. */
@@ -12,9 +10,4 @@ import picocli.CommandLine.Command;
       "Fails if copies differ, a saved edit is missing or the number of conflicts is wrong."
     },
     footer = "  rowship bench --offices 7 --rows 1000000 --delay-ms 10 --mbit-s 100 --json")
-public final class BenchCommand extends ScenarioCommand {
-  @Override
-  void inspectCluster(LocalCluster cluster, PrintStream log) {
-    log.println("The result has passed the checks");
-  }
-}
+public final class BenchCommand extends ScenarioCommand {}

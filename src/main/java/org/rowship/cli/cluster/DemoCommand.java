@@ -1,10 +1,15 @@
 package org.rowship.cli.cluster;
 
+import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.rowship.cluster.LocalCluster;
+import org.rowship.config.OfficeDirectory;
 import org.rowship.database.Sql;
+import org.rowship.verify.Verifier;
+import org.rowship.verify.VerifyReport;
 import picocli.CommandLine.Command;
 
 /** {@code rowship demo}. */
@@ -24,9 +29,16 @@ public final class DemoCommand extends ScenarioCommand {
       """;
 
   @Override
-  void inspectCluster(LocalCluster cluster, PrintStream log) throws SQLException {
+  void inspectCluster(LocalCluster cluster, PrintStream log, Duration timeout)
+      throws IOException, InterruptedException, SQLException {
     try (Connection connection = cluster.getHead().connect()) {
       Sql.forEachRow(connection, CONFLICT_QUERY, row -> log.println(row.getString(1)));
     }
+    VerifyReport report =
+        Verifier.verify(OfficeDirectory.open(cluster.getHead().getDirectory()), timeout);
+    if (!report.identical()) {
+      throw new IllegalStateException("verification failed. " + report.formatSummary());
+    }
+    log.println("rowship verify: " + report.formatSummary());
   }
 }

@@ -114,7 +114,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
   private boolean keep;
 
   /** Runs after the scenario, while the cluster is still up. */
-  abstract void inspectCluster(LocalCluster cluster, PrintStream log) throws Exception;
+  void inspectCluster(LocalCluster cluster, PrintStream log, Duration timeout) throws Exception {}
 
   @Override
   public Integer call() throws Exception {
@@ -129,7 +129,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
               + ConsoleSite.createLoginUrl(OfficeDirectory.open(cluster.getHead().getDirectory())));
       ScenarioResult result = new Scenario(cluster, options, log).run();
       if (result.problems().isEmpty()) {
-        inspectCluster(cluster, log);
+        inspectCluster(cluster, log, timeout);
       }
       log.println();
       json.print(result, result::formatText);
