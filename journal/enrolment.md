@@ -13,7 +13,7 @@ reach only its parent.
 | Put the office's finished key in the invitation | It could not be single-use, and the key would travel |
 | A short token and the authority's fingerprint | Easy to paste, but the link port would have to accept anonymous TLS, and `join` would need its own trust manager |
 | An intermediate authority at each hub | Enrols while the head office is unreachable, but each hub's disk could then mint any office |
-| The invitation is a certificate with its own key | Chosen. The port keeps requiring client certificates. The cost is an invitation of about 1.7 KB |
+| The invitation is a certificate with its own key | Chosen. The port keeps requiring client certificates. The cost is an invitation of about 1.8 KB |
 
 The head office records the first public key that uses an invitation, and answers that key again. Otherwise a lost
 response or a missing table would use up the invitation.

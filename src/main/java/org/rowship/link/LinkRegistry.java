@@ -15,6 +15,10 @@ import org.rowship.core.topology.Topology;
 
 /** Decides which connections become links, and keeps at most one for each peer. */
 final class LinkRegistry {
+  // Static, because the agent creates a new manager for each database session.
+  private static final ThrottledLog STATE_LOG = new ThrottledLog(10, Duration.ofHours(1));
+  private static final ThrottledLog FAILURE_LOG = new ThrottledLog(1, Duration.ofHours(6));
+
 
   private final int officeId;
   private final Supplier<Topology> topology;
@@ -22,8 +26,6 @@ final class LinkRegistry {
   private final Set<Connection> connections = new HashSet<>();
   private final Map<Integer, Connection> linksByPeerId = new HashMap<>();
   private final Map<Integer, String> lastErrors = new ConcurrentHashMap<>();
-  private final ThrottledLog stateLog = new ThrottledLog(10, Duration.ofHours(1));
-  private final ThrottledLog failureLog = new ThrottledLog(1, Duration.ofHours(6));
 
   private volatile EnrolmentHandler enrolmentHandler =
       (invitation, request) ->
@@ -90,7 +92,7 @@ final class LinkRegistry {
       cancelAttempts(connection);
     }
     lastErrors.remove(peerId);
-    stateLog.logMessage("Link to " + topology.get().getName(peerId) + " is up");
+    STATE_LOG.logMessage("Link to " + topology.get().getName(peerId) + " is up");
     return acceptor.onOpen(connection);
   }
 
@@ -108,11 +110,11 @@ final class LinkRegistry {
     int peerId = connection.getPeerId();
     if (linksByPeerId.remove(peerId, connection)) {
       lastErrors.put(peerId, reason);
-      stateLog.logMessage("Link to " + topology.get().getName(peerId) + " is down: " + reason);
+      STATE_LOG.logMessage("Link to " + topology.get().getName(peerId) + " is down: " + reason);
     } else if (peerId != Office.NONE) {
       recordFailure(peerId, reason);
     } else if (reason.startsWith("TLS")) {
-      failureLog.logMessage(
+      FAILURE_LOG.logMessage(
           "Refused a connection from " + connection.getRemoteHost() + ": " + reason);
     }
   }
@@ -121,7 +123,7 @@ final class LinkRegistry {
   void recordFailure(int peerId, String reason) {
     if (!linksByPeerId.containsKey(peerId)) {
       lastErrors.put(peerId, reason);
-      failureLog.logMessage("No link to " + topology.get().getName(peerId) + ": " + reason);
+      FAILURE_LOG.logMessage("No link to " + topology.get().getName(peerId) + ": " + reason);
     }
   }
 }
