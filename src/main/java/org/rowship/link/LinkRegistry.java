@@ -19,7 +19,6 @@ final class LinkRegistry {
   private static final ThrottledLog STATE_LOG = new ThrottledLog(10, Duration.ofHours(1));
   private static final ThrottledLog FAILURE_LOG = new ThrottledLog(1, Duration.ofHours(6));
 
-
   private final int officeId;
   private final Supplier<Topology> topology;
   private final LinkAcceptor acceptor;
