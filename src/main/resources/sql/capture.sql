@@ -19,6 +19,7 @@ BEGIN
     END IF;
     SELECT * INTO tombstone FROM rowship.tombstone t
     WHERE t.table_id = ${table_id} AND t.key = ${new_key} AND t.placeholder_counter IS NULL;
+    ${token_insert_stamp}
     NEW._version := coalesce(tombstone.version, 0) + 1;
     NEW._token_holder := coalesce(tombstone.token_holder, 0);
     NEW._token_epoch := coalesce(tombstone.token_epoch, 0);
@@ -41,11 +42,14 @@ DECLARE
   key_image bytea;
   values_image bytea;
 BEGIN
+  ${token_write_guard}
   IF TG_OP = 'UPDATE' AND ${is_same_key} THEN
     key_image := ${new_key};
     base.origin := OLD._origin;
     base.counter := OLD._origin_counter;
     base.version := OLD._version;
+    base.token_holder := OLD._token_holder;
+    base.token_epoch := OLD._token_epoch;
   ELSE
     IF TG_OP <> 'INSERT' THEN
       PERFORM rowship.capture_delete(${table_id}, ${shape_id}, ${old_key}, TG_RELID,
@@ -64,14 +68,17 @@ BEGIN
     VALUES (${table_id}, key_image, NEW._origin_counter)
     ON CONFLICT ON CONSTRAINT tombstone_pkey DO UPDATE SET placeholder_counter = excluded.placeholder_counter
     RETURNING t.* INTO base;
-    IF NEW._version <> base.version + 1 OR (base.version > 0 AND NEW._token_epoch <> base.token_epoch) THEN
+    -- From here on, base has the token that the new row must carry.
+    ${token_insert_guard}
+    IF NEW._version <> base.version + 1 OR NEW._token_epoch <> base.token_epoch OR NEW._token_holder <> base.token_holder THEN
       NEW._version := base.version + 1;
       NEW._token_holder := base.token_holder;
       NEW._token_epoch := base.token_epoch;
       PERFORM rowship.restamp_row(TG_RELID, ${key_condition}, NEW);
     END IF;
   END IF;
-  IF NEW._version <> base.version + 1 OR NEW._origin <> rowship.get_origin() OR NEW._counter <> NEW._origin_counter THEN
+  IF NEW._version <> base.version + 1 OR NEW._origin <> rowship.get_origin() OR NEW._counter <> NEW._origin_counter
+    OR NEW._token_epoch <> base.token_epoch OR NEW._token_holder <> base.token_holder THEN
     RAISE triggered_action_exception USING
       MESSAGE = format('a trigger on %s changed or skipped the stamp of a row', TG_RELID::regclass);
   END IF;

@@ -1,8 +1,8 @@
 package org.rowship.agent;
 
 import java.io.IOException;
+import java.sql.SQLException;
 import org.rowship.admin.AdminServer;
-import org.rowship.catalog.Table;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.config.OfficeSettings;
 import org.rowship.console.ConflictEndpoints;
@@ -14,6 +14,7 @@ import org.rowship.convergence.ProbeService;
 import org.rowship.status.MonitoringEndpoints;
 import org.rowship.status.StatusService;
 import org.rowship.task.TaskGroup;
+import org.rowship.token.TokenService;
 
 /** What an agent serves to administrators: status, wait, monitoring and the console. */
 final class Operations implements AutoCloseable {
@@ -42,14 +43,11 @@ final class Operations implements AutoCloseable {
   }
 
   /** Starts the services that end with {@code session}. */
-  void attachSession(Session session) {
+  void attachSession(Session session) throws SQLException {
     TaskGroup tasks = session.getTasks();
     Replication replication = session.getReplication();
     StatusService status =
-        new StatusService(
-            replication,
-            session.getRpc(),
-            () -> session.getCatalog().getTables().stream().anyMatch(Table::token));
+        new StatusService(replication, session.getRpc(), new TokenService(session)::isSuspended);
     status.start(session.getDatabase(), tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));

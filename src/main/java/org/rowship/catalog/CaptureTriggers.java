@@ -56,6 +56,7 @@ public final class CaptureTriggers {
                 + ", base.origin, base.counter, "
                 + shape.id()
                 + ", key_image, values_image"));
+    variables.putAll(TokenSql.install(connection, table, officeId, variables));
     Sql.execute(connection, SqlTemplate.render("capture.sql", variables));
     DdlGuard.installStatementTriggers(connection, table.name());
   }

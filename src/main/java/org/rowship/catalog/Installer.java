@@ -29,6 +29,8 @@ public final class Installer {
           "row_status.sql",
           "conflict.sql",
           "status.sql",
+          "token_guard.sql",
+          "token_request.sql",
           "table_check.sql");
   private static final List<String> INTERNAL_TABLES =
       List.of("rowship.office", "rowship.resolution");
@@ -64,6 +66,7 @@ public final class Installer {
         tables,
         (connection, seed) -> {
           Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = true");
+          TokenSql.resumeTokens(connection);
           for (Office office : topology.offices()) {
             Sql.update(
                 connection,

@@ -47,8 +47,9 @@ public final class TableInstaller {
     SerialColumns.adaptColumns(connection, name);
     DdlGuard.checkTable(connection, name);
     StampColumns.addColumns(connection, name, seed, config.token() ? seed.getOfficeId() : 0);
-    CaptureTriggers.install(
-        connection, CatalogReader.readCatalog(connection).getTable(tableId), seed.getOfficeId());
+    Table table = CatalogReader.readCatalog(connection).getTable(tableId);
+    TokenSql.protectSeededRows(connection, table);
+    CaptureTriggers.install(connection, table, seed.getOfficeId());
     Sql.execute(connection, "INSERT INTO rowship.catalog_change DEFAULT VALUES");
   }
 

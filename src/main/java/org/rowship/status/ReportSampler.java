@@ -25,7 +25,7 @@ final class ReportSampler {
   private static final int MAX_ERROR_LENGTH = 500;
 
   private final Replication replication;
-  private final BooleanSupplier hasProtectedTables;
+  private final BooleanSupplier hasSuspendedTokens;
   private final LongSupplier monotonicMillis;
   private final Deque<Sample> recentSamples = new ArrayDeque<>();
 
@@ -35,9 +35,9 @@ final class ReportSampler {
   private record Sample(long millis, Knowledge logged, long applyRows, List<PeerStatus> peers) {}
 
   ReportSampler(
-      Replication replication, BooleanSupplier hasProtectedTables, LongSupplier monotonicMillis) {
+      Replication replication, BooleanSupplier hasSuspendedTokens, LongSupplier monotonicMillis) {
     this.replication = replication;
-    this.hasProtectedTables = hasProtectedTables;
+    this.hasSuspendedTokens = hasSuspendedTokens;
     this.monotonicMillis = monotonicMillis;
   }
 
@@ -71,7 +71,7 @@ final class ReportSampler {
     return new OfficeReport(
         replication.getOfficeId(),
         replication.hasRows(),
-        hasProtectedTables.getAsBoolean() ? replication.getUnmergedNeighborIds() : List.of(),
+        hasSuspendedTokens.getAsBoolean() ? replication.getUnmergedNeighborIds() : List.of(),
         new Backlog(current.applyRows(), 0, applyLagMillis, applyDrainRate),
         replication.getBlockedLanes().stream()
             .map(

@@ -37,9 +37,9 @@ public final class StatusService {
   private final StatusStore store = new StatusStore();
   private final LagHistory history = new LagHistory();
 
-  public StatusService(Replication replication, Rpc rpc, BooleanSupplier hasProtectedTables) {
+  public StatusService(Replication replication, Rpc rpc, BooleanSupplier hasSuspendedTokens) {
     this.replication = replication;
-    sampler = new ReportSampler(replication, hasProtectedTables, StatusService::getMonotonicMillis);
+    sampler = new ReportSampler(replication, hasSuspendedTokens, StatusService::getMonotonicMillis);
     exchange =
         new ReportExchange(
             replication, rpc, sampler::createReport, StatusService::getMonotonicMillis);

@@ -1,0 +1,22 @@
+package org.rowship.core.token;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.rowship.core.change.RowKey;
+
+/**
+ * What an office's database shows, read after the messages that a step handles were received.
+ *
+ * @param nowMillis by a monotonic clock, which only paces retries and turns
+ * @param requests the keys of each waiting local request, by its ID
+ * @param tokens omits the keys that could not be read
+ * @param changeCounter the last value drawn from this office's change counter
+ */
+public record Observation(
+    long nowMillis,
+    Map<Long, List<RowKey>> requests,
+    Map<RowKey, Token> tokens,
+    boolean isSuspended,
+    long changeCounter,
+    Set<Integer> retiredIds) {}

@@ -1,0 +1,147 @@
+package org.rowship.core.token;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.token.TokenMessage.CancelRecall;
+import org.rowship.core.token.TokenMessage.CancelRequest;
+import org.rowship.core.token.TokenMessage.Recall;
+import org.rowship.core.token.TokenMessage.RecallStatus;
+import org.rowship.core.token.TokenMessage.Request;
+import org.rowship.core.token.TokenMessage.RequestStatus;
+import org.rowship.core.token.WaitCause.Kind;
+
+/** An office's side of the protocol: it requests tokens for its applications and obeys recalls. */
+final class TokenHolder {
+  private final int officeId;
+  private final int managerId;
+  private final Map<RowKey, KeyState> states = new LinkedHashMap<>();
+  private final Map<Long, LocalRequest> requests = new HashMap<>();
+
+  TokenHolder(int officeId, int managerId) {
+    this.officeId = officeId;
+    this.managerId = managerId;
+  }
+
+  Set<RowKey> getKeys() {
+    return states.keySet();
+  }
+
+  void receive(TokenMessage message, long nowMillis) {
+    if (message instanceof Recall recall) {
+      KeyState state = getState(recall.key());
+      state.owesRecallStatus = state.recall != null && state.recall.epoch() == recall.epoch();
+      state.recall = recall;
+      state.recallExpiresAtMillis = nowMillis + recall.leaseMillis();
+    } else if (message instanceof CancelRecall cancel && states.containsKey(cancel.key())) {
+      getState(cancel.key()).recall = null;
+    } else if (message instanceof RequestStatus status && states.containsKey(status.key())) {
+      KeyState state = getState(status.key());
+      state.cause = status.cause();
+      state.causeExpiresAtMillis = nowMillis + Retries.getLeaseMillis(states.size());
+    }
+  }
+
+  void step(Observation observation, Actions actions) {
+    long nowMillis = observation.nowMillis();
+    requests.keySet().retainAll(observation.requests().keySet());
+    observation.requests().values().forEach(keys -> keys.forEach(this::getState));
+    states.values().forEach(state -> state.observe(observation.tokens().get(state.key), nowMillis));
+    observation
+        .requests()
+        .forEach((id, keys) -> actions.getAnswers().add(answerRequest(id, keys, nowMillis)));
+    int neededCount = (int) states.values().stream().filter(state -> state.isNeeded).count();
+    for (KeyState state : states.values()) {
+      updateRequest(state, neededCount, nowMillis, actions);
+      obeyRecall(state, nowMillis, actions);
+    }
+    states.values().removeIf(state -> isIdle(state, nowMillis));
+  }
+
+  private Answer answerRequest(long requestId, List<RowKey> keys, long nowMillis) {
+    LocalRequest request =
+        requests.computeIfAbsent(requestId, id -> new LocalRequest(keys, nowMillis));
+    List<KeyState> keyStates = request.getKeys().stream().map(this::getState).toList();
+    KeyState missing = request.step(keyStates, nowMillis);
+    if (missing != null) {
+      return new Answer(requestId, keys.indexOf(missing.key), getCause(missing, nowMillis));
+    }
+    keyStates.forEach(state -> state.reserve(nowMillis));
+    return new Answer(requestId, 0, null);
+  }
+
+  private WaitCause getCause(KeyState state, long nowMillis) {
+    if (isSuspended(state)) {
+      return new WaitCause(Kind.SUSPENDED, officeId);
+    }
+    return state.cause != null && nowMillis < state.causeExpiresAtMillis
+        ? state.cause
+        : new WaitCause(Kind.MANAGER_SILENT, managerId);
+  }
+
+  private void updateRequest(KeyState state, int neededCount, long nowMillis, Actions actions) {
+    if (!state.isNeeded) {
+      if (state.isRequested && !state.admitsRequests) {
+        actions.send(managerId, new CancelRequest(state.key));
+      }
+      state.isRequested = false;
+      state.cause = null;
+    } else if (state.token != null && (!state.isRequested || nowMillis >= state.repeatAtMillis)) {
+      actions.send(
+          managerId, new Request(state.key, state.epoch, Retries.getLeaseMillis(neededCount)));
+      state.isRequested = true;
+      state.repeatAtMillis = nowMillis + Retries.getIntervalMillis(neededCount);
+      contactAuthor(state, actions);
+    }
+  }
+
+  private void obeyRecall(KeyState state, long nowMillis, Actions actions) {
+    Recall recall = state.getCurrentRecall();
+    Token token = state.token;
+    WaitCause cause;
+    if (token == null) {
+      cause = new WaitCause(Kind.LOCKED, officeId);
+    } else if (recall == null || token.holderId() != officeId) {
+      boolean awaitsGrant = state.recall != null && state.recall.epoch() > state.epoch;
+      cause = new WaitCause(Kind.IN_TRANSIT, awaitsGrant ? managerId : officeId);
+    } else if (!token.isUsable()) {
+      cause = new WaitCause(Kind.SUSPENDED, officeId);
+    } else if (state.isPinned || state.isReserved(nowMillis)) {
+      actions.setAwaitsLocalWrite();
+      cause = new WaitCause(Kind.RESERVED, officeId);
+    } else {
+      actions.getTransfers().add(new Transfer(state.key, token, recall.newHolderId()));
+      cause = new WaitCause(Kind.LOCKED, officeId);
+    }
+    if (state.owesRecallStatus) {
+      actions.send(managerId, new RecallStatus(state.key, cause));
+      contactAuthor(state, actions);
+      state.owesRecallStatus = false;
+    }
+  }
+
+  /** {@link TokenNode} adds a watermark request to the empty list, in case an answer was lost. */
+  private void contactAuthor(KeyState state, Actions actions) {
+    if (state.token != null && isSuspended(state) && state.token.authorId() != 0) {
+      actions.getMessagesTo(state.token.authorId());
+    }
+  }
+
+  private boolean isSuspended(KeyState state) {
+    return state.token != null && state.token.holderId() == officeId && !state.token.isUsable();
+  }
+
+  private static boolean isIdle(KeyState state, long nowMillis) {
+    return !state.isNeeded
+        && !state.isPinned
+        && state.recall == null
+        && !state.isReserved(nowMillis);
+  }
+
+  private KeyState getState(RowKey key) {
+    return states.computeIfAbsent(key, KeyState::new);
+  }
+}

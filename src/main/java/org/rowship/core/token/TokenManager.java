@@ -1,0 +1,196 @@
+package org.rowship.core.token;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.token.TokenMessage.CancelRecall;
+import org.rowship.core.token.TokenMessage.CancelRequest;
+import org.rowship.core.token.TokenMessage.Recall;
+import org.rowship.core.token.TokenMessage.RecallStatus;
+import org.rowship.core.token.TokenMessage.Request;
+import org.rowship.core.token.TokenMessage.RequestStatus;
+import org.rowship.core.token.WaitCause.Kind;
+
+/**
+ * The head office's queues: for each key, the requesting offices in order of arrival. It recalls a
+ * token from its holder. A grant is a recall from the head office's own {@link TokenHolder} that
+ * names the first requester. Requesters repeat their requests, so the queues need not be durable.
+ */
+final class TokenManager {
+  private final int officeId;
+  private final Map<RowKey, KeyQueue> queues = new LinkedHashMap<>();
+
+  private static final class Waiter {
+    long epoch;
+    long expiresAtMillis;
+    boolean awaitsStatus;
+  }
+
+  private static final class KeyQueue {
+    final Map<Integer, Waiter> waiters = new LinkedHashMap<>();
+    long headTurnEpoch = -1;
+    @Nullable Recall recall;
+    int recalledId;
+    long repeatAtMillis;
+    @Nullable WaitCause cause;
+    long causeExpiresAtMillis;
+  }
+
+  TokenManager(int officeId) {
+    this.officeId = officeId;
+  }
+
+  Set<RowKey> getKeys() {
+    return queues.keySet();
+  }
+
+  Map<RowKey, List<Integer>> getQueues() {
+    Map<RowKey, List<Integer>> officeIds = new LinkedHashMap<>();
+    queues.forEach((key, queue) -> officeIds.put(key, new ArrayList<>(queue.waiters.keySet())));
+    return officeIds;
+  }
+
+  void receive(int senderId, TokenMessage message, long nowMillis) {
+    if (message instanceof Request request) {
+      KeyQueue queue = queues.computeIfAbsent(request.key(), key -> new KeyQueue());
+      boolean isRepeated = queue.waiters.containsKey(senderId);
+      Waiter waiter = queue.waiters.computeIfAbsent(senderId, id -> new Waiter());
+      waiter.epoch = request.epoch();
+      waiter.expiresAtMillis = nowMillis + request.leaseMillis();
+      waiter.awaitsStatus = isRepeated;
+    } else if (message instanceof CancelRequest cancel) {
+      KeyQueue queue = queues.get(cancel.key());
+      if (queue != null) {
+        queue.waiters.remove(senderId);
+      }
+    } else if (message instanceof RecallStatus status) {
+      KeyQueue queue = queues.get(status.key());
+      if (queue != null && queue.recall != null && queue.recalledId == senderId) {
+        queue.cause = status.cause();
+        queue.causeExpiresAtMillis = nowMillis + queue.recall.leaseMillis();
+      }
+    }
+  }
+
+  void step(Observation observation, Actions actions) {
+    Multiset<Integer> keyCounts = HashMultiset.create();
+    queues.values().forEach(queue -> keyCounts.add(queue.recalledId));
+    for (Iterator<Map.Entry<RowKey, KeyQueue>> entries = queues.entrySet().iterator();
+        entries.hasNext(); ) {
+      Map.Entry<RowKey, KeyQueue> entry = entries.next();
+      KeyQueue queue = entry.getValue();
+      queue.waiters.values().removeIf(waiter -> waiter.expiresAtMillis <= observation.nowMillis());
+      queue.waiters.keySet().removeAll(observation.retiredIds());
+      Token token = observation.tokens().get(entry.getKey());
+      if (token != null) {
+        removeServedWaiter(entry.getKey(), queue, token, actions);
+        int keyCount = keyCounts.count(token.holderId());
+        WaitCause cause = moveToken(entry.getKey(), queue, token, keyCount, observation, actions);
+        sendStatuses(entry.getKey(), queue, cause, actions);
+      }
+      if (queue.waiters.isEmpty()) {
+        entries.remove();
+      }
+    }
+  }
+
+  /** The head office has its turn only as the first in the queue, since each token passes it. */
+  private void removeServedWaiter(RowKey key, KeyQueue queue, Token token, Actions actions) {
+    if (!token.isProtected()) {
+      queue.waiters.values().forEach(waiter -> waiter.awaitsStatus = true);
+      sendStatuses(key, queue, new WaitCause(Kind.IN_TRANSIT, token.authorId()), actions);
+      queue.waiters.clear();
+    }
+    int holderId = token.holderId();
+    Waiter waiter = queue.waiters.get(holderId);
+    if (waiter == null || waiter.epoch > token.epoch()) {
+      return;
+    }
+    if (getFirstId(queue) == holderId || (holderId != officeId && waiter.epoch < token.epoch())) {
+      queue.waiters.remove(holderId);
+      if (holderId == officeId) {
+        queue.headTurnEpoch = token.epoch();
+      } else if (token.authorId() != 0) {
+        actions.send(
+            holderId, new RequestStatus(key, new WaitCause(Kind.IN_TRANSIT, token.authorId())));
+      }
+    }
+  }
+
+  /** Takes the next step toward the first waiter, and returns what that waits for. */
+  private WaitCause moveToken(
+      RowKey key,
+      KeyQueue queue,
+      Token token,
+      int keyCount,
+      Observation observation,
+      Actions actions) {
+    int holderId = token.holderId();
+    if (queue.waiters.isEmpty() || getFirstId(queue) == holderId) {
+      if (queue.recall != null && queue.recall.epoch() == token.epoch()) {
+        actions.send(queue.recalledId, new CancelRecall(key));
+      }
+      queue.recall = null;
+      return new WaitCause(Kind.IN_TRANSIT, holderId);
+    }
+    if (observation.retiredIds().contains(holderId)) {
+      // An old disk could show the retired holder of a token that was since taken back.
+      if (observation.isSuspended()) {
+        return new WaitCause(Kind.SUSPENDED, officeId);
+      }
+      actions.getTransfers().add(new Transfer(key, token, officeId));
+      return new WaitCause(Kind.IN_TRANSIT, officeId);
+    }
+    boolean isGrant = holderId == officeId;
+    Recall recall =
+        new Recall(
+            key,
+            token.epoch(),
+            isGrant ? getFirstId(queue) : officeId,
+            !isGrant || queue.headTurnEpoch == token.epoch(),
+            Retries.getLeaseMillis(keyCount));
+    long nowMillis = observation.nowMillis();
+    boolean isNew = queue.recalledId != holderId || !isSameTransfer(queue.recall, recall);
+    if (isNew || nowMillis >= queue.repeatAtMillis) {
+      actions.send(holderId, recall);
+      queue.recall = recall;
+      queue.recalledId = holderId;
+      queue.repeatAtMillis = nowMillis + Retries.getIntervalMillis(keyCount);
+    }
+    if (isNew) {
+      queue.cause = new WaitCause(Kind.RESERVED, holderId);
+      queue.causeExpiresAtMillis = nowMillis + Retries.getIntervalMillis(0) / 2;
+    }
+    return queue.cause != null && nowMillis < queue.causeExpiresAtMillis
+        ? queue.cause
+        : new WaitCause(Kind.HOLDER_SILENT, holderId);
+  }
+
+  private static boolean isSameTransfer(@Nullable Recall sent, Recall recall) {
+    return sent != null
+        && sent.epoch() == recall.epoch()
+        && sent.newHolderId() == recall.newHolderId()
+        && sent.isHoldersTurn() == recall.isHoldersTurn();
+  }
+
+  private static void sendStatuses(RowKey key, KeyQueue queue, WaitCause cause, Actions actions) {
+    queue.waiters.forEach(
+        (waiterId, waiter) -> {
+          if (waiter.awaitsStatus) {
+            actions.send(waiterId, new RequestStatus(key, cause));
+            waiter.awaitsStatus = false;
+          }
+        });
+  }
+
+  private static int getFirstId(KeyQueue queue) {
+    return queue.waiters.keySet().iterator().next();
+  }
+}

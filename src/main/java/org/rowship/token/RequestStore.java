@@ -1,0 +1,87 @@
+package org.rowship.token;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.token.Answer;
+import org.rowship.core.topology.Topology;
+import org.rowship.database.Sql;
+
+/** The agent's side of {@code rowship.token_request}. */
+final class RequestStore {
+  private final Connection connection;
+
+  /** The stored index and text of what each request waits for. */
+  private final Map<Long, String> storedWaits = new HashMap<>();
+
+  RequestStore(Connection connection) {
+    this.connection = connection;
+  }
+
+  /** Returns the keys of each request whose caller is waiting. */
+  Map<Long, List<RowKey>> readRequests() throws SQLException {
+    Map<Long, List<RowKey>> requests = new LinkedHashMap<>();
+    storedWaits.clear();
+    Sql.forEachRow(
+        connection,
+        """
+        SELECT request_id, table_ids, key_images, concat(waiting_index, waiting_for) FROM rowship.token_request
+        WHERE expires_at > now() AND NOT is_granted ORDER BY request_id
+        """,
+        row -> {
+          Integer[] tableIds = (Integer[]) row.getArray(2).getArray();
+          byte[][] images = (byte[][]) row.getArray(3).getArray();
+          List<RowKey> keys = new ArrayList<>();
+          for (int index = 0; index < images.length; index++) {
+            keys.add(new RowKey(tableIds[index], images[index]));
+          }
+          requests.put(row.getLong(1), keys);
+          storedWaits.put(row.getLong(1), row.getString(4));
+        });
+    return requests;
+  }
+
+  /** A request that its caller has locked is skipped, and answered again by the next step. */
+  void writeAnswers(List<Answer> answers, Topology topology) throws SQLException {
+    List<Long> ids = new ArrayList<>();
+    List<Integer> indexes = new ArrayList<>();
+    List<String> causes = new ArrayList<>();
+    for (Answer answer : answers) {
+      String cause = answer.cause() == null ? "" : answer.cause().describe(topology::getName);
+      int sqlIndex = answer.keyIndex() + 1;
+      if (!(sqlIndex + cause).equals(storedWaits.get(answer.requestId()))) {
+        ids.add(answer.requestId());
+        indexes.add(sqlIndex);
+        causes.add(cause);
+      }
+    }
+    if (!ids.isEmpty()) {
+      Sql.update(
+          connection,
+          """
+          UPDATE rowship.token_request r SET is_granted = a.cause = '', waiting_index = a.index, waiting_for = a.cause
+          FROM unnest(?::int8[], ?::int4[], ?::text[]) a (id, index, cause), LATERAL (
+            SELECT request_id FROM rowship.token_request WHERE request_id = a.id FOR NO KEY UPDATE SKIP LOCKED) l
+          WHERE r.request_id = l.request_id
+          """,
+          ids.toArray(Long[]::new),
+          indexes.toArray(Integer[]::new),
+          causes.toArray(String[]::new));
+    }
+  }
+
+  /** Deletes what cancelled calls have left. */
+  void deleteAbandonedRequests() throws SQLException {
+    Sql.update(
+        connection,
+        """
+        DELETE FROM rowship.token_request WHERE request_id IN (
+          SELECT request_id FROM rowship.token_request WHERE expires_at < now() - interval '1 hour' FOR UPDATE SKIP LOCKED)
+        """);
+  }
+}

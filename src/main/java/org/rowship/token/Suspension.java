@@ -1,0 +1,67 @@
+package org.rowship.token;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.rowship.agent.Replication;
+import org.rowship.core.token.TokenMessage.Watermark;
+import org.rowship.database.Sql;
+
+/** Tells the database's guard which tokens are usable after a database start. */
+final class Suspension {
+  private final Connection connection;
+  private final Replication replication;
+  private final Set<Watermark> storedWatermarks = new HashSet<>();
+  private List<Integer> storedPendingIds = List.of(0);
+  private volatile boolean isSuspended = true;
+
+  Suspension(Connection connection, Replication replication) throws SQLException {
+    this.connection = connection;
+    this.replication = replication;
+    Sql.update(
+        connection,
+        "DELETE FROM rowship.token_resumption WHERE origin <> ?",
+        replication.getOrigin());
+    Sql.update(
+        connection,
+        "DELETE FROM rowship.token_watermark WHERE local_origin <> ?",
+        replication.getOrigin());
+    update(List.of());
+  }
+
+  boolean isSuspended() {
+    return isSuspended;
+  }
+
+  /** Resumes the tokens once every neighbor is merged, and notices {@code office vouch}. */
+  void update(List<Watermark> watermarks) throws SQLException {
+    if (!isSuspended) {
+      return;
+    }
+    for (Watermark watermark : watermarks) {
+      if (storedWatermarks.add(watermark)) {
+        Sql.update(
+            connection,
+            "INSERT INTO rowship.token_watermark AS w VALUES (?, ?, ?) ON CONFLICT (local_origin, author_origin)"
+                + " DO UPDATE SET counter = least(w.counter, excluded.counter)",
+            watermark.localOrigin(),
+            watermark.authorOrigin(),
+            watermark.counter());
+      }
+    }
+    List<Integer> pendingIds = replication.getUnmergedNeighborIds();
+    if (replication.hasRows() && !pendingIds.equals(storedPendingIds)) {
+      Sql.update(
+          connection,
+          "INSERT INTO rowship.token_resumption AS r VALUES (?, ?) ON CONFLICT (origin)"
+              + " DO UPDATE SET pending_ids = excluded.pending_ids WHERE r.pending_ids <> '{}'",
+          replication.getOrigin(),
+          pendingIds.toArray(Integer[]::new));
+      storedPendingIds = pendingIds;
+    }
+    isSuspended =
+        !Sql.queryOne(connection, "SELECT rowship.are_tokens_resumed()", row -> row.getBoolean(1));
+  }
+}

@@ -1,0 +1,206 @@
+package org.rowship.token;
+
+import static java.util.Objects.requireNonNull;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.rowship.catalog.Column;
+import org.rowship.catalog.Shape;
+import org.rowship.catalog.TokenSql;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.token.Token;
+import org.rowship.core.token.Transfer;
+import org.rowship.database.Sql;
+import org.rowship.database.WireType;
+import org.rowship.store.ChangeRelation;
+import org.rowship.store.TombstoneStore;
+
+/** Set-based statements on the tokens of one table. Writing needs the replica role. */
+final class TokenTable {
+  private static final String OUTBOX_COLUMNS =
+      "(origin, counter, version, edited_at, token_epoch, token_holder, table_id, base_origin,"
+          + " base_counter, shape_id, key, row_values)";
+
+  /** The row lock assigns the transaction ID before a counter is drawn, as gap closing requires. */
+  private static final String ROW_TRANSFER =
+      """
+      WITH locked AS MATERIALIZED (
+        SELECT k.*, u.n AS _counter, u.new_holder AS _token_holder, t._origin, t._origin_counter
+        FROM %1$s, %2$s t WHERE %3$s AND t._token_holder = u.holder AND t._token_epoch = u.epoch
+        FOR NO KEY UPDATE OF t %4$s),
+      stamped AS MATERIALIZED (SELECT *, nextval('rowship.change_counter') AS _version FROM locked),
+      written AS (
+        UPDATE %2$s t SET _counter = k._version, _origin_counter = k._version, _origin = rowship.get_origin(),
+          _source = rowship.get_office_id(), _version = t._version + 1, _edited_at = clock_timestamp(),
+          _token_holder = k._token_holder, _token_epoch = t._token_epoch + 1
+        FROM stamped k WHERE %3$s
+        RETURNING k._counter AS n, t._origin, t._origin_counter, t._version, t._edited_at, t._token_epoch, t._token_holder,
+          k._origin AS base_origin, k._origin_counter AS base_counter, %5$s AS key, %6$s AS row_values),
+      captured AS (
+        INSERT INTO rowship.outbox_%7$s %8$s
+        SELECT _origin, _origin_counter, _version, _edited_at, _token_epoch, _token_holder, %9$s,
+          base_origin, base_counter, %10$s, key, row_values FROM written)
+      SELECT n FROM written
+      """;
+
+  /** A placeholder without a row stands for a key that never existed. */
+  private static final String TOMBSTONE_TRANSFER =
+      """
+      WITH locked AS MATERIALIZED (
+        SELECT u.n, u.key, u.new_holder, s.epoch, s.version,
+          CASE WHEN s.version > 0 THEN d.origin ELSE 0 END AS base_origin,
+          CASE WHEN s.version > 0 THEN d.counter ELSE 0 END AS base_counter
+        FROM %1$s, LATERAL (%2$s) s, rowship.tombstone d
+        WHERE NOT s.is_live AND s.holder = u.holder AND s.epoch = u.epoch AND d.table_id = %3$s AND d.key = u.key),
+      written AS (
+        UPDATE rowship.tombstone t SET origin = rowship.get_origin(), counter = nextval('rowship.change_counter'),
+          version = l.version + 1, edited_at = clock_timestamp(), token_epoch = l.epoch + 1,
+          token_holder = l.new_holder, placeholder_counter = NULL
+        FROM locked l WHERE t.table_id = %3$s AND t.key = l.key
+        RETURNING t.*, l.n, l.base_origin, l.base_counter),
+      captured AS (
+        INSERT INTO rowship.outbox_%4$s %5$s
+        SELECT origin, counter, version, edited_at, token_epoch, token_holder, table_id,
+          base_origin, base_counter, %6$s, key, NULL FROM written)
+      SELECT n FROM written
+      """;
+
+  private static final Stamp NO_STAMP = new Stamp(ChangeId.NONE, 0, 0, 0, 0);
+
+  private final Connection connection;
+  private final Shape shape;
+
+  TokenTable(Connection connection, Shape shape) {
+    this.connection = connection;
+    this.shape = shape;
+  }
+
+  Map<RowKey, Token> readTokens(List<RowKey> keys) throws SQLException {
+    ChangeRelation relation = createKeyRelation(keys);
+    Map<RowKey, Token> tokens = new HashMap<>();
+    Sql.forEachRow(
+        connection,
+        "SELECT u.n, s.* FROM %s, LATERAL (%s) s"
+            .formatted(getKeySource(relation), TokenSql.getTokenQuery(shape)),
+        row ->
+            tokens.put(
+                keys.get(row.getInt(1)),
+                new Token(
+                    row.getInt(2),
+                    row.getLong(3),
+                    row.getLong(4),
+                    row.getInt(5),
+                    row.getBoolean(6),
+                    row.getBoolean(7))),
+        relation.getParameters());
+    return tokens;
+  }
+
+  /** Returns each key as a JSON object. */
+  List<String> formatKeys(List<RowKey> keys) throws SQLException {
+    ChangeRelation relation = createKeyRelation(keys);
+    return Sql.query(
+        connection,
+        "SELECT %s FROM %s ORDER BY u.n"
+            .formatted(TokenSql.getKeyJson(shape, "k"), getKeySource(relation)),
+        row -> row.getString(1),
+        relation.getParameters());
+  }
+
+  /** Scans the table and its tombstones for at most {@code limit} keys that these offices hold. */
+  List<RowKey> findKeysHeldBy(int[] officeIds, int limit) throws SQLException {
+    return Sql.query(
+        connection,
+        """
+        SELECT %s FROM %s t WHERE t._token_holder = ANY (?) UNION ALL
+        SELECT key FROM rowship.tombstone WHERE table_id = ? AND token_holder = ANY (?) AND placeholder_counter IS NULL
+        LIMIT ?
+        """
+            .formatted(shape.getKeyImage("t"), shape.tableName()),
+        row -> new RowKey(shape.tableId(), row.getBytes(1)),
+        officeIds,
+        shape.tableId(),
+        officeIds,
+        limit);
+  }
+
+  /** Transfers tokens of live rows, and returns the transfers that happened. */
+  List<Transfer> transferRows(List<Transfer> transfers, boolean waitsForLocks) throws SQLException {
+    ChangeRelation relation = createTransferRelation(transfers);
+    String sql =
+        ROW_TRANSFER.formatted(
+            getKeySource(relation),
+            shape.tableName(),
+            TokenSql.getKeyMatch(shape),
+            waitsForLocks ? "" : "SKIP LOCKED",
+            shape.getKeyImage("t"),
+            shape.getValuesImage("t"),
+            readOutboxIndex(),
+            OUTBOX_COLUMNS,
+            shape.tableId(),
+            shape.id());
+    return Sql.query(
+        connection, sql, row -> transfers.get(row.getInt(1)), relation.getParameters());
+  }
+
+  /** Like {@link #transferRows}, for keys without a row. It waits for any open insert of them. */
+  List<Transfer> transferTombstones(List<Transfer> transfers) throws SQLException {
+    new TombstoneStore(connection, shape)
+        .lockKeys(toChanges(transfers.stream().map(Transfer::key).toList()));
+    ChangeRelation relation =
+        createTransferRelation(transfers).withBytes("key", change -> change.key().image());
+    String sql =
+        TOMBSTONE_TRANSFER.formatted(
+            getKeySource(relation),
+            TokenSql.getTokenQuery(shape),
+            shape.tableId(),
+            readOutboxIndex(),
+            OUTBOX_COLUMNS,
+            shape.id());
+    return Sql.query(
+        connection, sql, row -> transfers.get(row.getInt(1)), relation.getParameters());
+  }
+
+  private int readOutboxIndex() throws SQLException {
+    return Sql.queryOne(
+        connection, "SELECT pg_sequence_last_value('rowship.outbox_index')", row -> row.getInt(1));
+  }
+
+  private ChangeRelation createTransferRelation(List<Transfer> transfers) {
+    Map<RowKey, Transfer> byKey =
+        transfers.stream().collect(Collectors.toMap(Transfer::key, transfer -> transfer));
+    Function<Change, Transfer> find = change -> requireNonNull(byKey.get(change.key()));
+    return createKeyRelation(transfers.stream().map(Transfer::key).toList())
+        .withNumber("holder", WireType.INT4, change -> find.apply(change).token().holderId())
+        .withNumber("epoch", WireType.INT8, change -> find.apply(change).token().epoch())
+        .withNumber("new_holder", WireType.INT4, change -> find.apply(change).newHolderId());
+  }
+
+  private ChangeRelation createKeyRelation(List<RowKey> keys) {
+    return new ChangeRelation(toChanges(keys)).withKeyColumns(shape.keyColumns());
+  }
+
+  private List<Change> toChanges(List<RowKey> keys) {
+    return keys.stream()
+        .map(key -> new Change(key, shape.id(), null, NO_STAMP, ChangeId.NONE))
+        .toList();
+  }
+
+  /** Returns the relation {@code u}, and {@code k} with its keys in the table's names and types. */
+  private String getKeySource(ChangeRelation relation) {
+    List<String> columns = new ArrayList<>();
+    for (Column column : shape.keyColumns()) {
+      columns.add(column.fromWire("u.k" + columns.size()) + " AS " + column.getQuotedName());
+    }
+    return relation.toSql() + ", LATERAL (SELECT " + String.join(", ", columns) + ") k";
+  }
+}

@@ -1,0 +1,72 @@
+-- The rules that decide whether this office may write a protected row.
+
+-- The tokens of an incarnation are suspended until it has a row here with no pending neighbor.
+CREATE TABLE rowship.token_resumption (origin bigint PRIMARY KEY, pending_ids int[] NOT NULL);
+
+-- The changes of author_origin above counter were made after the incarnation local_origin started,
+-- so no earlier incarnation can have used a token that one of them hands over.
+CREATE TABLE rowship.token_watermark (
+  local_origin bigint NOT NULL,
+  author_origin bigint NOT NULL,
+  counter bigint NOT NULL,
+  PRIMARY KEY (local_origin, author_origin)
+);
+
+CREATE FUNCTION rowship.are_tokens_resumed() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM rowship.token_resumption r WHERE r.origin = rowship.get_origin() AND r.pending_ids = '{}');
+END $$;
+
+-- Returns whether a token that this office holds by the given change cannot come from an old disk.
+CREATE FUNCTION rowship.is_token_usable(change_origin bigint, change_counter bigint) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN change_origin = rowship.get_origin() OR rowship.are_tokens_resumed() OR EXISTS (
+    SELECT FROM rowship.token_watermark w
+    WHERE w.local_origin = rowship.get_origin() AND w.author_origin = change_origin AND w.counter < change_counter);
+END $$;
+
+-- Returns the only office that may create the token of a key. home_key is the first key column if
+-- that is a bigint.
+CREATE FUNCTION rowship.get_first_holder(home_key bigint) RETURNS int LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN coalesce(
+    (SELECT o.id FROM rowship.office o WHERE o.id = (home_key >> 51)::int AND NOT o.retired),
+    (SELECT o.id FROM rowship.office o WHERE o.parent_id = 0 AND NOT o.retired));
+END $$;
+
+-- Returns whether no earlier incarnation can have created the token of a key that has none here.
+-- next_key() follows the clock, so a key that it issued since the server's start is new.
+CREATE FUNCTION rowship.is_first_token_usable(home_key bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN coalesce(home_key # (${office_id}::bigint << 51)
+      BETWEEN (date_part('epoch', pg_postmaster_start_time()) - 1735689600) * 1e6
+      AND pg_sequence_last_value('rowship.key_counter'), false)
+    OR rowship.are_tokens_resumed();
+END $$;
+
+CREATE FUNCTION rowship.describe_token_suspension() RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN format('the tokens of %s are suspended since its database started, until it has caught up with %s',
+    rowship.get_office_name(${office_id}),
+    coalesce((SELECT string_agg(rowship.get_office_name(id), ', ') FROM rowship.token_resumption r, unnest(r.pending_ids) id
+      WHERE r.origin = rowship.get_origin()), 'its neighbors'));
+END $$;
+
+-- Refuses a write. Only the capture triggers call it.
+CREATE FUNCTION rowship.raise_token_error(relation regclass, row_key jsonb, holder int) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF holder = ${office_id} THEN
+    RAISE SQLSTATE 'RS001' USING
+      MESSAGE = format('cannot write row %s of %s: %s', row_key, relation, rowship.describe_token_suspension()),
+      HINT = format('CALL rowship.acquire_token(%L, %L, ''10s'') waits for that. If the office is isolated and its disk is current, an operator can run "rowship office vouch".',
+        relation, row_key);
+  END IF;
+  RAISE SQLSTATE 'RS001' USING MESSAGE = format(
+    'cannot write row %s of %s: %s holds its token; request it with CALL rowship.acquire_token(%L, %L, ''10s'')',
+    row_key, relation, coalesce(rowship.get_office_name(holder), 'office ' || holder), relation, row_key);
+END $$;
+
+REVOKE ALL ON FUNCTION rowship.are_tokens_resumed, rowship.is_token_usable, rowship.get_first_holder,
+  rowship.is_first_token_usable, rowship.describe_token_suspension, rowship.raise_token_error FROM PUBLIC;

@@ -1,0 +1,192 @@
+-- How applications ask the agent for tokens.
+
+-- A caller renews expires_at while it waits, so a cancelled call leaves no request behind.
+CREATE UNLOGGED TABLE rowship.token_request (
+  request_id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+  requested_at timestamptz NOT NULL DEFAULT clock_timestamp(),
+  expires_at timestamptz NOT NULL DEFAULT clock_timestamp() + interval '2 seconds',
+  pid int NOT NULL DEFAULT pg_backend_pid(),
+  is_granted boolean NOT NULL DEFAULT false,
+  -- The agent writes these two: the index into the arrays of the key that it waits for, and why.
+  waiting_index int,
+  waiting_for text,
+  role_name name NOT NULL,
+  table_ids int[] NOT NULL,
+  row_keys jsonb[] NOT NULL,
+  key_images bytea[] NOT NULL
+) WITH (fillfactor = 50);
+CREATE INDEX ON rowship.token_request (expires_at);
+
+CREATE VIEW rowship.token_wait WITH (security_barrier) AS
+SELECT r.pid, r.role_name, r.requested_at, cardinality(r.row_keys) AS row_count, t.relation::text AS table_name,
+  r.row_keys[coalesce(r.waiting_index, 1)] AS row_key, r.waiting_for
+FROM rowship.token_request r JOIN rowship.replicated_table t ON t.table_id = r.table_ids[coalesce(r.waiting_index, 1)]
+WHERE NOT r.is_granted AND r.expires_at > clock_timestamp() AND pg_has_role(r.role_name, 'USAGE');
+GRANT SELECT ON rowship.token_wait TO PUBLIC;
+
+-- Inside a SECURITY DEFINER function, current_user is no longer the caller.
+CREATE FUNCTION rowship.get_calling_role() RETURNS name LANGUAGE sql STABLE
+RETURN coalesce(nullif(current_setting('role'), 'none'), session_user);
+
+CREATE FUNCTION rowship.find_token(table_id int, row_key jsonb,
+  OUT key_image bytea, OUT holder int, OUT epoch bigint, OUT is_usable boolean) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  EXECUTE format('SELECT * FROM rowship.find_token_%s($1)', table_id) INTO key_image, holder, epoch, is_usable USING row_key;
+END $$;
+
+-- Returns the holder as this office knows it, also of a deleted key and of one that never existed.
+CREATE FUNCTION rowship.get_token_status("table" regclass, key jsonb,
+  OUT holder text, OUT epoch bigint, OUT is_writable boolean, OUT is_suspended boolean)
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM rowship.get_key_condition("table", key);
+  IF NOT has_any_column_privilege(rowship.get_calling_role(), "table", 'SELECT, INSERT, UPDATE') THEN
+    RAISE insufficient_privilege USING MESSAGE = format('reading a token of %s needs SELECT, INSERT or UPDATE on it', "table");
+  END IF;
+  SELECT rowship.get_office_name(s.holder), s.epoch, s.holder = 0 OR s.is_usable, s.holder = ${office_id} AND NOT s.is_usable
+  INTO holder, epoch, is_writable, is_suspended
+  FROM (SELECT t.table_id FROM rowship.replicated_table t WHERE t.relation = "table" AND t.token OFFSET 0) t,
+    rowship.find_token(t.table_id, key) s;
+  IF NOT FOUND THEN
+    SELECT 0, true, false INTO epoch, is_writable, is_suspended;
+  END IF;
+END $$;
+
+-- Returns the new request's ID, or null if none of the tables has tokens.
+CREATE FUNCTION rowship.create_token_request(relations regclass[], keys jsonb[]) RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  request rowship.token_request;
+  item record;
+BEGIN
+  IF cardinality(keys) > 1000 THEN
+    RAISE program_limit_exceeded USING MESSAGE = format('a call requests %s tokens, expected at most 1000', cardinality(keys));
+  END IF;
+  request.role_name := rowship.get_calling_role();
+  FOR item IN SELECT u.*, t.table_id, t.token FROM unnest(relations, keys) u (relation, key)
+    LEFT JOIN rowship.replicated_table t USING (relation)
+  LOOP
+    PERFORM rowship.get_key_condition(item.relation, item.key);
+    IF NOT has_any_column_privilege(request.role_name, item.relation, 'INSERT, UPDATE')
+      AND NOT has_table_privilege(request.role_name, item.relation, 'DELETE') THEN
+      RAISE insufficient_privilege USING MESSAGE = format('acquiring a token of %s needs INSERT, UPDATE or DELETE on it', item.relation);
+    END IF;
+    CONTINUE WHEN NOT item.token;
+    request.table_ids := request.table_ids || item.table_id;
+    request.row_keys := array_append(request.row_keys, item.key);
+    request.key_images := array_append(request.key_images, (rowship.find_token(item.table_id, item.key)).key_image);
+    IF length(request.key_images[cardinality(request.key_images)]) > 2500 THEN
+      RAISE program_limit_exceeded USING MESSAGE = format('a key of %s has more than 2500 bytes', item.relation);
+    END IF;
+  END LOOP;
+  IF request.table_ids IS NOT NULL THEN
+    INSERT INTO rowship.token_request (role_name, table_ids, row_keys, key_images)
+    VALUES (request.role_name, request.table_ids, request.row_keys, request.key_images)
+    RETURNING request_id INTO request.request_id;
+    NOTIFY rowship_token_request;
+  END IF;
+  RETURN request.request_id;
+END $$;
+
+-- Returns null once the rows are writable, and otherwise what the request waits for. It deletes
+-- the request on success and if is_last. A holder needs no agent, so without one it reads the rows.
+CREATE FUNCTION rowship.poll_token_request(id bigint, is_last boolean) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  request rowship.token_request;
+  has_agent boolean := NOT pg_try_advisory_xact_lock_shared('rowship.local_state'::regclass::int, 0);
+  token record;
+  key_index int := 1;
+  cause text;
+BEGIN
+  SELECT * INTO STRICT request FROM rowship.token_request r WHERE r.request_id = id AND r.pid = pg_backend_pid();
+  IF NOT request.is_granted AND (is_last OR NOT has_agent
+    OR (request.waiting_for IS NULL AND request.requested_at < clock_timestamp() - interval '1 second')) THEN
+    WHILE cause IS NULL AND key_index <= cardinality(request.row_keys) LOOP
+      token := rowship.find_token(request.table_ids[key_index], request.row_keys[key_index]);
+      IF token.holder = 0 OR token.is_usable THEN
+        key_index := key_index + 1;
+      ELSIF token.holder = ${office_id} THEN
+        cause := rowship.describe_token_suspension();
+      ELSIF has_agent AND request.waiting_for IS NOT NULL THEN
+        key_index := request.waiting_index;
+        cause := request.waiting_for;
+      ELSE
+        cause := format('%s holds it, and the agent of this office %s', rowship.get_office_name(token.holder),
+          CASE WHEN has_agent THEN 'has not taken the request' ELSE 'is not running' END);
+      END IF;
+    END LOOP;
+  ELSIF NOT request.is_granted THEN
+    cause := 'the request is pending';
+  END IF;
+  IF cause IS NULL OR is_last THEN
+    DELETE FROM rowship.token_request r WHERE r.request_id = id;
+  ELSIF request.expires_at < clock_timestamp() + interval '1 second' THEN
+    UPDATE rowship.token_request r SET expires_at = DEFAULT WHERE r.request_id = id;
+  END IF;
+  RETURN 'the token of row ' || request.row_keys[key_index]::text || ' of '
+    || (SELECT t.relation::text FROM rowship.replicated_table t WHERE t.table_id = request.table_ids[key_index]) || ': ' || cause;
+END $$;
+
+-- Returns the server's message, in its language, for a COMMIT where transaction control is refused.
+CREATE FUNCTION rowship.get_atomic_commit_error() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  COMMIT;
+EXCEPTION WHEN invalid_transaction_termination THEN
+  RETURN SQLERRM;
+END $$;
+
+-- keys maps table names to a key or an array of keys: {"rate": [{"id": 7}, {"id": 8}]}.
+CREATE PROCEDURE rowship.acquire_tokens(keys jsonb, timeout interval DEFAULT '30 seconds') LANGUAGE plpgsql AS $$
+DECLARE
+  started_at timestamptz := pg_catalog.clock_timestamp();
+  elapsed interval;
+  request_id bigint;
+  cause text;
+BEGIN
+  IF timeout IS NULL OR timeout < '0' OR pg_catalog.jsonb_typeof(keys) IS DISTINCT FROM 'object' THEN
+    RAISE invalid_parameter_value USING MESSAGE = pg_catalog.format(
+      'expected a timeout that is not negative and a JSON object of tables and keys, but got %L and %L', timeout, keys);
+  END IF;
+  -- A COMMIT always fails under an exception handler, but with another message in a transaction block.
+  BEGIN
+    COMMIT;
+  EXCEPTION WHEN invalid_transaction_termination THEN
+    IF SQLERRM = rowship.get_atomic_commit_error() THEN
+      RAISE invalid_transaction_termination USING
+        MESSAGE = 'rowship.acquire_token cannot run inside a transaction block, because it commits its request',
+        HINT = 'Call it in autocommit mode, as a statement of its own, before the transaction that writes.';
+    END IF;
+  END;
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  SELECT rowship.create_token_request(pg_catalog.array_agg(t.key::regclass), pg_catalog.array_agg(k.value)) INTO request_id
+  FROM pg_catalog.jsonb_each(keys) t, pg_catalog.jsonb_array_elements(
+    CASE pg_catalog.jsonb_typeof(t.value) WHEN 'array' THEN t.value ELSE pg_catalog.jsonb_build_array(t.value) END) k;
+  WHILE request_id IS NOT NULL LOOP
+    COMMIT AND CHAIN;
+    elapsed := pg_catalog.clock_timestamp() - started_at;
+    PERFORM pg_catalog.pg_sleep_for(least(greatest(elapsed / 8, '2 ms'), '25 ms'));
+    cause := rowship.poll_token_request(request_id, elapsed >= timeout);
+    EXIT WHEN cause IS NULL;
+    IF elapsed >= timeout THEN
+      COMMIT;
+      RAISE SQLSTATE 'RS002' USING MESSAGE = pg_catalog.format('timed out after %s waiting for %s', timeout, cause);
+    END IF;
+  END LOOP;
+END $$;
+
+-- key is one key such as {"id": 7}, or an array of keys.
+CREATE PROCEDURE rowship.acquire_token("table" regclass, key jsonb, timeout interval DEFAULT '30 seconds')
+LANGUAGE plpgsql AS $$
+DECLARE
+  keys jsonb;
+BEGIN
+  IF "table" IS NULL THEN
+    RAISE invalid_parameter_value USING MESSAGE = 'table is null, expected a replicated table';
+  END IF;
+  keys := pg_catalog.jsonb_build_object("table"::text, key);
+  CALL rowship.acquire_tokens(keys, timeout);
+END $$;
+
+REVOKE ALL ON FUNCTION rowship.find_token FROM PUBLIC;

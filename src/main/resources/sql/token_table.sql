@@ -1,0 +1,22 @@
+-- The token functions of one table with "token: true". TokenSql substitutes the variables.
+
+-- Evaluates the table's token_condition on an inserted row.
+CREATE OR REPLACE FUNCTION rowship.is_protected_${suffix}(record) RETURNS boolean LANGUAGE plpgsql AS $rowship$
+#variable_conflict use_column
+BEGIN
+  RETURN (SELECT (
+${condition}
+  ) IS TRUE FROM (SELECT ($1::${table}).*) t);
+END $rowship$;
+
+-- Returns the token of a key such as {"id": 7}. Holder 0 means that the row is not protected.
+CREATE OR REPLACE FUNCTION rowship.find_token_${suffix}(jsonb)
+RETURNS TABLE (key_image bytea, holder int, epoch bigint, is_usable boolean)
+LANGUAGE plpgsql STABLE ${key_settings} AS $rowship$
+#variable_conflict use_column
+BEGIN
+  RETURN QUERY SELECT ${key_image}, s.holder, s.epoch, s.is_usable
+  FROM jsonb_to_record($1) k (${key_declarations}), LATERAL (${token_query}) s;
+END $rowship$;
+
+REVOKE ALL ON FUNCTION rowship.is_protected_${suffix}, rowship.find_token_${suffix} FROM PUBLIC;
