@@ -14,6 +14,7 @@ record LockPolicy(int timeoutMillis, boolean locksTables) {
 
   private static final int MAX_TIMEOUT_MILLIS = 400;
   private static final int ESCALATION_STEP_COUNT = 6;
+  private static final int STREAM_ESCALATION_INTERVAL = 32;
   private static final long MAX_RETRY_DELAY_MILLIS = 250;
 
   /** Repeats the escalation, so a lock that is held for hours mostly meets the short timeouts. */
@@ -23,9 +24,9 @@ record LockPolicy(int timeoutMillis, boolean locksTables) {
         Math.min(MAX_TIMEOUT_MILLIS, FIRST_TIMEOUT_MILLIS << Math.max(0, step - 1)), false);
   }
 
-  /** A long transaction that keeps meeting applications' locks can finish only if they wait. */
+  /** A long transaction that keeps meeting applications' locks can finish only if they wait. If that fails too, one lock is held for long, and asking again would stall all writers in vain. */
   static LockPolicy forStream(int lockFailureCount) {
-    return new LockPolicy(MAX_TIMEOUT_MILLIS, lockFailureCount >= 3 && lockFailureCount % 2 == 1);
+    return new LockPolicy(MAX_TIMEOUT_MILLIS, lockFailureCount < STREAM_ESCALATION_INTERVAL / 4 ? lockFailureCount >= 3 && lockFailureCount % 2 == 1 : lockFailureCount % STREAM_ESCALATION_INTERVAL == 0);
   }
 
   static Duration getRetryDelay(int failureCount) {

@@ -2,6 +2,7 @@ package org.rowship.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import org.rowship.store.RowPartitioner;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -30,21 +31,18 @@ public final class SlowPath {
   /** Merges the rows with the keys of {@code changes}, which are distinct. */
   public static void mergeRows(ApplyTransaction transaction, List<Change> changes, Merger merger)
       throws SQLException {
-    if (changes.isEmpty()) {
-      return;
+    for (List<Change> tableChanges : changes.stream().collect(Collectors.groupingBy(change -> change.key().tableId())).values()) {
+      Shape shape = transaction.getCatalog().getTable(tableChanges.get(0).key().tableId()).shape();
+      for (List<Change> group : RowPartitioner.partitionChanges(transaction.getConnection(), shape, tableChanges)) {
+        mergeGroup(transaction, shape, group, merger);
+      }
     }
+  }
+
+  private static void mergeGroup(ApplyTransaction transaction, Shape shape, List<Change> changes, Merger merger) throws SQLException {
     Map<RowKey, StoredRow> rows = new HashMap<>(changes.size() * 2);
     changes.forEach(change -> rows.put(change.key(), new StoredRow()));
-    for (List<Change> group :
-        changes.stream()
-            .collect(Collectors.groupingBy(change -> change.key().tableId()))
-            .values()) {
-      lockWinners(
-          transaction,
-          transaction.getCatalog().getTable(group.get(0).key().tableId()).shape(),
-          group,
-          rows);
-    }
+    lockWinners(transaction, shape, changes, rows);
     ConflictStore conflicts = new ConflictStore(transaction.getConnection());
     conflicts
         .readHeads(changes)

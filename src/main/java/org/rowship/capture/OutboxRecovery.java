@@ -1,5 +1,7 @@
 package org.rowship.capture;
 
+import org.rowship.database.CopyReader;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -23,10 +25,13 @@ import org.slf4j.LoggerFactory;
 final class OutboxRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(OutboxRecovery.class);
 
+  /** Each value is an outbox row and then the last counter of its transaction. */
   private static final String ROWS_IN_ORDER =
       """
-      SELECT record_send(o), max(counter) OVER (PARTITION BY origin, transaction_id) AS last_counter
-      FROM rowship.outbox o WHERE table_id <> 0 ORDER BY last_counter, counter
+      SELECT image || int8send(last_counter) FROM (
+        SELECT record_send(o) AS image, counter, max(counter) OVER (PARTITION BY origin, transaction_id) AS last_counter
+        FROM rowship.outbox o WHERE table_id <> 0) o
+      ORDER BY last_counter, counter
       """;
 
   private final Knowledge sealed;
@@ -66,18 +71,17 @@ final class OutboxRecovery {
   }
 
   private void sealOutbox(Connection connection) throws SQLException, InterruptedException {
-    try (PreparedStatement statement = connection.prepareStatement(ROWS_IN_ORDER)) {
-      statement.setFetchSize(16);
-      try (ResultSet rows = statement.executeQuery()) {
-        for (long lastCounter = 0; rows.next(); lastCounter = rows.getLong(2)) {
-          if (rows.getLong(2) != lastCounter) {
-            assembler.commitTransaction();
-          }
-          Change change = StoredChanges.readChange(rows);
-          if (!sealed.contains(change.id())) {
-            assembler.addChange(change);
-          }
-        }
+    CopyReader reader = new CopyReader(connection, ROWS_IN_ORDER);
+    long previousCounter = 0;
+    for (byte[] image = reader.read(); image != null; image = reader.read()) {
+      long lastCounter = ByteBuffer.wrap(image).getLong(image.length - Long.BYTES);
+      if (lastCounter != previousCounter) {
+        assembler.commitTransaction();
+        previousCounter = lastCounter;
+      }
+      Change change = StoredChanges.decodeRecord(image);
+      if (!sealed.contains(change.id())) {
+        assembler.addChange(change);
       }
     }
     assembler.commitTransaction();

@@ -44,6 +44,8 @@ public final class Sealer {
     }
     // The log's backpressure can keep this client silent for longer than the default timeout.
     Sql.execute(replication, "SET wal_sender_timeout = 0");
+    // The driver ignores a timeout in the middle of a message and loses its position in the stream.
+    replication.setNetworkTimeout(Runnable::run, 0);
     PGReplicationStream stream =
         replication
             .unwrap(PGConnection.class)

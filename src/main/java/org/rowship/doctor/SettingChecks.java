@@ -1,5 +1,6 @@
 package org.rowship.doctor;
 
+import org.rowship.database.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class SettingChecks {
     checks.add(checkEquals(connection, "full_page_writes", "on", RELOAD));
     checks.add(checkEquals(connection, "wal_level", "logical", RESTART));
     checks.addAll(checkSessionDefault(connection, "synchronous_commit", "on", FALSE_SPELLINGS));
+    checks.add(checkStandbyNames(connection));
     // Triggers do not fire in the replica role, so such a session's edits would not be captured.
     checks.addAll(
         checkSessionDefault(connection, "session_replication_role", "origin", Set.of("replica")));
@@ -78,6 +80,14 @@ public final class SettingChecks {
         ? Check.recommend("server_version", false, expected, actual, "use a tested version")
         : Check.require(
             "server_version", major >= MIN_MAJOR_VERSION, expected, actual, "upgrade PostgreSQL");
+  }
+
+  /** As a synchronous standby, the agent's replication stream would block each commit. */
+  private static Check checkStandbyNames(Connection connection) throws SQLException {
+    String names = readSetting(connection, "synchronous_standby_names");
+    return Check.require("synchronous_standby_names",
+        !names.contains("*") && !names.toLowerCase(Locale.ROOT).contains(Database.AGENT_APPLICATION_NAME),
+        "no name that matches the agent", names, "list the standbys by name" + RELOAD);
   }
 
   private static Check checkRole(Connection connection) throws SQLException {

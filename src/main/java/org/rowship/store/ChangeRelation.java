@@ -1,5 +1,6 @@
 package org.rowship.store;
 
+import org.rowship.core.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -99,6 +100,9 @@ public final class ChangeRelation {
     }
     for (Change change : changes) {
       byte[] image = getter.apply(change);
+      if (image != null && RowImage.getColumnCount(image) != arrays.length) {
+        throw new MalformedDataException("change %s has %d columns, expected %d".formatted(change.id(), RowImage.getColumnCount(image), arrays.length));
+      }
       int offset = RowImage.FIRST_COLUMN_OFFSET;
       for (BinaryArray array : arrays) {
         if (image == null) {

@@ -38,6 +38,11 @@ public final class RowStore {
     keyMatch = String.join(" AND ", comparisons);
   }
 
+  /** Returns the condition that joins the table {@code t} to the key columns of {@code u}. */
+  String getKeyMatch() {
+    return keyMatch;
+  }
+
   /** Returns the stored rows with the keys of {@code changes}, and locks them if {@code lock}. */
   public List<Change> readRows(List<Change> changes, boolean lock) throws SQLException {
     if (changes.isEmpty()) {

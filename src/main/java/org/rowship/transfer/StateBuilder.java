@@ -1,5 +1,6 @@
 package org.rowship.transfer;
 
+import org.rowship.store.RowPartitioner;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -119,6 +120,13 @@ final class StateBuilder {
         Sql.execute(connection, "CLOSE forked");
         return rowCount > previousRowCount;
       }
+      for (List<Change> group : RowPartitioner.partitionChanges(connection, shape, keys)) {
+        writeForkedGroup(shape, group);
+      }
+    }
+  }
+
+  private void writeForkedGroup(Shape shape, List<Change> keys) throws SQLException, InterruptedException {
       ConflictStore conflicts = new ConflictStore(connection);
       List<Change> changes = new ArrayList<>(new RowStore(connection, shape).readRows(keys, false));
       changes.addAll(new TombstoneStore(connection, shape).readTombstones(keys));
@@ -130,7 +138,6 @@ final class StateBuilder {
       for (Change change : changes) {
         writeChange(change);
       }
-    }
   }
 
   private void writeQuery(StateRole role, String query) throws SQLException, InterruptedException {

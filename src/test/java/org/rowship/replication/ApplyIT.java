@@ -6,6 +6,7 @@ import static org.rowship.replication.Fixtures.queryLong;
 import static org.rowship.replication.Fixtures.selectAmount;
 import static org.rowship.replication.Fixtures.startThread;
 
+import org.rowship.core.change.Change;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -148,6 +149,41 @@ class ApplyIT {
                 .isEqualTo(cluster.queryString("head", heads));
           }
         });
+  }
+
+  /** The deletes are small, but the rows that they meet are together larger than an agent's heap. */
+  @Test
+  void conflictsWithLargeStoredRowsAreMergedInBoundedMemory() throws Exception {
+    String range = " WHERE id BETWEEN 5000 AND 5199";
+    cluster.execute("head", "INSERT INTO item SELECT generate_series(5000, 5199)");
+    cluster.waitUntilConverged();
+    cluster.cutLink("left");
+    cluster.execute("left", "DELETE FROM item" + range);
+    cluster.execute("head", "UPDATE item SET payload = (SELECT convert_to(repeat('x', 1000000), 'UTF8'))" + range);
+    cluster.healLink("left");
+    for (String office : cluster.getOfficeNames()) {
+      cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.conflict WHERE (row_key -> 'id')::int BETWEEN 5000 AND 5199", 200);
+    }
+    cluster.execute("head", "DELETE FROM item" + range);
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void rowsOfTheLargestSizeCanConflict() throws Exception {
+    cluster.cutLink("left");
+    for (String office : List.of("left", "head")) {
+      byte[] payload = new byte[Change.MAX_IMAGE_BYTES - 100];
+      new Random(office.hashCode()).nextBytes(payload);
+      try (Connection connection = cluster.connect(office)) {
+        Sql.update(connection, "INSERT INTO item VALUES (4, 0, ?)", (Object) payload);
+      }
+    }
+    cluster.healLink("left");
+    for (String office : cluster.getOfficeNames()) {
+      cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.conflict WHERE row_key = '{\"id\": 4}'", 1);
+    }
+    cluster.execute("head", "DELETE FROM item WHERE id = 4");
+    cluster.waitUntilConverged();
   }
 
   private static long writeRandomRows(String office) throws SQLException {

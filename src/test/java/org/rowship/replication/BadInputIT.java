@@ -2,6 +2,17 @@ package org.rowship.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.rowship.doctor.SettingChecks;
+import org.rowship.database.Sql;
+import org.rowship.database.Database;
+import org.rowship.catalog.Shape;
+import org.rowship.catalog.CatalogReader;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.Samples;
+import org.rowship.testing.Waits;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,18 +84,18 @@ class BadInputIT {
     cluster.kill("depot", ProcessKind.AGENT);
     byte[] wrongVersion = encode(HELLO, VALID_SEGMENT);
     wrongVersion[1] = 99;
-    assertThat(sendFrame(wrongVersion))
+    assertThat(sendFrames(wrongVersion))
         .contains("protocol version 99, expected " + Message.PROTOCOL_VERSION);
     byte[] twoSegments = encode(HELLO, VALID_SEGMENT, VALID_SEGMENT);
-    assertThat(sendFrame(Arrays.copyOf(twoSegments, twoSegments.length - 1)))
+    assertThat(sendFrames(Arrays.copyOf(twoSegments, twoSegments.length - 1)))
         .contains("expected 1 bytes");
-    assertThat(sendFrame(encode(VALID_SEGMENT))).contains("expected exactly one hello");
+    assertThat(sendFrames(encode(VALID_SEGMENT))).contains("expected exactly one hello");
     Segment corrupt = new Segment(ORIGIN, CounterSet.of(2), 1, 50, new byte[] {50, 1, 2, 3}, null);
-    assertThat(sendFrame(encode(HELLO, VALID_SEGMENT, new Message.SegmentData(corrupt))))
+    assertThat(sendFrames(encode(HELLO, VALID_SEGMENT, new Message.SegmentData(corrupt))))
         .contains("a block");
-    assertThat(sendFrame(encode(HELLO, VALID_SEGMENT, new Message.Part(1, 5, new byte[1]))))
+    assertThat(sendFrames(encode(HELLO, VALID_SEGMENT, new Message.Part(1, 5, new byte[1]))))
         .contains("has 0 parts");
-    assertThat(sendFrame(encode(HELLO, VALID_SEGMENT, new Message.Acknowledgement(1000))))
+    assertThat(sendFrames(encode(HELLO, VALID_SEGMENT, new Message.Acknowledgement(1000))))
         .contains("acknowledged 1000 frames");
 
     cluster.start("depot", ProcessKind.AGENT);
@@ -96,6 +107,42 @@ class BadInputIT {
     assertThat(cluster.readAgentLog("head")).doesNotContain("replication stopped");
   }
 
+  /** A wildcard would make each commit wait for the agent, which confirms only now and then. */
+  @Test
+  void synchronousStandbyNamesThatMatchTheAgentAreRefused() throws Exception {
+    try (Connection connection = cluster.connectAsAdmin("depot")) {
+      try {
+        for (String names : List.of("*", "FIRST 1 (spare, \"Rowship-Agent\")")) {
+          Sql.execute(connection, "ALTER SYSTEM SET synchronous_standby_names = " + Sql.quoteLiteral(names));
+          Sql.execute(connection, "SELECT pg_reload_conf()");
+          cluster.waitUntilValue("depot", "SHOW synchronous_standby_names", names);
+          assertThat(SettingChecks.findErrors(connection)).singleElement().asString().contains("synchronous_standby_names");
+        }
+      } finally {
+        Sql.execute(connection, "ALTER SYSTEM RESET synchronous_standby_names");
+        Sql.execute(connection, "SELECT pg_reload_conf()");
+      }
+    }
+  }
+
+  /** The frame is well-formed, so it is logged. It blocks its own lane and nothing else. */
+  @Test
+  void rowThatDoesNotFitItsShapeBlocksOnlyItsLane() throws Exception {
+    cluster.kill("depot", ProcessKind.AGENT);
+    Shape shape;
+    try (Connection connection = new Database(cluster.getOffice("head").getServer().getAdminUrl()).connect()) {
+      shape = CatalogReader.readCatalog(connection).getTable(Shape.computeId("public.item")).shape();
+    }
+    ChangeId id = new ChangeId(99L << 48, 1);
+    Change change = new Change(new RowKey(shape.tableId(), Samples.createImage()), shape.id(), Samples.createImage(), new Stamp(id, 1, 0, 0, 0), ChangeId.NONE);
+    Segment segment = Segment.ofChanges(id.origin(), CounterSet.of(1), List.of(change));
+    sendFrames(encode(HELLO, new Message.SegmentData(segment)), encode(HELLO));
+    Waits.waitUntilAsserted(() -> assertThat(cluster.readAgentLog("head")).contains("changes of office 99 are kept", "has 0 columns, expected 1"));
+    cluster.start("depot", ProcessKind.AGENT);
+    cluster.execute("depot", "INSERT INTO event VALUES (3)");
+    Fixtures.waitUntilAppliedInOrder(cluster, "head", 3);
+  }
+
   private static byte[] encode(Message... messages) {
     Encoder frame = new Encoder();
     Arrays.stream(messages).forEach(message -> MessageCodec.encode(message, frame));
@@ -103,7 +150,7 @@ class BadInputIT {
   }
 
   /** Dials the head office as the depot, and returns the reason with which the link is closed. */
-  private static String sendFrame(byte[] frame) throws Exception {
+  private static String sendFrames(byte[]... frames) throws Exception {
     OfficeDirectory directory = OfficeDirectory.open(cluster.getOffice("depot").getDirectory());
     var proxy = directory.getSettings().socksProxy();
     Topology topology = directory.getNetwork().topology();
@@ -128,7 +175,7 @@ class BadInputIT {
                 0),
             () -> topology,
             link -> {
-              link.send(frame);
+              Arrays.stream(frames).forEach(link::send);
               return listener;
             });
     try (links) {

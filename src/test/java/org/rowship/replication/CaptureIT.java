@@ -185,6 +185,7 @@ class CaptureIT {
       assertThat(queryLong(reader, "SELECT count(*) FROM item WHERE id >= 1000")).isZero();
     }
     cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id >= 1000", 8000);
+    cluster.waitUntilValue(ORIGIN, "SELECT pg_current_wal_lsn() - confirmed_flush_lsn < 9e6 FROM pg_replication_slots", "t");
   }
 
   /** Rolls back an insert, commits a later change and returns the insert's ID. */

@@ -62,6 +62,20 @@ class CrashIT {
     assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM audit")).as("echoes").isZero();
   }
 
+  /** A fast shutdown waits for the replication stream's client. */
+  @Test
+  void agentLetsItsDatabaseShutDownAndThenResumes() throws Exception {
+    long agentPid = cluster.getOffice("depot-1").getAgent().getPid();
+    cluster.execute("depot-1", "INSERT INTO event VALUES (-11)");
+    var server = cluster.getOffice("depot-1").getServer().process();
+    server.stop("INT", TestCluster.TIMEOUT);
+    assertThat(server.readLogTail(1000)).contains("database system is shut down");
+    cluster.start("depot-1", ProcessKind.DATABASE);
+    cluster.execute("depot-1", "INSERT INTO event VALUES (-10)");
+    Fixtures.waitUntilAppliedInOrder(cluster, "head", -11, -10);
+    assertThat(cluster.getOffice("depot-1").getAgent().getPid()).isEqualTo(agentPid);
+  }
+
   @Test
   void lostReplicationSlotLosesNoChange() throws Exception {
     cluster.kill("depot-1", ProcessKind.AGENT);

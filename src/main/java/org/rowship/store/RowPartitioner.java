@@ -1,0 +1,68 @@
+package org.rowship.store;
+
+import java.util.ArrayList;
+import org.rowship.core.change.Change;
+import java.util.stream.Collectors;
+import org.rowship.catalog.Column;
+import java.sql.Connection;
+import java.util.List;
+import java.sql.SQLException;
+import org.rowship.catalog.Shape;
+import org.rowship.database.Sql;
+import org.rowship.database.WireType;
+/**
+ * Splits keys into groups whose stored rows and losers fit in memory together. The size of a change
+ * says nothing about that: a small delete can meet a large row.
+ */
+public final class RowPartitioner {
+  private static final int MAX_GROUP_BYTES = 2 << 20;
+
+  /** Smaller values are not counted, because callers limit the number of keys. */
+  private static final int MIN_COUNTED_BYTES = 1024;
+
+  private RowPartitioner() {}
+
+  /** Takes changes of the table of {@code shape} with distinct keys, and keeps their order. */
+  public static List<List<Change>> partitionChanges(Connection connection, Shape shape, List<Change> changes) throws SQLException {
+    long[] sizes = readSizes(connection, shape, changes);
+    List<List<Change>> groups = new ArrayList<>();
+    int start = 0;
+    long groupBytes = 0;
+    for (int index = 0; index < sizes.length; index++) {
+      groupBytes += sizes[index];
+      if (groupBytes >= MAX_GROUP_BYTES || index == sizes.length - 1) {
+        groups.add(changes.subList(start, index + 1));
+        start = index + 1;
+        groupBytes = 0;
+      }
+    }
+    return groups;
+  }
+
+  private static long[] readSizes(Connection connection, Shape shape, List<Change> changes) throws SQLException {
+    long[] sizes = new long[changes.size()];
+    String rowSize = shape.valueColumns().stream()
+        .filter(column -> column.wireType() == WireType.TEXT || column.wireType() == WireType.BYTEA)
+        .map(RowPartitioner::getSizeExpression)
+        .collect(Collectors.joining(" + "));
+    if (changes.size() == 1 || rowSize.isEmpty()) {
+      return sizes;
+    }
+    ChangeRelation relation = new ChangeRelation(changes).withKeyColumns(shape.keyColumns()).withRowKey();
+    Sql.forEachRow(connection,
+        """
+        SELECT n, size FROM (SELECT u.n, coalesce((SELECT %s FROM %s t WHERE %s), 0) + coalesce((
+          SELECT sum(length(e.row_values)) FROM rowship.conflict_entry e
+          WHERE e.table_id = u.table_id AND e.key = u.key AND e.is_head), 0) AS size
+        FROM %s OFFSET 0) s WHERE size >= %s
+        """.formatted(rowSize, shape.tableName(), new RowStore(connection, shape).getKeyMatch(), relation.toSql(), MIN_COUNTED_BYTES),
+        row -> sizes[row.getInt(1)] = row.getLong(2), relation.getParameters());
+    return sizes;
+  }
+
+  /** The length of a text or bytea value is in its header, so the value is not read. */
+  private static String getSizeExpression(Column column) {
+    String value = "t." + column.getQuotedName();
+    return "coalesce(octet_length(" + (column.wireType() == WireType.TEXT ? column.toText(value) : value) + "), 0)::int8";
+  }
+}
