@@ -1,13 +1,14 @@
 # Review of the engine
 
 A review of `core`, `capture`, `log`, `ship`, `apply`, `store`, `transfer` and the SQL, independent of their author,
-with real-process tests, a simulation and a fuzzer (`docs/testing.md`). No lost, duplicated or reordered change was
-found. The faults were in liveness, memory and the effect on applications.
+with real-process tests, a simulation and a fuzzer (`docs/testing.md`). One fault could lose a change, after
+a restore. The others were in liveness, memory and the effect on applications.
 
 ## Faults
 
 | Fault | Evidence | Fix |
 |---|---|---|
+| `pg_dump` takes its snapshot before its locks, and `TRUNCATE` ignores snapshots. A dump could hold a change in its table but in neither outbox nor log, so after a restore it would never ship | `CaptureIT` | No truncation while a dump runs |
 | An application could be the deadlock victim | `ApplyIT` got 40P01 in the application | A 1 ms `deadlock_timeout` in the applier, beside its lock timeout |
 | One open transaction, in any database, stopped all gap closing. Each upsert leaves a gap, so knowledge grew without bound | `CaptureIT` timed out | `GapProof` |
 | Small changes that met large stored rows exhausted the heap. The batch is durable, so a restart would meet it again | 200 deletes against rows of 1 MB: `OutOfMemoryError` | `RowPartitioner`, in the slow path and the state builder |
@@ -54,8 +55,8 @@ A transaction that has written a replicated row and keeps running statements sti
 ## Known and not fixed
 
 - Without its slot, an office orders its unsealed transactions by their last write, not by their commit.
-- `TRUNCATE` ignores snapshots. If more than one maintenance pass (5 s) lies between `pg_dump`'s snapshot and its lock on
-  the outbox, the dump can hold a row without its outbox entry. That matters if the change never left the office.
+- A dump is recognized by its `application_name`. One that overrides the name and waits more than 5 s between its snapshot
+  and its lock on the outbox can still miss an outbox row.
 - The gaps of an ended incarnation are never closed, so each restart leaves an entry in knowledge.
 - A state merge excludes all other apply, so live changes wait for it.
 - The blocks of a parcel are validated when they are applied, not when they arrive. A corrupt one is acknowledged and

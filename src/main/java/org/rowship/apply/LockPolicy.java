@@ -24,9 +24,16 @@ record LockPolicy(int timeoutMillis, boolean locksTables) {
         Math.min(MAX_TIMEOUT_MILLIS, FIRST_TIMEOUT_MILLIS << Math.max(0, step - 1)), false);
   }
 
-  /** A long transaction that keeps meeting applications' locks can finish only if they wait. If that fails too, one lock is held for long, and asking again would stall all writers in vain. */
+  /**
+   * A long transaction that keeps meeting applications' locks can finish only if they wait. If that
+   * fails too, one lock is held for long, and asking again would stall all writers in vain.
+   */
   static LockPolicy forStream(int lockFailureCount) {
-    return new LockPolicy(MAX_TIMEOUT_MILLIS, lockFailureCount < STREAM_ESCALATION_INTERVAL / 4 ? lockFailureCount >= 3 && lockFailureCount % 2 == 1 : lockFailureCount % STREAM_ESCALATION_INTERVAL == 0);
+    return new LockPolicy(
+        MAX_TIMEOUT_MILLIS,
+        lockFailureCount < STREAM_ESCALATION_INTERVAL / 4
+            ? lockFailureCount >= 3 && lockFailureCount % 2 == 1
+            : lockFailureCount % STREAM_ESCALATION_INTERVAL == 0);
   }
 
   static Duration getRetryDelay(int failureCount) {

@@ -2,7 +2,6 @@ package org.rowship.apply;
 
 import static java.util.Objects.requireNonNull;
 
-import org.rowship.store.RowPartitioner;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.conflict.RowHeads;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.store.ConflictStore;
+import org.rowship.store.RowPartitioner;
 import org.rowship.store.RowStore;
 import org.rowship.store.TombstoneStore;
 
@@ -31,15 +31,21 @@ public final class SlowPath {
   /** Merges the rows with the keys of {@code changes}, which are distinct. */
   public static void mergeRows(ApplyTransaction transaction, List<Change> changes, Merger merger)
       throws SQLException {
-    for (List<Change> tableChanges : changes.stream().collect(Collectors.groupingBy(change -> change.key().tableId())).values()) {
+    for (List<Change> tableChanges :
+        changes.stream()
+            .collect(Collectors.groupingBy(change -> change.key().tableId()))
+            .values()) {
       Shape shape = transaction.getCatalog().getTable(tableChanges.get(0).key().tableId()).shape();
-      for (List<Change> group : RowPartitioner.partitionChanges(transaction.getConnection(), shape, tableChanges)) {
+      for (List<Change> group :
+          RowPartitioner.partitionChanges(transaction.getConnection(), shape, tableChanges)) {
         mergeGroup(transaction, shape, group, merger);
       }
     }
   }
 
-  private static void mergeGroup(ApplyTransaction transaction, Shape shape, List<Change> changes, Merger merger) throws SQLException {
+  private static void mergeGroup(
+      ApplyTransaction transaction, Shape shape, List<Change> changes, Merger merger)
+      throws SQLException {
     Map<RowKey, StoredRow> rows = new HashMap<>(changes.size() * 2);
     changes.forEach(change -> rows.put(change.key(), new StoredRow()));
     lockWinners(transaction, shape, changes, rows);

@@ -72,7 +72,7 @@ public final class CaptureMaintenance {
     connection.setAutoCommit(false);
     try {
       Sql.execute(connection, "LOCK TABLE " + table + " NOWAIT");
-      if (!isSealed(connection, table)) {
+      if (!isSealed(connection, table) || isDumpRunning(connection)) {
         return false;
       }
       Sql.execute(connection, "TRUNCATE " + table);
@@ -87,6 +87,17 @@ public final class CaptureMaintenance {
       connection.rollback();
       connection.setAutoCommit(true);
     }
+  }
+
+  /**
+   * pg_dump takes its snapshot before its locks, and TRUNCATE ignores snapshots. So a dump could
+   * get a change in its table, but neither in the outbox nor in the log.
+   */
+  private static boolean isDumpRunning(Connection connection) throws SQLException {
+    return Sql.queryOne(
+        connection,
+        "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'pg_dump' AND datname = current_database())",
+        row -> row.getBoolean(1));
   }
 
   private boolean isSealed(Connection connection, String table) throws SQLException {

@@ -1,10 +1,7 @@
 package org.rowship.capture;
 
-import org.rowship.database.CopyReader;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -12,6 +9,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.replication.ReplicationSlotInfo;
 import org.rowship.core.change.Change;
 import org.rowship.core.knowledge.Knowledge;
+import org.rowship.database.CopyReader;
 import org.rowship.database.Sql;
 import org.rowship.store.StoredChanges;
 import org.slf4j.Logger;

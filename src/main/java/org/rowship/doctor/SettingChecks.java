@@ -1,6 +1,5 @@
 package org.rowship.doctor;
 
-import org.rowship.database.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -85,9 +84,13 @@ public final class SettingChecks {
   /** As a synchronous standby, the agent's replication stream would block each commit. */
   private static Check checkStandbyNames(Connection connection) throws SQLException {
     String names = readSetting(connection, "synchronous_standby_names");
-    return Check.require("synchronous_standby_names",
-        !names.contains("*") && !names.toLowerCase(Locale.ROOT).contains(Database.AGENT_APPLICATION_NAME),
-        "no name that matches the agent", names, "list the standbys by name" + RELOAD);
+    return Check.require(
+        "synchronous_standby_names",
+        !names.contains("*")
+            && !names.toLowerCase(Locale.ROOT).contains(Database.AGENT_APPLICATION_NAME),
+        "no name that matches the agent",
+        names,
+        "list the standbys by name" + RELOAD);
   }
 
   private static Check checkRole(Connection connection) throws SQLException {

@@ -1,6 +1,5 @@
 package org.rowship.store;
 
-import org.rowship.core.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.catalog.Column;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowImage;
+import org.rowship.core.codec.MalformedDataException;
 import org.rowship.database.BinaryArray;
 import org.rowship.database.WireType;
 
@@ -101,7 +101,9 @@ public final class ChangeRelation {
     for (Change change : changes) {
       byte[] image = getter.apply(change);
       if (image != null && RowImage.getColumnCount(image) != arrays.length) {
-        throw new MalformedDataException("change %s has %d columns, expected %d".formatted(change.id(), RowImage.getColumnCount(image), arrays.length));
+        throw new MalformedDataException(
+            "change %s has %d columns, expected %d"
+                .formatted(change.id(), RowImage.getColumnCount(image), arrays.length));
       }
       int offset = RowImage.FIRST_COLUMN_OFFSET;
       for (BinaryArray array : arrays) {

@@ -1,15 +1,16 @@
 package org.rowship.store;
 
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
-import org.rowship.core.change.Change;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.rowship.catalog.Column;
-import java.sql.Connection;
-import java.util.List;
-import java.sql.SQLException;
 import org.rowship.catalog.Shape;
+import org.rowship.core.change.Change;
 import org.rowship.database.Sql;
 import org.rowship.database.WireType;
+
 /**
  * Splits keys into groups whose stored rows and losers fit in memory together. The size of a change
  * says nothing about that: a small delete can meet a large row.
@@ -23,7 +24,8 @@ public final class RowPartitioner {
   private RowPartitioner() {}
 
   /** Takes changes of the table of {@code shape} with distinct keys, and keeps their order. */
-  public static List<List<Change>> partitionChanges(Connection connection, Shape shape, List<Change> changes) throws SQLException {
+  public static List<List<Change>> partitionChanges(
+      Connection connection, Shape shape, List<Change> changes) throws SQLException {
     long[] sizes = readSizes(connection, shape, changes);
     List<List<Change>> groups = new ArrayList<>();
     int start = 0;
@@ -39,30 +41,44 @@ public final class RowPartitioner {
     return groups;
   }
 
-  private static long[] readSizes(Connection connection, Shape shape, List<Change> changes) throws SQLException {
+  private static long[] readSizes(Connection connection, Shape shape, List<Change> changes)
+      throws SQLException {
     long[] sizes = new long[changes.size()];
-    String rowSize = shape.valueColumns().stream()
-        .filter(column -> column.wireType() == WireType.TEXT || column.wireType() == WireType.BYTEA)
-        .map(RowPartitioner::getSizeExpression)
-        .collect(Collectors.joining(" + "));
+    String rowSize =
+        shape.valueColumns().stream()
+            .filter(
+                column -> column.wireType() == WireType.TEXT || column.wireType() == WireType.BYTEA)
+            .map(RowPartitioner::getSizeExpression)
+            .collect(Collectors.joining(" + "));
     if (changes.size() == 1 || rowSize.isEmpty()) {
       return sizes;
     }
-    ChangeRelation relation = new ChangeRelation(changes).withKeyColumns(shape.keyColumns()).withRowKey();
-    Sql.forEachRow(connection,
+    ChangeRelation relation =
+        new ChangeRelation(changes).withKeyColumns(shape.keyColumns()).withRowKey();
+    Sql.forEachRow(
+        connection,
         """
         SELECT n, size FROM (SELECT u.n, coalesce((SELECT %s FROM %s t WHERE %s), 0) + coalesce((
           SELECT sum(length(e.row_values)) FROM rowship.conflict_entry e
           WHERE e.table_id = u.table_id AND e.key = u.key AND e.is_head), 0) AS size
         FROM %s OFFSET 0) s WHERE size >= %s
-        """.formatted(rowSize, shape.tableName(), new RowStore(connection, shape).getKeyMatch(), relation.toSql(), MIN_COUNTED_BYTES),
-        row -> sizes[row.getInt(1)] = row.getLong(2), relation.getParameters());
+        """
+            .formatted(
+                rowSize,
+                shape.tableName(),
+                new RowStore(connection, shape).getKeyMatch(),
+                relation.toSql(),
+                MIN_COUNTED_BYTES),
+        row -> sizes[row.getInt(1)] = row.getLong(2),
+        relation.getParameters());
     return sizes;
   }
 
   /** The length of a text or bytea value is in its header, so the value is not read. */
   private static String getSizeExpression(Column column) {
     String value = "t." + column.getQuotedName();
-    return "coalesce(octet_length(" + (column.wireType() == WireType.TEXT ? column.toText(value) : value) + "), 0)::int8";
+    return "coalesce(octet_length("
+        + (column.wireType() == WireType.TEXT ? column.toText(value) : value)
+        + "), 0)::int8";
   }
 }

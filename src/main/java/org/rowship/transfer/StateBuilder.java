@@ -1,6 +1,5 @@
 package org.rowship.transfer;
 
-import org.rowship.store.RowPartitioner;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.rowship.database.CopyReader;
 import org.rowship.database.Sql;
 import org.rowship.log.ParcelWriter;
 import org.rowship.store.ConflictStore;
+import org.rowship.store.RowPartitioner;
 import org.rowship.store.RowStore;
 import org.rowship.store.SnapshotKnowledge;
 import org.rowship.store.StoredChanges;
@@ -126,18 +126,19 @@ final class StateBuilder {
     }
   }
 
-  private void writeForkedGroup(Shape shape, List<Change> keys) throws SQLException, InterruptedException {
-      ConflictStore conflicts = new ConflictStore(connection);
-      List<Change> changes = new ArrayList<>(new RowStore(connection, shape).readRows(keys, false));
-      changes.addAll(new TombstoneStore(connection, shape).readTombstones(keys));
-      conflicts.readHeads(keys).forEach(loser -> changes.add(loser.change()));
-      conflicts
-          .readMissingBases(keys)
-          .forEach(base -> changes.add(StateRole.MISSING_BASE.assignTo(base)));
-      changes.sort(Comparator.comparing(change -> change.key().image(), java.util.Arrays::compare));
-      for (Change change : changes) {
-        writeChange(change);
-      }
+  private void writeForkedGroup(Shape shape, List<Change> keys)
+      throws SQLException, InterruptedException {
+    ConflictStore conflicts = new ConflictStore(connection);
+    List<Change> changes = new ArrayList<>(new RowStore(connection, shape).readRows(keys, false));
+    changes.addAll(new TombstoneStore(connection, shape).readTombstones(keys));
+    conflicts.readHeads(keys).forEach(loser -> changes.add(loser.change()));
+    conflicts
+        .readMissingBases(keys)
+        .forEach(base -> changes.add(StateRole.MISSING_BASE.assignTo(base)));
+    changes.sort(Comparator.comparing(change -> change.key().image(), java.util.Arrays::compare));
+    for (Change change : changes) {
+      writeChange(change);
+    }
   }
 
   private void writeQuery(StateRole role, String query) throws SQLException, InterruptedException {

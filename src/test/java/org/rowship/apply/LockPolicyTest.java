@@ -1,13 +1,20 @@
 package org.rowship.apply;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class LockPolicyTest {
   @Test
   void lockThatIsHeldForHoursRarelyMakesOtherWritersWait() {
-    assertThat(IntStream.range(0, 8).filter(count -> LockPolicy.forStream(count).locksTables())).isNotEmpty();
-    assertThat(IntStream.range(100, 1100).filter(count -> LockPolicy.forStream(count).locksTables()).count()).isBetween(1L, 50L);
+    assertThat(IntStream.range(0, 8).filter(count -> LockPolicy.forStream(count).locksTables()))
+        .isNotEmpty();
+    assertThat(
+            IntStream.range(100, 1100)
+                .filter(count -> LockPolicy.forStream(count).locksTables())
+                .count())
+        .isBetween(1L, 50L);
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.rowship.replication.Fixtures.queryLong;
 import static org.rowship.replication.Fixtures.selectAmount;
 import static org.rowship.replication.Fixtures.startThread;
 
-import org.rowship.core.change.Change;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.core.change.Change;
 import org.rowship.database.Sql;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -151,7 +151,9 @@ class ApplyIT {
         });
   }
 
-  /** The deletes are small, but the rows that they meet are together larger than an agent's heap. */
+  /**
+   * The deletes are small, but the rows that they meet are together larger than an agent's heap.
+   */
   @Test
   void conflictsWithLargeStoredRowsAreMergedInBoundedMemory() throws Exception {
     String range = " WHERE id BETWEEN 5000 AND 5199";
@@ -159,10 +161,15 @@ class ApplyIT {
     cluster.waitUntilConverged();
     cluster.cutLink("left");
     cluster.execute("left", "DELETE FROM item" + range);
-    cluster.execute("head", "UPDATE item SET payload = (SELECT convert_to(repeat('x', 1000000), 'UTF8'))" + range);
+    cluster.execute(
+        "head",
+        "UPDATE item SET payload = (SELECT convert_to(repeat('x', 1000000), 'UTF8'))" + range);
     cluster.healLink("left");
     for (String office : cluster.getOfficeNames()) {
-      cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.conflict WHERE (row_key -> 'id')::int BETWEEN 5000 AND 5199", 200);
+      cluster.waitUntilValue(
+          office,
+          "SELECT count(*) FROM rowship.conflict WHERE (row_key -> 'id')::int BETWEEN 5000 AND 5199",
+          200);
     }
     cluster.execute("head", "DELETE FROM item" + range);
     cluster.waitUntilConverged();
@@ -180,7 +187,8 @@ class ApplyIT {
     }
     cluster.healLink("left");
     for (String office : cluster.getOfficeNames()) {
-      cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.conflict WHERE row_key = '{\"id\": 4}'", 1);
+      cluster.waitUntilValue(
+          office, "SELECT count(*) FROM rowship.conflict WHERE row_key = '{\"id\": 4}'", 1);
     }
     cluster.execute("head", "DELETE FROM item WHERE id = 4");
     cluster.waitUntilConverged();

@@ -2,17 +2,6 @@ package org.rowship.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.rowship.doctor.SettingChecks;
-import org.rowship.database.Sql;
-import org.rowship.database.Database;
-import org.rowship.catalog.Shape;
-import org.rowship.catalog.CatalogReader;
-import org.rowship.core.knowledge.ChangeId;
-import org.rowship.core.change.Change;
-import org.rowship.core.change.RowKey;
-import org.rowship.core.change.Stamp;
-import org.rowship.core.Samples;
-import org.rowship.testing.Waits;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,23 +14,34 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.catalog.CatalogReader;
+import org.rowship.catalog.Shape;
 import org.rowship.cluster.PortRange;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Commands;
 import org.rowship.config.OfficeDirectory;
+import org.rowship.core.Samples;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
 import org.rowship.core.codec.Encoder;
+import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.CounterSet;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
 import org.rowship.core.topology.Topology;
+import org.rowship.database.Database;
+import org.rowship.database.Sql;
+import org.rowship.doctor.SettingChecks;
 import org.rowship.link.LinkConfig;
 import org.rowship.link.LinkListener;
 import org.rowship.link.LinkManager;
 import org.rowship.log.KnowledgeStore;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** A second agent, and a child that sends invalid frames with its own certificate. */
 @Timeout(300)
@@ -113,10 +113,15 @@ class BadInputIT {
     try (Connection connection = cluster.connectAsAdmin("depot")) {
       try {
         for (String names : List.of("*", "FIRST 1 (spare, \"Rowship-Agent\")")) {
-          Sql.execute(connection, "ALTER SYSTEM SET synchronous_standby_names = " + Sql.quoteLiteral(names));
+          Sql.execute(
+              connection,
+              "ALTER SYSTEM SET synchronous_standby_names = " + Sql.quoteLiteral(names));
           Sql.execute(connection, "SELECT pg_reload_conf()");
           cluster.waitUntilValue("depot", "SHOW synchronous_standby_names", names);
-          assertThat(SettingChecks.findErrors(connection)).singleElement().asString().contains("synchronous_standby_names");
+          assertThat(SettingChecks.findErrors(connection))
+              .singleElement()
+              .asString()
+              .contains("synchronous_standby_names");
         }
       } finally {
         Sql.execute(connection, "ALTER SYSTEM RESET synchronous_standby_names");
@@ -130,14 +135,25 @@ class BadInputIT {
   void rowThatDoesNotFitItsShapeBlocksOnlyItsLane() throws Exception {
     cluster.kill("depot", ProcessKind.AGENT);
     Shape shape;
-    try (Connection connection = new Database(cluster.getOffice("head").getServer().getAdminUrl()).connect()) {
-      shape = CatalogReader.readCatalog(connection).getTable(Shape.computeId("public.item")).shape();
+    try (Connection connection =
+        new Database(cluster.getOffice("head").getServer().getAdminUrl()).connect()) {
+      shape =
+          CatalogReader.readCatalog(connection).getTable(Shape.computeId("public.item")).shape();
     }
     ChangeId id = new ChangeId(99L << 48, 1);
-    Change change = new Change(new RowKey(shape.tableId(), Samples.createImage()), shape.id(), Samples.createImage(), new Stamp(id, 1, 0, 0, 0), ChangeId.NONE);
+    Change change =
+        new Change(
+            new RowKey(shape.tableId(), Samples.createImage()),
+            shape.id(),
+            Samples.createImage(),
+            new Stamp(id, 1, 0, 0, 0),
+            ChangeId.NONE);
     Segment segment = Segment.ofChanges(id.origin(), CounterSet.of(1), List.of(change));
     sendFrames(encode(HELLO, new Message.SegmentData(segment)), encode(HELLO));
-    Waits.waitUntilAsserted(() -> assertThat(cluster.readAgentLog("head")).contains("changes of office 99 are kept", "has 0 columns, expected 1"));
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.readAgentLog("head"))
+                .contains("changes of office 99 are kept", "has 0 columns, expected 1"));
     cluster.start("depot", ProcessKind.AGENT);
     cluster.execute("depot", "INSERT INTO event VALUES (3)");
     Fixtures.waitUntilAppliedInOrder(cluster, "head", 3);

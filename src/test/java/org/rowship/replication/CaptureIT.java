@@ -185,7 +185,33 @@ class CaptureIT {
       assertThat(queryLong(reader, "SELECT count(*) FROM item WHERE id >= 1000")).isZero();
     }
     cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id >= 1000", 8000);
-    cluster.waitUntilValue(ORIGIN, "SELECT pg_current_wal_lsn() - confirmed_flush_lsn < 9e6 FROM pg_replication_slots", "t");
+    cluster.waitUntilValue(
+        ORIGIN,
+        "SELECT pg_current_wal_lsn() - confirmed_flush_lsn < 9e6 FROM pg_replication_slots",
+        "t");
+  }
+
+  /** The session stands for a pg_dump that has its snapshot and is still waiting for its locks. */
+  @Test
+  void dumpKeepsTheOutboxRowsThatItsSnapshotHasNotSealed() throws Exception {
+    String insert = "INSERT INTO item VALUES (%d, 0, convert_to(repeat('x', 1100000), 'UTF8'))";
+    String activeIndex = "SELECT last_value FROM rowship.outbox_index";
+    String count =
+        "SELECT count(*) FROM rowship.outbox o JOIN item i ON i._origin_counter = o.counter WHERE i.id = 80";
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.execute("hub-1", insert.formatted(80));
+    try (Connection dump = cluster.connectAsAdmin("hub-1")) {
+      Sql.execute(
+          dump, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET application_name = pg_dump; SELECT 1");
+      long firstIndex = cluster.queryLong("hub-1", activeIndex);
+      cluster.start("hub-1", ProcessKind.AGENT);
+      cluster.waitUntilValue("hub-1", activeIndex + " WHERE last_value = " + firstIndex, null);
+      // The pass that rotates again has first tried to truncate the table with row 80.
+      long secondIndex = cluster.queryLong("hub-1", activeIndex);
+      cluster.execute("hub-1", insert.formatted(81));
+      cluster.waitUntilValue("hub-1", activeIndex + " WHERE last_value = " + secondIndex, null);
+      assertThat(queryLong(dump, count)).isOne();
+    }
   }
 
   /** Rolls back an insert, commits a later change and returns the insert's ID. */
