@@ -21,13 +21,18 @@ import org.rowship.cluster.proxy.LinkControl;
 import org.rowship.cluster.proxy.LinkProxy;
 import org.rowship.cluster.proxy.LinkTraffic;
 import org.rowship.config.NetworkConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A network on one machine: an agent and a PostgreSQL server for each office, and a proxy that
  * simulates the links. All state is in the directory, so the processes outlive this object.
  */
 public final class LocalCluster {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalCluster.class);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
   private static final Duration FIRST_COPY_TIMEOUT = Duration.ofHours(4);
+  private static final int LOG_TAIL_BYTES = 500;
   private static final List<String> PROXY_JAVA_OPTIONS =
       List.of("-Xmx128m", "-XX:MaxDirectMemorySize=4g", "-XX:+UseSerialGC", "-XX:-UsePerfData");
 
@@ -262,18 +267,22 @@ public final class LocalCluster {
     }
   }
 
+  /** An agent retries after an error, so a long wait is reported with the end of its log. */
   private void waitUntilHasRows(LocalOffice office) throws IOException {
-    Polling.waitUntil(
-        office.getName() + " to get the rows (see " + getLogDirectory() + ")",
-        FIRST_COPY_TIMEOUT,
-        () -> {
-          if (office.hasRows()) {
-            return true;
-          }
-          for (LocalOffice other : offices.values()) {
-            other.getAgent().checkAlive();
-          }
-          return false;
-        });
+    long remainingCount = FIRST_COPY_TIMEOUT.dividedBy(REPORT_INTERVAL);
+    while (!Polling.pollUntil(REPORT_INTERVAL, office::hasRows)) {
+      if (--remainingCount == 0) {
+        throw new IOException(
+            office.getName() + " has no rows after " + FIRST_COPY_TIMEOUT.toHours() + " hours");
+      }
+      for (LocalOffice other : offices.values()) {
+        other.getAgent().checkAlive();
+      }
+      LOG.info(
+          "{} is still waiting for its rows; {} ends with:\n{}",
+          office.getName(),
+          office.getAgent().getLogFile(),
+          office.getAgent().readLogTail(LOG_TAIL_BYTES));
+    }
   }
 }

@@ -1,6 +1,7 @@
 package org.rowship.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +68,7 @@ public final class TestCluster
           depot-2: {id: 5, parent: hub-2}
           """;
 
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final int LOG_TAIL_BYTES = 3000;
 
   private final String config;
@@ -112,17 +114,20 @@ public final class TestCluster
     cleanup = ExitCleanup.register(this::destroyCluster);
     try {
       cluster =
-          LocalCluster.create(
-              directory,
-              new ClusterOptions(
-                  Files.writeString(directory.resolve("network.yaml"), config),
-                  Files.writeString(directory.resolve("schema.sql"), schema),
-                  Files.writeString(directory.resolve("seed.sql"), seed),
-                  null,
-                  null,
-                  officePostgresBins,
-                  postgresSettings,
-                  agentJavaOptions));
+          assertTimeoutPreemptively(
+              START_TIMEOUT,
+              () ->
+                  LocalCluster.create(
+                      directory,
+                      new ClusterOptions(
+                          Files.writeString(directory.resolve("network.yaml"), config),
+                          Files.writeString(directory.resolve("schema.sql"), schema),
+                          Files.writeString(directory.resolve("seed.sql"), seed),
+                          null,
+                          null,
+                          officePostgresBins,
+                          postgresSettings,
+                          agentJavaOptions)));
     } finally {
       if (cluster == null) {
         printLogs();
@@ -306,7 +311,7 @@ public final class TestCluster
     if (context.getExecutionException().isPresent()) {
       printLogs();
     }
-    cluster.startAll();
+    assertTimeoutPreemptively(START_TIMEOUT, cluster::startAll);
   }
 
   @Override
