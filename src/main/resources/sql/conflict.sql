@@ -7,23 +7,25 @@ SELECT e.conflict_id, t.relation, e.row_key, e.losing_row, e.exact_values, e.kin
   e.origin AS losing_origin, e.edited_at AS losing_edited_at,
   d.origin AS deleting_origin, d.edited_at AS deleted_at,
   CASE WHEN r.conflict_id IS NOT NULL THEN 'resolved' WHEN e.is_head THEN 'open' ELSE 'superseded' END AS state,
-  r.keep AS kept, r.resolved_at, r.resolved_by
-FROM rowship.conflict_entry e
+  r.keep AS kept, r.resolved_at, r.resolved_by,
+  e.colliders, coalesce(e.colliders -> 0 -> 'key', e.row_key) AS winning_key
+FROM rowship.conflict_log e
   JOIN rowship.replicated_table t USING (table_id)
   JOIN pg_class c ON c.oid = t.relation
   LEFT JOIN rowship.resolution r USING (conflict_id)
   LEFT JOIN rowship.tombstone d ON d.table_id = e.table_id AND d.key = e.key AND d.placeholder_counter IS NULL
+    AND e.colliders IS NULL
 WHERE e.is_reported AND c.relnamespace <> 'rowship'::regnamespace AND has_schema_privilege(c.relnamespace, 'USAGE')
   AND has_table_privilege(t.relation, 'SELECT') AND NOT row_security_active(t.relation);
 
 CREATE VIEW rowship.conflict AS
 SELECT conflict_id, relation::text AS table_name, row_key, losing_row,
-  rowship.get_stamped_row(relation, row_key) - ${stamp_column_names}::text[] AS winning_row,
+  rowship.get_stamped_row(relation, winning_key) - ${stamp_column_names}::text[] AS winning_row,
   rowship.get_office_name(losing_origin >> 48) AS losing_office,
   rowship.get_office_name(
-    coalesce(deleting_origin, (rowship.get_stamped_row(relation, row_key) ->> '_origin')::bigint) >> 48) AS winning_office,
+    coalesce(deleting_origin, (rowship.get_stamped_row(relation, winning_key) ->> '_origin')::bigint) >> 48) AS winning_office,
   losing_edited_at,
-  coalesce(deleted_at, (rowship.get_stamped_row(relation, row_key) ->> '_edited_at')::timestamptz) AS winning_edited_at,
+  coalesce(deleted_at, (rowship.get_stamped_row(relation, winning_key) ->> '_edited_at')::timestamptz) AS winning_edited_at,
   kind, state, detected_at, kept, resolved_at, resolved_by
 FROM rowship.conflict_detail;
 GRANT SELECT ON rowship.conflict_detail, rowship.conflict TO PUBLIC;
@@ -65,6 +67,7 @@ CREATE FUNCTION rowship.resolve_conflict(conflict_id bigint, keep text) RETURNS 
 #variable_conflict use_variable
 DECLARE
   conflict rowship.conflict_detail;
+  collider jsonb;
 BEGIN
   IF keep IS NULL OR keep NOT IN ('winner', 'loser') THEN
     RAISE invalid_parameter_value USING MESSAGE = format('keep is %L, expected ''winner'' or ''loser''', keep);
@@ -81,7 +84,12 @@ BEGIN
     RAISE insufficient_privilege USING MESSAGE = format('resolving conflict %s needs UPDATE on %s', conflict_id, conflict.relation);
   END IF;
   INSERT INTO rowship.resolution (conflict_id, keep) VALUES (conflict_id, keep);
-  IF keep = 'loser' THEN
+  IF keep = 'loser' AND conflict.kind <> 'foreign_key_violation' THEN
+    -- A collider that was edited since it was logged is not deleted. If it still collides, the write fails.
+    FOR collider IN SELECT jsonb_array_elements(conflict.colliders) WHERE conflict.state = 'open' LOOP
+      EXECUTE format('DELETE FROM %s t WHERE %s AND t._origin = %s AND t._origin_counter = %s', conflict.relation,
+        rowship.get_key_condition(conflict.relation, collider -> 'key'), collider -> 'origin', collider -> 'counter');
+    END LOOP;
     PERFORM rowship.write_row(conflict.relation, conflict.row_key, conflict.losing_row || conflict.exact_values);
   END IF;
 END $$;

@@ -19,6 +19,8 @@ import org.rowship.capture.Sealer;
 import org.rowship.catalog.CatalogCache;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.config.OfficeSettings;
+import org.rowship.constraint.ConstraintMonitor;
+import org.rowship.constraint.Constraints;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.topology.Topology;
 import org.rowship.database.Database;
@@ -57,6 +59,7 @@ final class Engine implements Replication {
   private final LocalOffice local;
   private final Sealer sealer;
   private final Applier applier;
+  private final ConstraintMonitor constraintMonitor;
   private final Peers peers;
   private final BlockingQueue<CompletableFuture<Void>> sealRequests = new LinkedBlockingQueue<>();
   private final CompletableFuture<LinkManager> links = new CompletableFuture<>();
@@ -85,8 +88,10 @@ final class Engine implements Replication {
             marks.get(officeId),
             KnowledgeStore.FLOOR.read(connection));
     LogWriter writer = new LogWriter(officeId, log, applied);
-    sealer = new Sealer(officeId, log, writer);
-    applier = new Applier(origin, database, catalogs, log, applied, marks, tasks);
+    Constraints constraints = new Constraints(officeId, applied, connection, catalogs.get());
+    constraintMonitor = new ConstraintMonitor(constraints, catalogs);
+    sealer = new Sealer(officeId, log, writer, constraints);
+    applier = new Applier(origin, database, catalogs, log, applied, constraints, marks, tasks);
     local =
         new LocalOffice(
             origin,
@@ -108,6 +113,7 @@ final class Engine implements Replication {
     tasks.start("seal-requests", () -> serveSealRequests(connection));
     sealEarlierIncarnations(connection);
     tasks.start("applier", applier::run);
+    tasks.start("constraints", () -> constraintMonitor.run(database.connect(tasks)));
     startMaintenance(connection);
     links.complete(tasks.register(new LinkManager(getLinkConfig(directory), topology, peers)));
   }
@@ -223,6 +229,11 @@ final class Engine implements Replication {
   @Override
   public Knowledge getAppliedKnowledge() {
     return local.applied().get();
+  }
+
+  @Override
+  public Knowledge getCheckedKnowledge() {
+    return constraintMonitor.getCheckedKnowledge();
   }
 
   @Override

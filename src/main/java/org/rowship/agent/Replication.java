@@ -22,6 +22,11 @@ public interface Replication {
   /** Returns what is visible in this office's tables, unsealed local changes aside. */
   Knowledge getAppliedKnowledge();
 
+  /** Returns the applied changes whose effects on constraint violations are visible too. */
+  default Knowledge getCheckedKnowledge() {
+    return getAppliedKnowledge();
+  }
+
   /** Completes once each local transaction that committed before the call is in the log. */
   CompletableFuture<Void> sealCommitted();
 

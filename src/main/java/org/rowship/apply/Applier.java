@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.rowship.catalog.CatalogCache;
+import org.rowship.constraint.Constraints;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
@@ -75,6 +76,7 @@ public final class Applier {
       CatalogCache catalogs,
       SegmentLog log,
       AppliedKnowledge applied,
+      Constraints constraints,
       Marks marks,
       TaskGroup tasks) {
     officeId = ChangeId.getOfficeId(origin);
@@ -83,7 +85,8 @@ public final class Applier {
     this.marks = marks;
     workers =
         new WorkerPool(
-            tasks, () -> new ApplyWorker(database.connect(tasks), catalogs, applied, origin));
+            tasks,
+            () -> new ApplyWorker(database.connect(tasks), catalogs, applied, constraints, origin));
     log.subscribe(signal);
   }
 

@@ -3,6 +3,7 @@ package org.rowship.apply;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutionException;
 import org.rowship.core.change.Change;
+import org.rowship.core.knowledge.Frontier;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.store.Arrival;
 
@@ -10,6 +11,11 @@ import org.rowship.store.Arrival;
 public interface ApplyJob {
   /** Returns what the office knows in addition once the transaction commits. */
   Knowledge getKnowledge();
+
+  /** Returns what the origins of the changes had applied. */
+  default Frontier getFrontier() {
+    return Frontier.EMPTY;
+  }
 
   Arrival getArrival(Change change);
 

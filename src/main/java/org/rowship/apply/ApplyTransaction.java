@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.rowship.catalog.Catalog;
 import org.rowship.catalog.Shape;
+import org.rowship.constraint.TransactionChecks;
 import org.rowship.core.change.Change;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
@@ -25,6 +26,7 @@ public final class ApplyTransaction {
   private final long localOrigin;
   private final Function<Change, Arrival> arrivals;
   private final boolean overlapsStream;
+  private final TransactionChecks checks;
   private final Knowledge.Builder written = new Knowledge.Builder();
 
   /**
@@ -37,7 +39,9 @@ public final class ApplyTransaction {
       AppliedKnowledge applied,
       long localOrigin,
       Function<Change, Arrival> arrivals,
-      boolean overlapsStream) {
+      boolean overlapsStream,
+      TransactionChecks checks) {
+    this.checks = checks;
     this.connection = connection;
     this.catalog = catalog;
     this.applied = applied;
@@ -52,6 +56,10 @@ public final class ApplyTransaction {
 
   public Catalog getCatalog() {
     return catalog;
+  }
+
+  public TransactionChecks getChecks() {
+    return checks;
   }
 
   Function<Change, Arrival> getArrivals() {

@@ -7,6 +7,8 @@ import java.util.stream.Collectors;
 import org.rowship.catalog.Catalog;
 import org.rowship.catalog.CatalogCache;
 import org.rowship.catalog.Table;
+import org.rowship.constraint.Constraints;
+import org.rowship.constraint.TransactionChecks;
 import org.rowship.database.Sql;
 import org.rowship.log.AppliedKnowledge;
 import org.rowship.log.KnowledgeStore;
@@ -35,14 +37,20 @@ final class ApplyWorker {
   private final CatalogCache catalogs;
   private final AppliedKnowledge applied;
   private final long localOrigin;
+  private final Constraints constraints;
   private long plannedAtNanos = System.nanoTime();
 
   ApplyWorker(
-      Connection connection, CatalogCache catalogs, AppliedKnowledge applied, long localOrigin)
+      Connection connection,
+      CatalogCache catalogs,
+      AppliedKnowledge applied,
+      Constraints constraints,
+      long localOrigin)
       throws SQLException {
     this.connection = connection;
     this.catalogs = catalogs;
     this.applied = applied;
+    this.constraints = constraints;
     this.localOrigin = localOrigin;
     Sql.execute(connection, SETTINGS);
     connection.setAutoCommit(false);
@@ -52,11 +60,14 @@ final class ApplyWorker {
   void run(ApplyJob job, LockPolicy lockPolicy, boolean overlapsStream)
       throws SQLException, InterruptedException, ExecutionException {
     Catalog catalog = catalogs.get();
+    TransactionChecks checks =
+        constraints.beginChecks(connection, catalog, job.getKnowledge(), job.getFrontier());
     try {
       prepareTransaction(catalog, lockPolicy);
       job.apply(
           new ApplyTransaction(
-              connection, catalog, applied, localOrigin, job::getArrival, overlapsStream));
+              connection, catalog, applied, localOrigin, job::getArrival, overlapsStream, checks));
+      checks.finish();
       int rowCount =
           Sql.update(
               connection,
@@ -67,10 +78,12 @@ final class ApplyWorker {
         throw new RetryException("a table's definition changed");
       }
     } catch (SQLException | RuntimeException e) {
+      checks.recordFailure(e);
       rollBack();
       throw e;
     }
     applied.commit(connection, job.getKnowledge());
+    checks.recordCommit();
   }
 
   private void prepareTransaction(Catalog catalog, LockPolicy lockPolicy) throws SQLException {

@@ -62,6 +62,11 @@ final class ChangeApplier {
 
   private static void applyGroup(ApplyTransaction transaction, List<Change> changes)
       throws SQLException {
+    transaction.getChecks().applyBisecting(changes, part -> applyPart(transaction, part));
+  }
+
+  private static void applyPart(ApplyTransaction transaction, List<Change> changes)
+      throws SQLException {
     applyEdits(transaction, RowEdit.groupByRow(changes).values());
     Map<Long, List<Long>> countersByOrigin = new HashMap<>();
     changes.forEach(

@@ -23,6 +23,10 @@ public final class FastPath {
   /** Takes changes with distinct keys, and returns those that need the {@link SlowPath}. */
   public static List<Change> writeChanges(ApplyTransaction transaction, List<Change> changes)
       throws SQLException {
+    if (transaction.getChecks().isEvicting()) {
+      return changes;
+    }
+    transaction.getChecks().recordWrites(changes);
     List<Change> skipped = new ArrayList<>();
     for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(changes).entrySet()) {
       Shape shape = group.getKey();

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.catalog.Shape;
+import org.rowship.constraint.TransactionChecks;
 import org.rowship.core.change.Change;
 import org.rowship.core.conflict.LoserAction;
 import org.rowship.core.conflict.RowHeads;
@@ -35,7 +36,7 @@ final class MergeWriter {
 
   void addRow(StoredRow stored, RowHeads merged) throws RetryException {
     Change winner = merged.getWinner();
-    addWinner(stored.winner, winner);
+    addWinner(stored.winner, stored.isInTable, winner);
     LoserAction.computeActions(stored.losers, merged, losers::put);
     Set<ChangeId> storedIds = new HashSet<>();
     for (Change base : stored.missingBases) {
@@ -55,19 +56,22 @@ final class MergeWriter {
             });
   }
 
-  private void addWinner(@Nullable Change stored, Change winner) throws RetryException {
+  private void addWinner(@Nullable Change stored, boolean isInTable, Change winner)
+      throws RetryException {
     if (stored != null && stored.id().equals(winner.id())) {
       return;
     }
-    if (winner.isDelete()) {
+    if (winner.isDelete() || transaction.getChecks().isEvicting()) {
       if (stored == null && transaction.overlapsStream()) {
         // The stream inserts new keys without locking their tombstone entries.
         throw new RetryException(
             "a large transaction that may insert the same key is being applied");
       }
+    }
+    if (winner.isDelete()) {
       tombstones.add(winner);
     }
-    if (stored != null && !stored.isDelete()) {
+    if (stored != null && isInTable) {
       (winner.isDelete() ? deletes : updates).add(winner.withBase(stored.id()));
     } else if (!winner.isDelete()) {
       inserts.add(winner);
@@ -75,6 +79,14 @@ final class MergeWriter {
   }
 
   void write() throws SQLException {
+    TransactionChecks checks = transaction.getChecks();
+    if (checks.isEvicting()) {
+      checks.evictCollisions(updates, true);
+      checks.evictCollisions(inserts, false);
+    }
+    for (List<Change> writes : List.of(deletes, updates, inserts)) {
+      checks.recordWrites(writes);
+    }
     for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(deletes).entrySet()) {
       checkWritten(getRowStore(group.getKey()).deleteRows(group.getValue()));
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowEdit;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.knowledge.Frontier;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.LanePosition;
 import org.rowship.core.segment.Segment;
@@ -93,6 +94,13 @@ final class SegmentBatch implements ApplyJob {
   }
 
   @Override
+  public Frontier getFrontier() {
+    return entries.stream()
+        .map(entry -> entry.segment().frontier())
+        .reduce(Frontier.EMPTY, Frontier::union);
+  }
+
+  @Override
   public Arrival getArrival(Change change) {
     return arrivals.getOrDefault(change.id().getOfficeId(), new Arrival(0, 0));
   }
@@ -110,7 +118,9 @@ final class SegmentBatch implements ApplyJob {
     keys.complete(edits.keySet());
     List<SegmentBatch> blockers = new ArrayList<>();
     Map<RowKey, RowEdit> dependent = findDependentEdits(edits, blockers);
-    if (transaction.getCatalog().observesEachChange() && containsObserved(transaction, changes)) {
+    if (transaction.getChecks().isOrdered()
+        || (transaction.getCatalog().observesEachChange()
+            && containsObserved(transaction, changes))) {
       awaitPredecessors(blockers);
       ChangeApplier.applyInOrder(transaction, changes);
       return;

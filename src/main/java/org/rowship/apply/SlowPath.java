@@ -2,6 +2,7 @@ package org.rowship.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -79,9 +80,13 @@ public final class SlowPath {
     List<Change> live = table.readRows(changes, true);
     List<Change> absent = FastPath.excludeKeys(changes, live);
     tombstones.lockKeys(absent);
-    for (List<Change> winners :
-        List.of(live, tombstones.readTombstones(absent), table.readRows(absent, true))) {
-      winners.forEach(winner -> requireNonNull(rows.get(winner.key())).winner = winner);
+    tombstones
+        .readTombstones(absent)
+        .forEach(winner -> requireNonNull(rows.get(winner.key())).winner = winner);
+    for (Change winner : Iterables.concat(live, table.readRows(absent, true))) {
+      StoredRow row = requireNonNull(rows.get(winner.key()));
+      row.winner = winner;
+      row.isInTable = true;
     }
   }
 }

@@ -15,6 +15,9 @@ final class StoredRow {
   /** The row or its tombstone. */
   @Nullable Change winner;
 
+  /** False for a tombstone, which has values if it stands for an evicted row. */
+  boolean isInTable;
+
   final List<Loser> losers = new ArrayList<>(0);
   final List<Change> missingBases = new ArrayList<>(0);
 

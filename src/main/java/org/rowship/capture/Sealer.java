@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
+import org.rowship.constraint.Constraints;
 import org.rowship.core.change.Change;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.database.Database;
@@ -30,9 +31,9 @@ public final class Sealer {
   private final SegmentAssembler assembler;
   private final Map<Long, CompletableFuture<Void>> markers = new ConcurrentHashMap<>();
 
-  public Sealer(int officeId, SegmentLog log, LogWriter writer) {
+  public Sealer(int officeId, SegmentLog log, LogWriter writer, Constraints constraints) {
     this.log = log;
-    assembler = new SegmentAssembler(officeId, writer);
+    assembler = new SegmentAssembler(officeId, writer, constraints);
     writer.setBeforeCommit(assembler::flush);
   }
 

@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import org.rowship.constraint.Constraints;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.knowledge.CounterSet;
+import org.rowship.core.knowledge.Frontier;
 import org.rowship.core.segment.Segment;
 import org.rowship.log.LogWriter;
 import org.rowship.log.ParcelWriter;
@@ -22,6 +24,7 @@ final class SegmentAssembler {
 
   private final int officeId;
   private final LogWriter writer;
+  private final Constraints constraints;
   private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_SEGMENT_COUNT);
 
   /** The unencoded part of the transaction that is being read. */
@@ -41,6 +44,7 @@ final class SegmentAssembler {
     CounterSet counters = CounterSet.EMPTY;
     long rowCount;
     long imageBytes;
+    boolean isConstrained;
 
     LargeTransaction(ParcelWriter parcelWriter, long origin) {
       this.parcelWriter = parcelWriter;
@@ -48,7 +52,8 @@ final class SegmentAssembler {
     }
   }
 
-  SegmentAssembler(int officeId, LogWriter writer) {
+  SegmentAssembler(int officeId, LogWriter writer, Constraints constraints) {
+    this.constraints = constraints;
     this.officeId = officeId;
     this.writer = writer;
   }
@@ -75,7 +80,8 @@ final class SegmentAssembler {
               large.rowCount,
               large.imageBytes,
               new byte[0],
-              large.parcelWriter.finish());
+              large.parcelWriter.finish(),
+              getFrontier(large.isConstrained));
       appendAfterCommitted(List.of(segment));
     } else if (!transaction.isEmpty()) {
       if (!canShareSegment()) {
@@ -96,11 +102,20 @@ final class SegmentAssembler {
     if (!committed.isEmpty()) {
       Segment segment =
           Segment.ofChanges(
-              committed.get(0).id().origin(), Segment.collectCounters(committed), committed);
+                  committed.get(0).id().origin(), Segment.collectCounters(committed), committed)
+              .withFrontier(getFrontier(isConstrained(committed)));
       writer.append(officeId, List.of(), List.of(segment));
       committed.clear();
       committedBytes = 0;
     }
+  }
+
+  private boolean isConstrained(List<Change> changes) {
+    return changes.stream().anyMatch(change -> constraints.isConstrained(change.key().tableId()));
+  }
+
+  private Frontier getFrontier(boolean isConstrained) {
+    return isConstrained ? constraints.getFrontier() : Frontier.EMPTY;
   }
 
   private synchronized boolean canShareSegment() {
@@ -129,6 +144,7 @@ final class SegmentAssembler {
     LargeTransaction large = largeTransaction;
     large.counters = large.counters.union(Segment.collectCounters(transaction));
     large.rowCount += transaction.size();
+    large.isConstrained |= isConstrained(transaction);
     large.imageBytes += transactionBytes;
     byte[] block = BlockCodec.encode(transaction);
     transaction.clear();

@@ -27,6 +27,7 @@ public final class Installer {
           "schema.sql",
           "identity.sql",
           "row_status.sql",
+          "constraint.sql",
           "conflict.sql",
           "status.sql",
           "token_guard.sql",

@@ -130,7 +130,7 @@ public final class ConflictReader {
           case SUPERSEDED -> "NOT is_head AND NOT " + isResolved;
           case RESOLVED -> isResolved;
         };
-    return "FROM rowship.conflict_entry e WHERE conflict_id > %s AND is_reported AND table_id = ANY ('{%s}') AND %s"
+    return "FROM rowship.conflict_log e WHERE conflict_id > %s AND is_reported AND table_id = ANY ('{%s}') AND %s"
         .formatted(afterId, String.join(",", tableIds), stateCondition);
   }
 }

@@ -108,7 +108,7 @@ public final class ConflictResolver {
     return Sql.query(
         connection,
         """
-        SELECT (SELECT c.relowner::regrole::text FROM rowship.conflict_entry e JOIN rowship.replicated_table t USING (table_id)
+        SELECT (SELECT c.relowner::regrole::text FROM rowship.conflict_log e JOIN rowship.replicated_table t USING (table_id)
             JOIN pg_class c ON c.oid = t.relation WHERE e.conflict_id = id LIMIT 1), pg_catalog.array_agg(id)::text
         FROM pg_catalog.unnest(?::bigint[]) id GROUP BY 1
         """,

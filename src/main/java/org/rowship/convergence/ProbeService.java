@@ -88,7 +88,7 @@ public final class ProbeService {
       } else if (target == null) {
         // All of it: this office may hold the only copy of a retired or restored office's changes.
         sealed.add(replication.getLoggedKnowledge());
-      } else if (!replication.getAppliedKnowledge().containsAll(target)
+      } else if (!replication.getCheckedKnowledge().containsAll(target)
           || !replication.getUnmergedNeighborIds().isEmpty()) {
         return false;
       }

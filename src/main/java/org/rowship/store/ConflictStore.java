@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.rowship.catalog.Column;
 import org.rowship.catalog.Shape;
@@ -99,6 +100,19 @@ public final class ConflictStore {
   /** Logs losers of one shape, unless they are logged already. */
   public void insertEntries(Shape shape, List<Change> losers, boolean isHead, boolean isReported)
       throws SQLException {
+    insertEntries(
+        "rowship.conflict_entry",
+        shape,
+        losers,
+        Map.of("is_head", String.valueOf(isHead), "is_reported", String.valueOf(isReported)));
+  }
+
+  /**
+   * Logs changes in a table like {@code rowship.conflict_entry}, with SQL for its other columns.
+   */
+  public void insertEntries(
+      String logName, Shape shape, List<Change> losers, Map<String, String> otherColumns)
+      throws SQLException {
     ChangeRelation relation =
         new ChangeRelation(losers)
             .withRowKey()
@@ -120,20 +134,21 @@ public final class ConflictStore {
     Sql.update(
         connection,
         """
-        INSERT INTO rowship.conflict_entry (%1$s, table_id, key, shape_id, row_values, is_head, is_reported, row_key, losing_row, exact_values)
-        SELECT %1$s, table_id, key, shape_id, row_values, %2$s, %3$s, (SELECT to_jsonb(k.*) FROM (SELECT %4$s) k),
+        INSERT INTO %8$s (%1$s, table_id, key, shape_id, row_values, %2$s, row_key, losing_row, exact_values)
+        SELECT %1$s, table_id, key, shape_id, row_values, %3$s, (SELECT to_jsonb(k.*) FROM (SELECT %4$s) k),
           CASE WHEN row_values IS NOT NULL THEN (SELECT to_jsonb(r.*) FROM (SELECT %5$s) r) END,
           CASE WHEN row_values IS NOT NULL THEN (SELECT to_jsonb(x.*) FROM (SELECT %6$s FROM (SELECT %5$s) r) x) END
         FROM %7$s ON CONFLICT DO NOTHING
         """
             .formatted(
                 ChangeRelation.STAMP,
-                isHead,
-                isReported,
+                String.join(", ", otherColumns.keySet()),
+                String.join(", ", otherColumns.values()),
                 String.join(", ", keys),
                 String.join(", ", columns),
                 exactValues,
-                relation.toSql()),
+                relation.toSql(),
+                logName),
         relation.getParameters());
   }
 

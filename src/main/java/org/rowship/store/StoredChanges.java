@@ -24,6 +24,10 @@ public final class StoredChanges {
   /** Selects {@code rowship.conflict_entry t}. */
   public static final String LOSER_RECORD = getSideRecord("t.shape_id", "t.row_values");
 
+  /** Matches {@code rowship.tombstone t} with the values in {@code rowship.violation e}. */
+  public static final String IS_EVICTION =
+      "e.table_id = t.table_id AND e.cause = 'eviction' AND e.key = t.key AND e.origin = t.origin AND e.counter = t.counter";
+
   private StoredChanges() {}
 
   /** Selects a replicated table with the alias {@code t}. */
@@ -32,9 +36,13 @@ public final class StoredChanges {
         .formatted(shape.tableId(), shape.id(), shape.getKeyImage("t"), shape.getValuesImage("t"));
   }
 
-  /** Selects {@code rowship.tombstone t}. */
+  /** Selects {@code rowship.tombstone t}, with values if it stands for an evicted row. */
   public static String getTombstoneRecord(Shape shape) {
-    return getSideRecord(String.valueOf(shape.id()), "NULL::bytea");
+    return "coalesce((SELECT %s FROM rowship.violation e WHERE %s), %s)"
+        .formatted(
+            getSideRecord("e.shape_id", "e.row_values"),
+            IS_EVICTION,
+            getSideRecord(String.valueOf(shape.id()), "NULL::bytea"));
   }
 
   /** Decodes the first column of {@code row}. */

@@ -108,10 +108,21 @@ final class StateMerge implements ApplyJob {
               : rows.computeIfAbsent(change.key(), key -> new ArrayList<>(1)))
           .add(change);
     }
+    transaction
+        .getChecks()
+        .applyBisecting(List.copyOf(rows.values()), part -> mergeRows(transaction, part, rows));
+    for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(superseded).entrySet()) {
+      new ConflictStore(transaction.getConnection())
+          .insertEntries(group.getKey(), group.getValue(), false, true);
+    }
+  }
+
+  private void mergeRows(
+      ApplyTransaction transaction, List<List<Change>> part, Map<RowKey, List<Change>> rows)
+      throws SQLException {
     List<Change> inserts = new ArrayList<>();
     List<Change> merges = new ArrayList<>();
-    rows.values()
-        .forEach(row -> (isFirstCopy && row.size() == 1 ? inserts : merges).add(row.get(0)));
+    part.forEach(row -> (isFirstCopy && row.size() == 1 ? inserts : merges).add(row.get(0)));
     merges.addAll(FastPath.writeChanges(transaction, inserts));
     SlowPath.mergeRows(
         transaction,
@@ -119,10 +130,6 @@ final class StateMerge implements ApplyJob {
         (key, heads, isKnown) ->
             heads.mergeState(
                 toHeads(requireNonNull(rows.get(key))), header.covered()::contains, isKnown));
-    for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(superseded).entrySet()) {
-      new ConflictStore(transaction.getConnection())
-          .insertEntries(group.getKey(), group.getValue(), false, true);
-    }
   }
 
   private static RowHeads toHeads(List<Change> row) {

@@ -17,8 +17,12 @@ import org.rowship.core.verify.HeadDigest;
 import org.rowship.database.Sql;
 import org.rowship.store.ChangeRelation;
 import org.rowship.store.ConflictStore;
+import org.rowship.store.StoredChanges;
 
-/** SQL that hashes the heads of one table: its rows, tombstones, open losers and missing bases. */
+/**
+ * SQL that hashes the heads of one table: its rows, evicted or not, tombstones, open losers and
+ * missing bases.
+ */
 final class HeadQueries {
   static final String BUCKET =
       "(hash_array_extended(ARRAY[h.key], 0) & " + (VerifyProtocol.BUCKET_COUNT - 1) + ")::int";
@@ -48,7 +52,8 @@ final class HeadQueries {
         (SELECT %1$s AS key, t._origin AS origin, t._origin_counter AS counter, t._version AS version, t._edited_at AS edited_at,
           t._token_epoch::int8 AS token_epoch, t._token_holder::int4 AS token_holder, %2$s AS row_values, 'ROW'::text AS role
         FROM %3$s t WHERE %4$s
-        UNION ALL SELECT t.key, %6$s, NULL, 'TOMBSTONE' FROM rowship.tombstone t WHERE %5$s AND t.placeholder_counter IS NULL
+        UNION ALL SELECT t.key, %7$s, e.row_values, CASE WHEN e.key IS NULL THEN 'TOMBSTONE' ELSE 'ROW' END
+          FROM rowship.tombstone t LEFT JOIN rowship.violation e ON %8$s WHERE %5$s AND t.placeholder_counter IS NULL
         UNION ALL SELECT t.key, %6$s, t.row_values, 'LOSER' FROM rowship.conflict_entry t WHERE %5$s AND t.is_head
         UNION ALL SELECT t.key, t.origin, t.counter, 0, 'epoch', 0, 0, NULL, 'MISSING_BASE' FROM rowship.missing_base t WHERE %5$s) h
         """
@@ -58,7 +63,9 @@ final class HeadQueries {
             shape.tableName(),
             rowCondition,
             "t.table_id = " + shape.tableId() + " AND " + sideCondition,
-            ChangeRelation.STAMP);
+            ChangeRelation.STAMP,
+            "t." + ChangeRelation.STAMP.replace(", ", ", t."),
+            StoredChanges.IS_EVICTION);
   }
 
   /**

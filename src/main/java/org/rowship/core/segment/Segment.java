@@ -10,6 +10,7 @@ import org.rowship.core.codec.Encoder;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.CounterSet;
+import org.rowship.core.knowledge.Frontier;
 import org.rowship.core.knowledge.Knowledge;
 
 /**
@@ -18,6 +19,8 @@ import org.rowship.core.knowledge.Knowledge;
  * @param counters what a receiver knows of {@code origin} once it has this segment
  * @param imageBytes the sum of {@link Change#getByteCount()}
  * @param block the changes; empty if there are none or if they are in {@code parcel}
+ * @param frontier what the origin had applied; empty unless a changed table has constraints that
+ *     span rows
  */
 public record Segment(
     long origin,
@@ -25,10 +28,25 @@ public record Segment(
     long rowCount,
     long imageBytes,
     byte[] block,
-    @Nullable Parcel parcel) {
+    @Nullable Parcel parcel,
+    Frontier frontier) {
 
   /** Changes beyond one block's target size go to a parcel. The factor allows for large stamps. */
   private static final int MAX_INLINE_BYTES = 8 * BlockCodec.TARGET_BYTES;
+
+  public Segment(
+      long origin,
+      CounterSet counters,
+      long rowCount,
+      long imageBytes,
+      byte[] block,
+      @Nullable Parcel parcel) {
+    this(origin, counters, rowCount, imageBytes, block, parcel, Frontier.EMPTY);
+  }
+
+  public Segment withFrontier(Frontier newFrontier) {
+    return new Segment(origin, counters, rowCount, imageBytes, block, parcel, newFrontier);
+  }
 
   public static Segment ofChanges(long origin, CounterSet counters, List<Change> changes) {
     long imageBytes = changes.stream().mapToLong(Change::getByteCount).sum();
@@ -54,7 +72,9 @@ public record Segment(
       }
       counters = counters.union(segment.counters);
     }
-    return ofChanges(segments.get(0).origin, counters, changes);
+    return ofChanges(segments.get(0).origin, counters, changes)
+        .withFrontier(
+            segments.stream().map(Segment::frontier).reduce(Frontier.EMPTY, Frontier::union));
   }
 
   /** Returns the lane, which is the ID of the origin's office. */
@@ -111,6 +131,7 @@ public record Segment(
     if (parcel != null) {
       parcel.encode(output);
     }
+    frontier.encode(output);
   }
 
   public static Segment decode(Decoder input) {
@@ -120,6 +141,7 @@ public record Segment(
         input.readLong("a row count", Long.MAX_VALUE),
         input.readLong("a segment size", Long.MAX_VALUE),
         input.readBytes(),
-        input.readBoolean() ? Parcel.decode(input) : null);
+        input.readBoolean() ? Parcel.decode(input) : null,
+        Frontier.decode(input));
   }
 }

@@ -1,0 +1,175 @@
+package org.rowship.constraint;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rowship.catalog.CatalogCache;
+import org.rowship.constraint.PendingChecks.Check;
+import org.rowship.constraint.TableConstraints.ForeignKey;
+import org.rowship.core.change.Change;
+import org.rowship.core.knowledge.Frontier;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.database.Sql;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the queued checks, and examines the open violations again after any change, local ones
+ * included. Its work is proportional to those two, and an idle office runs no query.
+ */
+public final class ConstraintMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(ConstraintMonitor.class);
+  private static final Duration INTERVAL = Duration.ofMillis(100);
+  private static final Duration OVERDUE_CHECK_INTERVAL = Duration.ofHours(1);
+
+  /** Limits the time spent on open violations to a fifth. */
+  private static final int PAUSE_FACTOR = 4;
+
+  /** Like an apply transaction, it gives way to applications. */
+  private static final String SETTINGS =
+      "SET session_replication_role = replica; SET synchronous_commit = off; SET lock_timeout = 100; SET plan_cache_mode = force_custom_plan";
+
+  private final Constraints constraints;
+  private final CatalogCache catalogs;
+  private volatile Knowledge checkedKnowledge = Knowledge.EMPTY;
+  private Constraints.@Nullable Definitions checkedDefinitions;
+  private long checkedAtNanos = System.nanoTime();
+  private boolean hasWork;
+  private @Nullable String lastFailure;
+
+  public ConstraintMonitor(Constraints constraints, CatalogCache catalogs) {
+    this.constraints = constraints;
+    this.catalogs = catalogs;
+  }
+
+  /** Returns the applied changes whose reinstatements and reports are visible too. */
+  public Knowledge getCheckedKnowledge() {
+    return constraints.isEmpty() ? constraints.getApplied() : checkedKnowledge;
+  }
+
+  public void run(Connection connection) throws SQLException, InterruptedException {
+    Sql.execute(connection, SETTINGS);
+    connection.setAutoCommit(false);
+    while (true) {
+      long pauseNanos = 0;
+      try {
+        pauseNanos = PAUSE_FACTOR * runPass(connection);
+      } catch (SQLException e) {
+        connection.rollback();
+        if (!Objects.equals(e.getSQLState(), lastFailure)) {
+          LOG.info("a constraint check failed and will be retried: {}", e.getMessage());
+        }
+        lastFailure = e.getSQLState();
+        hasWork = true;
+      }
+      Thread.sleep(Math.max(INTERVAL.toMillis(), Duration.ofNanos(pauseNanos).toMillis()));
+    }
+  }
+
+  /** Returns the time that the open violations took, in nanoseconds. */
+  private long runPass(Connection connection) throws SQLException {
+    Knowledge applied = constraints.getApplied();
+    Constraints.Definitions definitions = constraints.getDefinitions(connection, catalogs.get());
+    boolean isCurrent =
+        (definitions.isEmpty() || applied.equals(checkedKnowledge))
+            && definitions.equals(checkedDefinitions);
+    if (isCurrent
+        && !hasWork
+        && System.nanoTime() - checkedAtNanos < OVERDUE_CHECK_INTERVAL.toNanos()) {
+      return 0;
+    }
+    // Evictions come first, because they queue checks of their own.
+    long startNanos = System.nanoTime();
+    settleViolations(connection, definitions.tables(), ViolationStore.EVICTION, applied);
+    long settleNanos = System.nanoTime() - startNanos;
+    runChecks(connection, definitions.tables(), true);
+    runChecks(connection, definitions.tables(), false);
+    startNanos = System.nanoTime();
+    settleViolations(connection, definitions.tables(), ViolationStore.ORPHAN, applied);
+    hasWork = new PendingChecks(connection).readLastId() > 0;
+    connection.commit();
+    checkedKnowledge = applied;
+    checkedDefinitions = definitions;
+    checkedAtNanos = System.nanoTime();
+    return settleNanos + checkedAtNanos - startNanos;
+  }
+
+  private void settleViolations(
+      Connection connection, Map<Integer, TableConstraints> tables, String cause, Knowledge applied)
+      throws SQLException {
+    for (int tableId :
+        Sql.query(
+            connection,
+            "SELECT DISTINCT table_id FROM rowship.violation WHERE is_head AND cause = ?",
+            row -> row.getInt(1),
+            cause)) {
+      TableConstraints table = tables.get(tableId);
+      if (table != null && cause.equals(ViolationStore.EVICTION)) {
+        new Evictor(connection, table, Frontier.EMPTY).settleEvictions(true, applied);
+      } else if (table != null) {
+        new OrphanChecker(connection, table).settleOrphans(applied);
+      }
+      connection.commit();
+    }
+  }
+
+  /** Runs the checks of one type that were queued before the call. */
+  private void runChecks(
+      Connection connection, Map<Integer, TableConstraints> tables, boolean isRemoval)
+      throws SQLException {
+    PendingChecks checks = new PendingChecks(connection);
+    long lastId = checks.readLastId();
+    for (List<Check> page = checks.readPage(isRemoval, lastId);
+        !page.isEmpty();
+        page = checks.readPage(isRemoval, lastId)) {
+      for (List<Check> group :
+          page.stream()
+              .collect(Collectors.groupingBy(check -> check.tableId() + " " + check.foreignKey()))
+              .values()) {
+        long[] checkIds = group.stream().mapToLong(Check::id).toArray();
+        TableConstraints table = tables.get(group.get(0).tableId());
+        if (table != null) {
+          runGroup(connection, table, group, checkIds);
+        }
+        if (table != null && table.hasDeferrableIndex() && !isRemoval) {
+          // A local transaction that wrote the duplicate first has not checked it, and may be open.
+          checks.repeatChecks(checkIds);
+        } else {
+          checks.deleteChecks(checkIds);
+        }
+        connection.commit();
+      }
+    }
+  }
+
+  private void runGroup(
+      Connection connection, TableConstraints table, List<Check> group, long[] checkIds)
+      throws SQLException {
+    PendingChecks checks = new PendingChecks(connection);
+    Frontier frontier = group.stream().map(Check::frontier).reduce(Frontier.EMPTY, Frontier::union);
+    if (group.get(0).foreignKey() != null) {
+      for (ForeignKey key : table.foreignKeys()) {
+        if (key.name().equals(group.get(0).foreignKey())) {
+          checks.addReferencingRows(table.shape(), key, checkIds, frontier);
+        }
+      }
+      return;
+    }
+    List<Change> keys = checks.readKeys(table.shape(), checkIds);
+    if (table.hasDeferrableIndex()) {
+
+      Evictor evictor = new Evictor(connection, table, frontier);
+      List<Change> duplicates = evictor.findDuplicates(keys);
+      if (!duplicates.isEmpty()) {
+        evictor.evictDuplicates(duplicates);
+        evictor.settleEvictions(true, constraints.getApplied());
+      }
+    }
+    new OrphanChecker(connection, table).checkRows(keys, frontier);
+  }
+}

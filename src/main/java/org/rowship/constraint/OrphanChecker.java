@@ -1,0 +1,139 @@
+package org.rowship.constraint;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.rowship.constraint.Evictor.Version;
+import org.rowship.constraint.TableConstraints.ForeignKey;
+import org.rowship.constraint.ViolationStore.Entry;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.knowledge.Frontier;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.database.Sql;
+import org.rowship.store.ChangeRelation;
+import org.rowship.store.StoredChanges;
+
+/** Logs the rows of one table whose foreign key has no parent. The rows themselves stay. */
+final class OrphanChecker {
+  private final Connection connection;
+  private final TableConstraints table;
+  private final ViolationStore violations;
+  private final PendingChecks checks;
+
+  /**
+   * @param undecided rows whose parent an open transaction is removing
+   */
+  private record Result(List<Change> orphans, List<Change> undecided) {}
+
+  OrphanChecker(Connection connection, TableConstraints table) {
+    this.connection = connection;
+    this.table = table;
+    violations = new ViolationStore(connection, table.shape(), ViolationStore.ORPHAN);
+    checks = new PendingChecks(connection);
+  }
+
+  /** Adds an unreported entry for each orphan among {@code keys}, whose checks are still queued. */
+  void checkRows(List<Change> keys, Frontier frontier) throws SQLException {
+    Result result = findOrphans(keys);
+    if (!result.undecided().isEmpty()) {
+      checks.addRows(result.undecided(), frontier);
+    }
+    logOrphans(result.orphans());
+  }
+
+  /** Any queued change may have overtaken the one that supplies the parent or removes the child. */
+  private void logOrphans(List<Change> orphans) throws SQLException {
+    if (!orphans.isEmpty()) {
+      violations.insertEntries(orphans, checks.readFrontier());
+    }
+  }
+
+  /** Deletes the entries of rows that are no longer orphans, and reports the certain ones. */
+  void settleOrphans(Knowledge applied) throws SQLException {
+    violations.forEachPage(true, page -> settlePage(page, applied));
+    // The first pass can add entries.
+    violations.forEachPage(false, page -> settlePage(page, applied));
+  }
+
+  private void settlePage(List<Entry> page, Knowledge applied) throws SQLException {
+    Result result = findOrphans(page.stream().map(Entry::change).toList());
+    Set<Version> orphans = result.orphans().stream().map(Version::new).collect(Collectors.toSet());
+    Set<RowKey> undecided =
+        result.undecided().stream().map(Change::key).collect(Collectors.toSet());
+    Set<Version> logged =
+        page.stream().map(entry -> new Version(entry.change())).collect(Collectors.toSet());
+    List<Change> cleared = new ArrayList<>();
+    List<Change> certain = new ArrayList<>();
+    for (Entry entry : page) {
+      if (!orphans.contains(new Version(entry.change()))) {
+        cleared.add(entry.change());
+      } else if (entry.needsReport(applied)) {
+        certain.add(entry.change());
+      }
+    }
+    cleared.removeIf(row -> undecided.contains(row.key()));
+    violations.deleteEntries(cleared);
+    violations.markReported(certain);
+    // A local edit of an orphan's other columns is not queued, and leaves it an orphan.
+    logOrphans(
+        result.orphans().stream().filter(row -> !logged.contains(new Version(row))).toList());
+  }
+
+  /**
+   * A local delete of the parent may have checked its references before the child was committed.
+   * Such a parent has an xmax and cannot be locked. The lock is tried only for rows with an xmax.
+   */
+  private Result findOrphans(List<Change> keys) throws SQLException {
+    Result result = new Result(new ArrayList<>(), new ArrayList<>());
+    if (table.foreignKeys().isEmpty()) {
+      return result;
+    }
+    ChangeRelation relation = new ChangeRelation(keys).withKeyColumns(table.shape().keyColumns());
+    Sql.forEachRow(
+        connection,
+        "SELECT %s, %s FROM %s, %s, LATERAL (SELECT *, tableoid FROM %s t WHERE %s OFFSET 0) t WHERE %s"
+            .formatted(
+                StoredChanges.getRowRecord(table.shape()),
+                matchAnyKey(parent -> "NOT EXISTS (" + parent + " OFFSET 0)"),
+                relation.toSql(),
+                table.selectKey(),
+                table.shape().tableName(),
+                table.matchKey(),
+                matchAnyKey(
+                    parent ->
+                        "CASE WHEN EXISTS (%1$s AND p.xmax = '0' OFFSET 0) THEN false ELSE NOT EXISTS (%1$s FOR KEY SHARE SKIP LOCKED) END"
+                            .formatted(parent))),
+        row ->
+            (row.getBoolean(2) ? result.orphans() : result.undecided())
+                .add(StoredChanges.readChange(row)),
+        relation.getParameters());
+    return result;
+  }
+
+  /** Returns whether {@code condition}, given the query for the parent, holds for a foreign key. */
+  private String matchAnyKey(Function<String, String> condition) {
+    List<String> alternatives = new ArrayList<>();
+    for (ForeignKey key : table.foreignKeys()) {
+      String columns =
+          key.references().stream()
+              .map(reference -> "t." + reference.childColumn())
+              .collect(Collectors.joining(", "));
+      String match =
+          key.references().stream()
+              .map(reference -> reference.getComparison("p." + reference.parentColumn()))
+              .collect(Collectors.joining(" AND "));
+      alternatives.add(
+          "(%s AND num_nulls(%s) = 0 AND %s)"
+              .formatted(
+                  key.childCondition(),
+                  columns,
+                  condition.apply("SELECT FROM " + key.parentName() + " p WHERE " + match)));
+    }
+    return String.join(" OR ", alternatives);
+  }
+}

@@ -1,0 +1,220 @@
+package org.rowship.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.rowship.core.change.Change;
+import org.rowship.core.constraint.CollisionRule;
+import org.rowship.core.constraint.FrontierWaits.Decision;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Frontier;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.database.Sql;
+
+/**
+ * Keeps the constraints that span rows in one apply transaction, which runs in the replica role.
+ */
+public final class TransactionChecks {
+  private static final Set<String> COLLISION_STATES = Set.of("23505", "23P01");
+  private static final String SERIALIZATION_FAILURE = "40001";
+
+  private final Constraints constraints;
+  private final Connection connection;
+  private final Constraints.Definitions definitions;
+  private final Knowledge knowledge;
+  private final Frontier frontier;
+  private final Set<Integer> lanes;
+  private final boolean isOrdered;
+  private final Map<Long, TableConstraints> deferredChecks = new HashMap<>();
+  private final Map<Integer, Evictor> evictors = new HashMap<>();
+  private boolean isEvicting;
+  private boolean hasCollided;
+
+  /** Applies a part of a list of changes or rows. */
+  @FunctionalInterface
+  public interface Step<T> {
+    void apply(List<T> items) throws SQLException;
+  }
+
+  TransactionChecks(
+      Constraints constraints,
+      Connection connection,
+      Constraints.Definitions definitions,
+      Knowledge knowledge,
+      Frontier frontier) {
+    this.constraints = constraints;
+    this.connection = connection;
+    this.definitions = definitions;
+    this.knowledge = knowledge;
+    this.frontier = frontier;
+    lanes =
+        definitions.isEmpty()
+            ? Set.of()
+            : knowledge.asMap().keySet().stream()
+                .map(ChangeId::getOfficeId)
+                .collect(Collectors.toSet());
+    isOrdered = !Collections.disjoint(lanes, constraints.getCollidingLanes());
+  }
+
+  /** Returns whether the lane's last batch met a collision, so that this one must be in order. */
+  public boolean isOrdered() {
+    return isOrdered;
+  }
+
+  /** Returns whether each winner must pass {@link #evictCollisions} before it is written. */
+  public boolean isEvicting() {
+    return isEvicting;
+  }
+
+  /**
+   * Applies {@code items} in order, in parts that are as large as collisions allow. The net effect
+   * of a swap collides although its single changes do not. A single item that collides causes
+   * evictions.
+   */
+  public <T> void applyBisecting(List<T> items, Step<T> step) throws SQLException {
+    if (items.isEmpty()) {
+      return;
+    } else if (definitions.isEmpty()) {
+      step.apply(items);
+      return;
+    }
+    Sql.execute(connection, "SAVEPOINT collision");
+    try {
+      step.apply(items);
+      Sql.execute(connection, "RELEASE collision");
+      return;
+    } catch (SQLException e) {
+      if (!isCollision(e)) {
+        throw e;
+      }
+      Sql.execute(connection, "ROLLBACK TO collision; RELEASE collision");
+      hasCollided = true;
+    }
+    if (items.size() == 1) {
+      isEvicting = true;
+      step.apply(items);
+      isEvicting = false;
+    } else {
+      for (List<T> half : Lists.partition(items, (items.size() + 1) / 2)) {
+        applyBisecting(half, step);
+      }
+    }
+  }
+
+  /** Queues the checks for changes that are about to be written. */
+  public void recordWrites(List<Change> changes) throws SQLException {
+    if (definitions.isEmpty()) {
+      return;
+    }
+    PendingChecks checks = new PendingChecks(connection);
+    for (List<Change> group :
+        changes.stream()
+            .collect(Collectors.groupingBy(change -> change.key().tableId()))
+            .values()) {
+      TableConstraints table = definitions.tables().get(group.get(0).key().tableId());
+      if (table == null || table.isEmpty()) {
+        continue;
+      }
+      checks.addRemovedReferences(table, group, frontier);
+      List<Change> rows = group.stream().filter(change -> !change.isDelete()).toList();
+      if (!rows.isEmpty() && table.hasDeferrableIndex()) {
+        deferredChecks.put(checks.addRows(rows, frontier), table);
+      } else if (!rows.isEmpty() && !table.foreignKeys().isEmpty()) {
+        checks.addRows(rows, frontier);
+      }
+    }
+  }
+
+  /**
+   * Evicts the colliders of each winner, or else the winner itself and removes it from the list.
+   *
+   * @param hasRows whether each winner's base is in the table
+   */
+  public void evictCollisions(List<Change> winners, boolean hasRows) throws SQLException {
+    for (Change winner : new ArrayList<>(winners)) {
+      TableConstraints table = getTable(winner);
+      if (!new Evictor(connection, table, frontier).findColliders(winner).isEmpty()) {
+        Evictor evictor = awaitFrontier(table);
+        if (!CollisionRule.tryAdmit(evictor, winner)) {
+          evictor.storeEvicted(winner, hasRows ? winner.base() : ChangeId.NONE);
+          winners.remove(winner);
+        }
+      }
+    }
+  }
+
+  /** Checks the deferrable constraints and reports the evictions. Call it before the commit. */
+  public void finish() throws SQLException {
+    for (Map.Entry<Long, TableConstraints> check : deferredChecks.entrySet()) {
+      TableConstraints table = check.getValue();
+      List<Change> duplicates =
+          new Evictor(connection, table, frontier)
+              .findDuplicates(
+                  new PendingChecks(connection).readKeys(table.shape(), check.getKey()));
+      if (!duplicates.isEmpty()) {
+        awaitFrontier(table).evictDuplicates(duplicates);
+      }
+    }
+    for (Evictor evictor : evictors.values()) {
+      evictor.settleEvictions(false, constraints.getApplied().union(knowledge));
+    }
+  }
+
+  public void recordCommit() {
+    if (!lanes.isEmpty()) {
+      constraints.recordCommit(lanes);
+      if (isOrdered && !hasCollided) {
+        constraints.getCollidingLanes().removeAll(lanes);
+      }
+    }
+  }
+
+  public void recordFailure(Exception failure) {
+    if (failure instanceof SQLException sql && isCollision(sql)) {
+      constraints.getCollidingLanes().addAll(lanes);
+    }
+  }
+
+  /**
+   * Returns the table's evictor, or throws if the collision may exist only because this lane has
+   * overtaken another. The applier then retries each lane alone, in smaller batches.
+   */
+  private Evictor awaitFrontier(TableConstraints table) throws SQLException {
+    Set<Integer> awaitedLanes =
+        new HashSet<>(frontier.getMissingCounts(constraints.getApplied()).keySet());
+    Decision decision = Decision.EVICT;
+    if (!awaitedLanes.isEmpty()) {
+      decision =
+          lanes.size() == 1
+              ? constraints.decideWait(lanes.iterator().next(), frontier)
+              : Decision.WAIT;
+    }
+    if (decision == Decision.WAIT) {
+      throw new SQLException(
+          "a row of %s collides with another, and waits for earlier changes of the offices with IDs %s"
+              .formatted(table.shape().tableName(), awaitedLanes),
+          SERIALIZATION_FAILURE);
+    }
+    Frontier awaited = decision == Decision.EVICT ? Frontier.EMPTY : frontier;
+    return evictors.computeIfAbsent(
+        table.shape().tableId(), id -> new Evictor(connection, table, awaited));
+  }
+
+  private TableConstraints getTable(Change change) {
+    return requireNonNull(definitions.tables().get(change.key().tableId()));
+  }
+
+  private static boolean isCollision(SQLException failure) {
+    return COLLISION_STATES.contains(String.valueOf(failure.getSQLState()));
+  }
+}
