@@ -25,9 +25,14 @@ A child cannot see a drop in the upward direction, since it still hears the pare
 which is the worst moment. From the heal to the first delivered frame took 562, 575 and 579 ms for the three kinds of
 drop (one run, loopback, a shared 32-core machine).
 
+Through the local cluster's proxy at 50 kbit/s and 1 s of one-way delay, a restarted depot connected and shipped 8,000 rows
+in 35 s, without losing the link (one run).
+
 ## Wrong guesses
 
 - The JDK answers an expired client certificate with `certificate_unknown`, not `certificate_expired`. The child now checks
   its own expiry to name the cause.
 - Closing an unfinished attempt through TLS sent a plaintext alert, which the parent logged as a decryption failure. Such
   attempts are closed below TLS.
+- The log throttle belonged to the link manager, so an agent whose session restarted in a loop logged two lines on each
+  restart. It now lasts as long as the process.

@@ -24,3 +24,5 @@ The agent has a 48 MB young generation and the serial collector, whose old gener
 Peak resident memory in a chain of three offices, for 500,000 inserts and then one transaction of 550,000 updates: 223 MB
 at the depot that made them, 243 MB at the hub and 225 MB at the head office. A head office that was rebuilt with
 those rows peaked at 195 MB, of which 76 MB were heap and 35 MB the archive.
+
+The demo with 7 offices at 1,000 edits/s peaked at 204 MiB at a depot and 219 MiB at a hub or the head office.
