@@ -16,13 +16,26 @@ function renderHolders() {
   });
 }
 
+async function createQueueList() {
+  try {
+    const { queues, total_count } = await callApi("token/queues");
+    const rows = queues.map((queue) => [queue.table, createValue(queue.row_key), queue.holder, queue.waiting.join(", ")]);
+    if (rows.length === 0) return [createNote("No office is waiting for a token.")];
+    const table = createTable(["Table", "Key", "Holder", "Waiting, in order"], rows);
+    return rows.length < total_count ? [createNote(`The ${rows.length} longest of ${total_count} queues.`), table] : [table];
+  } catch (error) {
+    return [createNote(`The token manager at the head office did not answer: ${error.message}`)];
+  }
+}
+
 export async function renderTokens(status) {
   const rows = status.offices
     .filter((office) => office.tokens_suspended_by.length)
     .map((office) => [office.name, office.tokens_suspended_by.join(", ")]);
   getElement("token-suspensions").replaceChildren(
     rows.length ? createTable(["Office", "Waits for"], rows) : createNote("No office's tokens are suspended."));
-  await renderHolders();
+  const [queueList] = await Promise.all([createQueueList(), renderHolders()]);
+  getElement("token-queues").replaceChildren(...queueList);
 }
 
 getElement("token-form").onsubmit = getElement("token-table").onchange = (event) => {

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.database.Sql;
@@ -59,9 +61,7 @@ class ConsoleIT {
 
       resolveShipmentConflicts(browser);
 
-      browser.clickElement("nav a", "Tokens");
-      browser.waitForText("#token-holders tr", "{\"id\": 8}head");
-      browser.saveScreenshot(Path.of("target/console-tokens.png"));
+      followTokenRequest(browser);
       assertThat(
               browser.getEventValues(
                   "Runtime.exceptionThrown", "/params/exceptionDetails/exception/description"))
@@ -75,6 +75,27 @@ class ConsoleIT {
       browser.openUrl(url);
       browser.waitForText("#login-message", "used or expired");
     }
+  }
+
+  private static void followTokenRequest(Browser browser) throws Exception {
+    browser.clickElement("nav a", "Tokens");
+    browser.waitForText("#token-holders tr", "{\"id\": 8}head");
+    FutureTask<Boolean> request =
+        new FutureTask<>(
+            () -> {
+              cluster.execute(
+                  "depot-1", "CALL rowship.acquire_token('rate', '{\"id\": 8}', '2 min')");
+              return true;
+            });
+    try (Connection holder = cluster.connect("head")) {
+      holder.setAutoCommit(false);
+      Sql.execute(holder, "SELECT FROM rate WHERE id = 8 FOR UPDATE");
+      new Thread(request).start();
+      browser.waitForText("#token-queues tr", "{\"id\": 8}headdepot-1");
+      browser.saveScreenshot(Path.of("target/console-tokens.png"));
+    }
+    assertThat(request.get()).isTrue();
+    browser.waitForText("#token-holders tr", "{\"id\": 8}depot-1");
   }
 
   private static void resolveShipmentConflicts(Browser browser) throws Exception {
