@@ -162,7 +162,9 @@ CREATE TABLE rowship.office (
   name text NOT NULL,
   parent_id int NOT NULL,
   address text,
-  retired boolean NOT NULL DEFAULT false
+  retired boolean NOT NULL DEFAULT false,
+  -- Whether the office may hand over its edits after it is retired.
+  accepts_late_edits boolean NOT NULL DEFAULT true
 );
 GRANT SELECT ON rowship.office TO PUBLIC;
 

@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rowship.adoption.AdoptionPublisher;
+import org.rowship.adoption.DemotedChanges;
 import org.rowship.apply.Applier;
 import org.rowship.apply.LaneStatus;
 import org.rowship.capture.CaptureMaintenance;
@@ -21,6 +23,7 @@ import org.rowship.config.OfficeDirectory;
 import org.rowship.config.OfficeSettings;
 import org.rowship.constraint.ConstraintMonitor;
 import org.rowship.constraint.Constraints;
+import org.rowship.conflict.ConflictRetention;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.topology.Topology;
 import org.rowship.database.Database;
@@ -35,7 +38,11 @@ import org.rowship.log.LogWriter;
 import org.rowship.log.Marks;
 import org.rowship.log.SegmentLog;
 import org.rowship.log.SegmentStore;
+import org.rowship.membership.ParentFinder;
+import org.rowship.recovery.Halt;
+import org.rowship.recovery.HistoryGuard;
 import org.rowship.routing.Router;
+import org.rowship.routing.Rpc;
 import org.rowship.ship.Confirmations;
 import org.rowship.ship.LocalOffice;
 import org.rowship.ship.PeerStatus;
@@ -51,6 +58,9 @@ final class Engine implements Replication {
   private static final Duration REFRESH_INTERVAL = Duration.ofMillis(200);
   private static final Duration RETENTION_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CAPTURE_MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
+
+  private static final Duration ADOPTION_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CONFLICT_RETENTION_INTERVAL = Duration.ofMinutes(10);
 
   private final int officeId;
   private final Database database;
@@ -71,7 +81,8 @@ final class Engine implements Replication {
     this.tasks = tasks;
     Connection connection = database.connect(tasks);
     long origin = DatabaseClaim.acquire(connection, officeId);
-    topology = new TopologyCache(directory.getNetwork().topology());
+    Halt.checkAbsent(connection);
+    topology = new TopologyCache(officeId, directory.getNetwork().topology());
     topology.refresh(connection);
     LogRetention.deleteAbandonedParts(connection, officeId);
     CatalogCache catalogs = new CatalogCache(connection);
@@ -102,8 +113,9 @@ final class Engine implements Replication {
             marks,
             new StateSender(officeId, database, writer, tasks),
             new StateReceiver(
-                log, applied, applier, () -> topology.get().getParentId(officeId), tasks));
-    peers = new Peers(local, topology, tasks);
+                log, applied, applier, () -> topology.get().getParentId(officeId), tasks),
+            new HistoryGuard(origin, log, database.connect(tasks), this::sealCommitted));
+    peers = new Peers(local, topology, topology::acceptsLateEdits, tasks);
     tasks.start("log-writer", () -> writer.run(database.connect(tasks)));
     tasks.start("startup", () -> start(connection, directory));
   }
@@ -115,6 +127,7 @@ final class Engine implements Replication {
     tasks.start("applier", applier::run);
     tasks.start("constraints", () -> constraintMonitor.run(database.connect(tasks)));
     startMaintenance(connection);
+    startAdoptionAndCleanup();
     links.complete(tasks.register(new LinkManager(getLinkConfig(directory), topology, peers)));
   }
 
@@ -167,6 +180,28 @@ final class Engine implements Replication {
         "capture-maintenance",
         CAPTURE_MAINTENANCE_INTERVAL,
         () -> captureMaintenance.run(captureConnection));
+  }
+
+  private void startAdoptionAndCleanup() throws SQLException {
+    AdoptionPublisher adoption =
+        new AdoptionPublisher(
+            database.connect(tasks), new DemotedChanges(officeId, local.writer()));
+    tasks.startPeriodic(
+        "adoption",
+        ADOPTION_INTERVAL,
+        () -> adoption.publishApprovedRows(local.catalogs().get(), topology.get().getHead().id()));
+    Connection connection = database.connect(tasks);
+    tasks.startPeriodic(
+        "conflict-retention",
+        CONFLICT_RETENTION_INTERVAL,
+        () -> ConflictRetention.deleteResolvedConflicts(connection));
+  }
+
+  void startParentFinder(OfficeDirectory directory, Rpc rpc) {
+    tasks.start(
+        "parent-finder",
+        new ParentFinder(this, getRouter(), rpc, getLinkConfig(directory), topology::setFoundParent)
+            ::run);
   }
 
   private void serveSealRequests(Connection connection) throws SQLException, InterruptedException {

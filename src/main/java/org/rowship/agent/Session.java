@@ -24,6 +24,7 @@ public final class Session {
     this.admin = admin;
     engine = new Engine(directory, tasks);
     rpc = new Rpc(engine.getRouter(), tasks);
+    engine.startParentFinder(directory, rpc);
     engine.setEnrolmentHandler(EnrolmentService.startService(directory, engine, rpc, admin, tasks));
     new VerifyService(getDatabase(), engine, rpc, admin, tasks).start();
   }

@@ -3,16 +3,27 @@ package org.rowship.agent;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
-import org.rowship.database.Sql;
+import org.rowship.membership.OfficeTable;
 
-/** The tree in {@code rowship.office}, or the configured one until that table has rows. */
+/**
+ * The tree in {@code rowship.office}, or the configured one until that table has rows. A parent
+ * that this office has found overrides the stored one until a move of this office arrives.
+ */
 final class TopologyCache implements Supplier<Topology> {
+  private final int officeId;
+  private List<Office> storedOffices;
+  private int foundParentId = Office.NONE;
   private volatile Topology topology;
+  private volatile Set<Integer> lateEditorIds = Set.of();
 
-  TopologyCache(Topology configured) {
+  TopologyCache(int officeId, Topology configured) {
+    this.officeId = officeId;
+    storedOffices = configured.offices();
     topology = configured;
   }
 
@@ -21,20 +32,41 @@ final class TopologyCache implements Supplier<Topology> {
     return topology;
   }
 
-  void refresh(Connection connection) throws SQLException {
-    List<Office> offices =
-        Sql.query(
-            connection,
-            "SELECT id, name, parent_id, address, retired FROM rowship.office ORDER BY id",
-            row ->
-                new Office(
-                    row.getInt(1),
-                    row.getString(2),
-                    row.getInt(3),
-                    row.getString(4),
-                    row.getBoolean(5)));
-    if (!offices.isEmpty() && !offices.equals(topology.offices())) {
-      topology = new Topology(offices);
+  /** Returns whether a retired office may hand over its edits. */
+  boolean acceptsLateEdits(int retiredId) {
+    return lateEditorIds.contains(retiredId);
+  }
+
+  synchronized void setFoundParent(int parentId) {
+    foundParentId = parentId;
+    updateTopology();
+  }
+
+  synchronized void refresh(Connection connection) throws SQLException {
+    List<Office> offices = OfficeTable.readOffices(connection);
+    if (!offices.isEmpty() && !offices.equals(storedOffices)) {
+      if (new Topology(offices).getParentId(officeId)
+          != new Topology(storedOffices).getParentId(officeId)) {
+        foundParentId = Office.NONE;
+      }
+      storedOffices = offices;
+      updateTopology();
     }
+    if (offices.stream().anyMatch(Office::retired)) {
+      lateEditorIds = OfficeTable.readLateEditorIds(connection);
+    }
+  }
+
+  private void updateTopology() {
+    topology =
+        MembershipRules.repairTree(
+            new Topology(
+                storedOffices.stream()
+                    .map(
+                        office ->
+                            office.id() == officeId && foundParentId != Office.NONE
+                                ? office.withParent(foundParentId)
+                                : office)
+                    .toList()));
   }
 }

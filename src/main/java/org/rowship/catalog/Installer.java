@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.rowship.adoption.RowStaging;
 import org.rowship.capture.ReplicationSlot;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
@@ -13,6 +14,7 @@ import org.rowship.database.Database;
 import org.rowship.database.Sql;
 import org.rowship.database.SqlTemplate;
 import org.rowship.log.KnowledgeStore;
+import org.rowship.transfer.FirstCopyGuard;
 
 /**
  * Creates the schema {@code rowship} in an office's database. A failed installation leaves only
@@ -32,6 +34,7 @@ public final class Installer {
           "status.sql",
           "token_guard.sql",
           "token_request.sql",
+          "membership.sql",
           "table_check.sql");
   private static final List<String> INTERNAL_TABLES =
       List.of("rowship.office", "rowship.resolution");
@@ -102,19 +105,33 @@ public final class Installer {
    */
   public static Database join(Database database, int officeId, List<TableConfig> tables)
       throws SQLException {
+    return join(database, officeId, tables, false);
+  }
+
+  /**
+   * With {@code adoptsRows}, the rows in the tables are set aside for adoption instead of refused.
+   */
+  public static Database join(
+      Database database, int officeId, List<TableConfig> tables, boolean adoptsRows)
+      throws SQLException {
     return install(
         database,
         officeId,
         tables,
         (connection, seed) -> {
+          if (adoptsRows) {
+            RowStaging.moveAllRows(connection);
+          }
           for (Table table : CatalogReader.readCatalog(connection).getTables()) {
             if (Sql.queryOne(
                 connection,
                 "SELECT EXISTS (TABLE " + table.name() + ")",
                 row -> row.getBoolean(1))) {
-              throw new IllegalArgumentException("table " + table.name() + " is not empty");
+              throw new IllegalArgumentException(
+                  "table " + table.name() + " is not empty; pass --adopt to keep its rows");
             }
           }
+          FirstCopyGuard.installPolicies(connection);
         });
   }
 

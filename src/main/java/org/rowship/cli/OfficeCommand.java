@@ -9,5 +9,9 @@ import picocli.CommandLine.Command;
     footer = "  rowship office move depot-1 --parent hub-2",
     subcommands = {
       InviteCommand.class,
+      MoveCommand.class,
+      RetireCommand.class,
+      AdoptCommand.class,
+      RecoverCommand.class,
     })
 final class OfficeCommand {}

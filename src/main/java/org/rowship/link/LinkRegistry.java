@@ -23,6 +23,7 @@ final class LinkRegistry {
   private final Supplier<Topology> topology;
   private final LinkAcceptor acceptor;
   private final Set<Connection> connections = new HashSet<>();
+  private final Set<Connection> retiredLinks = new HashSet<>();
   private final Map<Integer, Connection> linksByPeerId = new HashMap<>();
   private final Map<Integer, String> lastErrors = new ConcurrentHashMap<>();
 
@@ -61,7 +62,10 @@ final class LinkRegistry {
     connections.add(connection);
   }
 
-  /** Closes {@code connection} and returns false unless its peer is the parent or a child. */
+  /**
+   * Closes {@code connection} and returns false unless its peer is the parent, a child, or a
+   * retired office that may hand over its edits.
+   */
   boolean checkAdmission(Connection connection) {
     Topology current = topology.get();
     int childId = connection.isDialed() ? officeId : connection.getPeerId();
@@ -71,6 +75,10 @@ final class LinkRegistry {
     if (child == null || parent == null) {
       connection.closeNow(
           "office " + (child == null ? childId : parentId) + " is not a member of the network");
+    } else if (child.retired() && !parent.retired() && acceptor.acceptsLateEdits(childId)) {
+      if (!connection.isDialed() && connection.isOpen() && !retiredLinks.contains(connection)) {
+        connection.closeNow(child.name() + " is retired");
+      }
     } else if (child.retired() || parent.retired()) {
       connection.closeNow((child.retired() ? child : parent).name() + " is retired");
     } else if (child.parentId() != parentId) {
@@ -92,6 +100,11 @@ final class LinkRegistry {
     }
     lastErrors.remove(peerId);
     STATE_LOG.logMessage("Link to " + topology.get().getName(peerId) + " is up");
+    Office peer = topology.get().findOffice(peerId);
+    if (peer != null && peer.retired()) {
+      retiredLinks.add(connection);
+      return acceptor.onOpenRetired(connection);
+    }
     return acceptor.onOpen(connection);
   }
 
@@ -106,6 +119,7 @@ final class LinkRegistry {
 
   void removeConnection(Connection connection, String reason) {
     connections.remove(connection);
+    retiredLinks.remove(connection);
     int peerId = connection.getPeerId();
     if (linksByPeerId.remove(peerId, connection)) {
       lastErrors.put(peerId, reason);

@@ -2,6 +2,7 @@ package org.rowship.log;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,12 +13,10 @@ import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.database.Sql;
 
-/** Stores the marks and deletes the segments that the applier and every peer have. */
+/**
+ * Stores the marks, and deletes the applied segments that every peer has or that exceed the budget.
+ */
 public final class LogRetention {
-  /**
-   * Recent segments stay, so that a peer that is restored or moved can often be served by replay.
-   */
-  private static final long RECENT_BYTES = 64 << 20;
 
   private static final long MIN_DELETE_BYTES = 4 << 20;
   private static final long MAX_DELETE_BYTES = 32 << 20;
@@ -28,6 +27,8 @@ public final class LogRetention {
         deleted_parts AS (DELETE FROM rowship.part WHERE parcel_id = ANY (ARRAY(SELECT parcel_id FROM deleted WHERE parcel_id IS NOT NULL)))
       SELECT encoded FROM deleted
       """;
+
+  private record Budget(long recentBytes, long maxBytes) {}
 
   private final int officeId;
   private final SegmentLog log;
@@ -59,24 +60,43 @@ public final class LogRetention {
     Map<Integer, Mark> storedMarks = marks.store(connection);
     Map<Integer, LanePosition> laneEnds = log.getLaneEnds();
     long logEnd = laneEnds.values().stream().mapToLong(LanePosition::position).max().orElse(0);
+    Budget budget =
+        Sql.queryOne(
+            connection,
+            "SELECT recent_log_bytes, max_log_bytes FROM rowship.retention",
+            row -> new Budget(row.getLong(1), row.getLong(2)));
     for (Map.Entry<Integer, LanePosition> laneEnd : laneEnds.entrySet()) {
       int lane = laneEnd.getKey();
       // A lane's last entry stays, because it carries the lane's totals.
-      long limit = Math.min(logEnd - RECENT_BYTES, laneEnd.getValue().position() - 1);
-      limit =
+      long limit =
           Math.min(
-              limit, storedMarks.getOrDefault(officeId, Mark.START).getPosition(lane).position());
-      for (int neighborId : neighborIds) {
-        limit =
-            Math.min(
-                limit,
-                storedMarks.getOrDefault(neighborId, Mark.START).getPosition(lane).position());
-      }
-      deleteEntries(connection, lane, limit);
+              laneEnd.getValue().position() - 1,
+              storedMarks.getOrDefault(officeId, Mark.START).getPosition(lane).position());
+      List<Long> peerPositions =
+          neighborIds.stream()
+              .map(id -> storedMarks.getOrDefault(id, Mark.START).getPosition(lane).position())
+              .toList();
+      deleteEntries(
+          connection, lane, Math.min(limit, getPeerLimit(lane, peerPositions, logEnd, budget)));
     }
     KnowledgeStore.APPLIED.compact(connection);
     KnowledgeStore.FLOOR.compact(connection);
     connection.commit();
+  }
+
+  /**
+   * A segment of this office stays until some peer has it, because a retired office can hand over
+   * only segments.
+   */
+  private long getPeerLimit(int lane, List<Long> peerPositions, long logEnd, Budget budget) {
+    if (peerPositions.isEmpty()) {
+      return logEnd - budget.recentBytes();
+    }
+    long overBudget =
+        Math.min(
+            logEnd - budget.maxBytes(), lane == officeId ? Collections.max(peerPositions) : logEnd);
+    return Math.min(
+        logEnd - budget.recentBytes(), Math.max(Collections.min(peerPositions), overBudget));
   }
 
   private void deleteEntries(Connection connection, int lane, long limit) throws SQLException {

@@ -5,6 +5,7 @@ import org.rowship.log.AppliedKnowledge;
 import org.rowship.log.LogWriter;
 import org.rowship.log.Marks;
 import org.rowship.log.SegmentLog;
+import org.rowship.recovery.HistoryGuard;
 import org.rowship.transfer.StateReceiver;
 import org.rowship.transfer.StateSender;
 
@@ -17,4 +18,5 @@ public record LocalOffice(
     AppliedKnowledge applied,
     Marks marks,
     StateSender stateSender,
-    StateReceiver stateReceiver) {}
+    StateReceiver stateReceiver,
+    HistoryGuard historyGuard) {}

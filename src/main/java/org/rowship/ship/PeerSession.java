@@ -124,14 +124,15 @@ final class PeerSession implements LinkListener {
     }
   }
 
-  private void exchangeMessages() throws SQLException, InterruptedException {
+  private void exchangeMessages() throws SQLException, InterruptedException, ExecutionException {
     Message.Hello hello =
         new Message.Hello(
             local.origin(),
             local.applied().hasRows(),
             local.catalogs().get().observesEachChange(),
             local.log().getLogged(),
-            local.log().getStore().readPartCounts(ChangeId.getOfficeId(local.origin())));
+            local.log().getStore().readPartCounts(ChangeId.getOfficeId(local.origin())),
+            local.historyGuard().readHistory(link.getPeerId()));
     frames.write(hello);
     frames.flush();
     Receiver receiver = new Receiver(local, link.getPeerId(), hello.partCounts());
@@ -157,7 +158,8 @@ final class PeerSession implements LinkListener {
     }
   }
 
-  private void handleFrame(byte[] frame, Receiver receiver) {
+  private void handleFrame(byte[] frame, Receiver receiver)
+      throws SQLException, InterruptedException, ExecutionException {
     List<Message> messages = MessageCodec.decodeFrame(frame);
     peer.lastContact = Instant.now();
     peer.receivedBytes.add(frame.length);
@@ -185,7 +187,8 @@ final class PeerSession implements LinkListener {
             });
   }
 
-  private Shipper startShipper(Message.Hello hello) {
+  private Shipper startShipper(Message.Hello hello)
+      throws SQLException, InterruptedException, ExecutionException {
     if (ChangeId.getOfficeId(hello.origin()) != link.getPeerId()) {
       throw new LinkException(
           "the certificate is for office "
@@ -193,6 +196,7 @@ final class PeerSession implements LinkListener {
               + ", but the database belongs to office "
               + ChangeId.getOfficeId(hello.origin()));
     }
+    local.historyGuard().checkHello(link.getPeerId(), hello, local.marks().get(link.getPeerId()));
     Mark resumePoint = local.marks().get(link.getPeerId()).getResumePoint(hello.logged());
     local.marks().set(link.getPeerId(), resumePoint);
     Shipper started = new Shipper(local.log(), frames, peer, resumePoint, hello.partCounts());
@@ -241,10 +245,13 @@ final class PeerSession implements LinkListener {
   }
 
   private void recordHasRows(boolean hasRows, Shipper shipper) {
-    peerHasRows = hasRows;
-    if (hasRows && peer.firstKnowledge == null) {
-      peer.firstKnowledge = shipper.getMark().knowledge();
+    if (hasRows && !peerHasRows) {
+      // A peer that was restored meanwhile can no longer deliver all that it first stated.
+      Knowledge stated = shipper.getMark().knowledge();
+      Knowledge first = peer.firstKnowledge;
+      peer.firstKnowledge = first == null ? stated : first.subtract(first.subtract(stated));
     }
+    peerHasRows = hasRows;
   }
 
   private void report(Shipper shipper, ProgressReporter reporter) {

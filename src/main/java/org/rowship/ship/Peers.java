@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.knowledge.ChangeId;
@@ -22,6 +23,7 @@ import org.rowship.database.Sql;
 import org.rowship.link.Link;
 import org.rowship.link.LinkAcceptor;
 import org.rowship.link.LinkListener;
+import org.rowship.membership.LateEditSession;
 import org.rowship.routing.TreeRouter;
 import org.rowship.task.TaskGroup;
 
@@ -30,11 +32,17 @@ public final class Peers implements LinkAcceptor {
   private final int officeId;
   private final LocalOffice local;
   private final Supplier<Topology> topology;
+  private final IntPredicate acceptsLateEdits;
   private final TaskGroup tasks;
   private final TreeRouter router;
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
 
-  public Peers(LocalOffice local, Supplier<Topology> topology, TaskGroup tasks) {
+  public Peers(
+      LocalOffice local,
+      Supplier<Topology> topology,
+      IntPredicate acceptsLateEdits,
+      TaskGroup tasks) {
+    this.acceptsLateEdits = acceptsLateEdits;
     officeId = ChangeId.getOfficeId(local.origin());
     this.local = local;
     this.topology = topology;
@@ -57,6 +65,18 @@ public final class Peers implements LinkAcceptor {
             local, link, peer, () -> topology.get().getParentId(peerId) == officeId, router::route);
     peer.session = session;
     tasks.start("peer-" + peerId, () -> session.run(previous.getAndSet(null)));
+    return session;
+  }
+
+  @Override
+  public boolean acceptsLateEdits(int retiredId) {
+    return acceptsLateEdits.test(retiredId);
+  }
+
+  @Override
+  public LinkListener onOpenRetired(Link link) {
+    LateEditSession session = new LateEditSession(local, link, topology);
+    tasks.start("late-edits-" + link.getPeerId(), session::run);
     return session;
   }
 

@@ -7,12 +7,14 @@ import com.google.common.primitives.Longs;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.stream.Collectors;
 import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowImage;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Knowledge;
 
 /**
  * Reads a stored row, tombstone or loser as a {@link Change}. Each is selected as one binary record
@@ -43,6 +45,21 @@ public final class StoredChanges {
             getSideRecord("e.shape_id", "e.row_values"),
             IS_EVICTION,
             getSideRecord(String.valueOf(shape.id()), "NULL::bytea"));
+  }
+
+  /** Returns the condition that {@code known} lacks the change ID in two columns. */
+  public static String getUnknownCondition(Knowledge known, String origin, String counter) {
+    if (known.isEmpty()) {
+      return "true";
+    }
+    String values =
+        known.asMap().entrySet().stream()
+            .map(
+                entry ->
+                    "(" + entry.getKey() + "::int8, '" + entry.getValue() + "'::int8multirange)")
+            .collect(Collectors.joining(", "));
+    return "NOT EXISTS (SELECT FROM (VALUES %s) k (origin, counters) WHERE k.origin = %s AND k.counters @> %s)"
+        .formatted(values, origin, counter);
   }
 
   /** Decodes the first column of {@code row}. */

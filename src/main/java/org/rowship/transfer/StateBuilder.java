@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.rowship.catalog.CatalogReader;
 import org.rowship.catalog.Shape;
 import org.rowship.catalog.Table;
@@ -76,7 +75,7 @@ final class StateBuilder {
             + " FROM "
             + shape.tableName()
             + " t WHERE "
-            + getUnknownCondition("t._origin", "t._origin_counter")
+            + StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter")
             + isNotForked.formatted(shape.getKeyImage("t")));
     writeQuery(
         StateRole.HEAD,
@@ -85,22 +84,8 @@ final class StateBuilder {
             + " FROM rowship.tombstone t WHERE t.placeholder_counter IS NULL AND t.table_id = "
             + shape.tableId()
             + " AND "
-            + getUnknownCondition("t.origin", "t.counter")
+            + StoredChanges.getUnknownCondition(since, "t.origin", "t.counter")
             + isNotForked.formatted("t.key"));
-  }
-
-  private String getUnknownCondition(String origin, String counter) {
-    if (since.isEmpty()) {
-      return "true";
-    }
-    String values =
-        since.asMap().entrySet().stream()
-            .map(
-                entry ->
-                    "(" + entry.getKey() + "::int8, '" + entry.getValue() + "'::int8multirange)")
-            .collect(Collectors.joining(", "));
-    return "NOT EXISTS (SELECT FROM (VALUES %s) k (origin, counters) WHERE k.origin = %s AND k.counters @> %s)"
-        .formatted(values, origin, counter);
   }
 
   /** Returns whether there were any. */

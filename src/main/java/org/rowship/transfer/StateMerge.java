@@ -68,6 +68,9 @@ final class StateMerge implements ApplyJob {
   @Override
   public void apply(ApplyTransaction transaction) throws SQLException {
     Connection connection = transaction.getConnection();
+    if (isFirstCopy) {
+      FirstCopyGuard.removePolicies(connection);
+    }
     List<Change> chunk = new ArrayList<>();
     long chunkBytes = 0;
     long rowCount = 0;

@@ -66,6 +66,8 @@ class RebuildIT {
       cluster.cutLink("depot-1");
       assertThatThrownBy(() -> cluster.execute("depot-1", "INSERT INTO item VALUES (5, 'early')"))
           .hasMessageContaining("first copy");
+      assertThatThrownBy(() -> cluster.execute("depot-1", "SELECT count(*) FROM item"))
+          .hasMessageContaining("first copy");
       cluster.kill("hub-1", ProcessKind.BOTH);
       cluster.start("hub-1", ProcessKind.BOTH);
       cluster.healLink("depot-1");
@@ -80,6 +82,11 @@ class RebuildIT {
       traffic.assertDelivered();
     }
     cluster.waitUntilValue("hub-1", "SELECT count(*) FROM rowship.outgoing_state", 0);
+    assertThat(
+            cluster.queryLong(
+                "depot-1",
+                "SELECT count(*) FROM pg_class WHERE relname = 'item' AND (relrowsecurity OR relforcerowsecurity)"))
+        .isZero();
   }
 
   private static void waitForMoreParts() throws Exception {

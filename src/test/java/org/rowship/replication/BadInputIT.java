@@ -51,8 +51,7 @@ class BadInputIT {
       Fixtures.createCluster("head: {id: 1}\ndepot: {id: 2, parent: head}", "");
 
   private static final long ORIGIN = (2L << 48) + 1;
-  private static final Message HELLO =
-      new Message.Hello(ORIGIN, true, false, Knowledge.EMPTY, Map.of());
+
   private static final Message VALID_SEGMENT =
       new Message.SegmentData(Segment.ofChanges(ORIGIN, CounterSet.of(1), List.of()));
 
@@ -82,20 +81,21 @@ class BadInputIT {
   @Test
   void invalidFramesCloseTheLinkAndChangeNothing() throws Exception {
     cluster.kill("depot", ProcessKind.AGENT);
-    byte[] wrongVersion = encode(HELLO, VALID_SEGMENT);
+    Message hello = createHello();
+    byte[] wrongVersion = encode(hello, VALID_SEGMENT);
     wrongVersion[1] = 99;
     assertThat(sendFrames(wrongVersion))
         .contains("protocol version 99, expected " + Message.PROTOCOL_VERSION);
-    byte[] twoSegments = encode(HELLO, VALID_SEGMENT, VALID_SEGMENT);
+    byte[] twoSegments = encode(hello, VALID_SEGMENT, VALID_SEGMENT);
     assertThat(sendFrames(Arrays.copyOf(twoSegments, twoSegments.length - 1)))
         .contains("expected 1 bytes");
     assertThat(sendFrames(encode(VALID_SEGMENT))).contains("expected exactly one hello");
     Segment corrupt = new Segment(ORIGIN, CounterSet.of(2), 1, 50, new byte[] {50, 1, 2, 3}, null);
-    assertThat(sendFrames(encode(HELLO, VALID_SEGMENT, new Message.SegmentData(corrupt))))
+    assertThat(sendFrames(encode(hello, VALID_SEGMENT, new Message.SegmentData(corrupt))))
         .contains("a block");
-    assertThat(sendFrames(encode(HELLO, VALID_SEGMENT, new Message.Part(1, 5, new byte[1]))))
+    assertThat(sendFrames(encode(hello, VALID_SEGMENT, new Message.Part(1, 5, new byte[1]))))
         .contains("has 0 parts");
-    assertThat(sendFrames(encode(HELLO, VALID_SEGMENT, new Message.Acknowledgement(1000))))
+    assertThat(sendFrames(encode(hello, VALID_SEGMENT, new Message.Acknowledgement(1000))))
         .contains("acknowledged 1000 frames");
 
     cluster.start("depot", ProcessKind.AGENT);
@@ -133,6 +133,7 @@ class BadInputIT {
   /** The frame is well-formed, so it is logged. It blocks its own lane and nothing else. */
   @Test
   void rowThatDoesNotFitItsShapeBlocksOnlyItsLane() throws Exception {
+Message hello = createHello();
     cluster.kill("depot", ProcessKind.AGENT);
     Shape shape;
     try (Connection connection =
@@ -149,7 +150,7 @@ class BadInputIT {
             new Stamp(id, 1, 0, 0, 0),
             ChangeId.NONE);
     Segment segment = Segment.ofChanges(id.origin(), CounterSet.of(1), List.of(change));
-    sendFrames(encode(HELLO, new Message.SegmentData(segment)), encode(HELLO));
+    sendFrames(encode(hello, new Message.SegmentData(segment)), encode(hello));
     Waits.waitUntilAsserted(
         () ->
             assertThat(cluster.readAgentLog("head"))
@@ -159,7 +160,10 @@ class BadInputIT {
     Fixtures.waitUntilAppliedInOrder(cluster, "head", 3);
   }
 
-  private static byte[] encode(Message... messages) {
+  /** Any other origin would be a second copy of the depot, and halt the first. */
+private static Message createHello() throws Exception { return new Message.Hello(cluster.queryLong("depot", "SELECT rowship.get_origin()"), true, false, Knowledge.EMPTY, Map.of()); }
+
+private static byte[] encode(Message... messages) {
     Encoder frame = new Encoder();
     Arrays.stream(messages).forEach(message -> MessageCodec.encode(message, frame));
     return frame.toByteArray();

@@ -25,6 +25,19 @@ public record Change(
     return new Change(key, shapeId, values, stamp, newBase);
   }
 
+  /**
+   * Returns the same row as a change of {@code origin} without a base, which ranks below every
+   * edit.
+   */
+  public Change demote(long origin, int tokenHolder) {
+    return new Change(
+        key,
+        shapeId,
+        values,
+        new Stamp(new ChangeId(origin, id().counter()), 0, stamp.editedAtMicros(), tokenHolder, 0),
+        ChangeId.NONE);
+  }
+
   public boolean isDelete() {
     return values == null;
   }

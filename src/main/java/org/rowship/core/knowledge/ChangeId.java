@@ -10,7 +10,7 @@ public record ChangeId(long origin, long counter) implements Comparable<ChangeId
   /** The base of the first insert of a key. */
   public static final ChangeId NONE = new ChangeId(0, 0);
 
-  private static final int INCARNATION_BITS = 48;
+  public static final int INCARNATION_BITS = 48;
 
   public static int getOfficeId(long origin) {
     return (int) (origin >>> INCARNATION_BITS);

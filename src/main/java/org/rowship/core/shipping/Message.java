@@ -26,8 +26,19 @@ public sealed interface Message {
       boolean hasRows,
       boolean observesEachChange,
       Knowledge logged,
-      Map<Long, Integer> partCounts)
-      implements Message {}
+      Map<Long, Integer> partCounts,
+      History history)
+      implements Message {
+    /** Creates a hello to a peer of whose past the sender states nothing. */
+    public Hello(
+        long origin,
+        boolean hasRows,
+        boolean observesEachChange,
+        Knowledge logged,
+        Map<Long, Integer> partCounts) {
+      this(origin, hasRows, observesEachChange, logged, partCounts, History.EMPTY);
+    }
+  }
 
   /** The sender has durably handled the first {@code frameCount} frames. */
   record Acknowledgement(long frameCount) implements Message {}

@@ -122,6 +122,7 @@ public final class MessageCodec {
     hello
         .partCounts()
         .forEach((parcelId, count) -> output.writeUnsigned(parcelId).writeUnsigned(count));
+    hello.history().encode(output);
   }
 
   private static Hello decodeHello(Decoder input) {
@@ -138,7 +139,8 @@ public final class MessageCodec {
     for (int count = input.readCount("a parcel count"); count > 0; count--) {
       partCounts.put(input.readUnsigned(), input.readInt("a part count", Integer.MAX_VALUE));
     }
-    return new Hello(origin, hasRows, observesEachChange, logged, partCounts);
+    return new Hello(
+        origin, hasRows, observesEachChange, logged, partCounts, History.decode(input));
   }
 
   private static SegmentData decodeSegment(Decoder input) {

@@ -14,6 +14,10 @@ public record Office(int id, String name, int parentId, @Nullable String address
   private static final Pattern NAME =
       Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N}_.-]{0,62}");
 
+  public Office withParent(int newParentId) {
+    return new Office(id, name, newParentId, address, retired);
+  }
+
   public static void checkName(String name) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(

@@ -1,0 +1,109 @@
+package org.rowship.adoption;
+
+import java.security.SecureRandom;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.catalog.CatalogReader;
+import org.rowship.catalog.Shape;
+import org.rowship.catalog.Table;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.database.Sql;
+import org.rowship.store.StoredChanges;
+
+/** Sets an office's rows aside in {@code rowship.adopted_row}, inside the caller's transaction. */
+public final class RowStaging {
+  private static final String INSERT =
+      "INSERT INTO rowship.adopted_row (origin, edited_at, token_holder, table_id, shape_id, key, row_values) SELECT ";
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private RowStaging() {}
+
+  /** Moves all rows of the replicated tables. */
+  public static void moveAllRows(Connection connection) throws SQLException {
+    long origin = createOrigin(connection);
+    for (Table table : readTables(connection)) {
+      copyRows(connection, origin, table.shape(), "true");
+    }
+    deleteRows(connection);
+  }
+
+  /**
+   * Copies the rows and tombstones that this office wrote, except {@code delivered}. Returns their
+   * count.
+   */
+  public static long copyUndeliveredRows(Connection connection, Knowledge delivered)
+      throws SQLException {
+    long origin = createOrigin(connection);
+    int officeId = ChangeId.getOfficeId(origin);
+    Knowledge own = delivered.filterOffice(officeId);
+    long rowCount = 0;
+    for (Table table : readTables(connection)) {
+      rowCount +=
+          copyRows(
+              connection,
+              origin,
+              table.shape(),
+              "t._origin >> 48 = "
+                  + officeId
+                  + " AND "
+                  + StoredChanges.getUnknownCondition(own, "t._origin", "t._origin_counter"));
+      rowCount +=
+          Sql.update(
+              connection,
+              INSERT
+                  + "?, edited_at, token_holder, table_id, ?, key, NULL FROM rowship.tombstone t WHERE table_id = ? AND placeholder_counter IS NULL AND origin >> 48 = ? AND "
+                  + StoredChanges.getUnknownCondition(own, "t.origin", "t.counter"),
+              origin,
+              table.shape().id(),
+              table.id(),
+              officeId);
+    }
+    return rowCount;
+  }
+
+  /** Blocks the applications until the transaction ends. */
+  public static void lockTables(Connection connection) throws SQLException {
+    for (Table table : readTables(connection)) {
+      Sql.execute(connection, "LOCK TABLE " + table.name());
+    }
+  }
+
+  /** Empties the replicated tables without capture, cascades or foreign key checks. */
+  public static void deleteRows(Connection connection) throws SQLException {
+    Sql.execute(connection, "SET LOCAL session_replication_role = replica");
+    for (Table table : readTables(connection)) {
+      Sql.execute(connection, "DELETE FROM " + table.name());
+    }
+  }
+
+  private static int copyRows(Connection connection, long origin, Shape shape, String condition)
+      throws SQLException {
+    return Sql.update(
+        connection,
+        INSERT
+            + "?, t._edited_at, t._token_holder, ?, ?, %s, %s FROM %s t WHERE %s"
+                .formatted(
+                    shape.getKeyImage("t"),
+                    shape.getValuesImage("t"),
+                    shape.tableName(),
+                    condition),
+        origin,
+        shape.tableId(),
+        shape.id());
+  }
+
+  /** Adopted rows get an origin of their own, which no trigger uses. */
+  private static long createOrigin(Connection connection) throws SQLException {
+    long origin = Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
+    return origin ^ RANDOM.nextLong(1, 1L << ChangeId.INCARNATION_BITS);
+  }
+
+  private static List<Table> readTables(Connection connection) throws SQLException {
+    return CatalogReader.readCatalog(connection).getTables().stream()
+        .filter(table -> !table.isInternal())
+        .toList();
+  }
+}

@@ -1,0 +1,30 @@
+package org.rowship.conflict;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.rowship.database.Sql;
+
+/**
+ * Deletes conflicts some time after they were resolved. The resolution stays, so a conflict that a
+ * state transfer brings back is still resolved, and is deleted again.
+ */
+public final class ConflictRetention {
+  /**
+   * A head stays if a constraint evicted it, because it can return to the table, or if its row is
+   * protected, because a state transfer relies on a winner's version being the row's highest.
+   */
+  private static final String DELETE =
+      """
+      DELETE FROM rowship.conflict_entry WHERE ctid = ANY (ARRAY(
+        SELECT e.ctid FROM rowship.conflict_entry e JOIN rowship.resolution r USING (conflict_id)
+        WHERE r.resolved_at < now() - (SELECT resolved_conflict_age FROM rowship.retention)
+          AND (NOT e.is_head OR (e.is_reported AND e.kind = 'concurrent_edit' AND e.token_holder = 0))
+        LIMIT 100000 FOR UPDATE OF e SKIP LOCKED))
+      """;
+
+  private ConflictRetention() {}
+
+  public static void deleteResolvedConflicts(Connection connection) throws SQLException {
+    Sql.update(connection, DELETE);
+  }
+}

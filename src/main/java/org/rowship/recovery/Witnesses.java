@@ -1,0 +1,87 @@
+package org.rowship.recovery;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.rowship.core.change.Change;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.History.Witness;
+import org.rowship.log.LaneCursor;
+import org.rowship.log.LogEntry;
+import org.rowship.log.ParcelReader;
+import org.rowship.log.SegmentLog;
+import org.rowship.log.SegmentStore;
+
+/** Takes witnesses from a neighbor's segments, and checks a neighbor's against this office's. */
+final class Witnesses {
+  private Witnesses() {}
+
+  /** Chooses a high counter, since a low one can have been drawn before the histories diverged. */
+  static Witness createWitness(SegmentStore store, Segment segment) throws SQLException {
+    List<Change> changes =
+        segment.parcel() == null
+            ? segment.decodeBlock()
+            : new ParcelReader(store, segment.parcel()).readBlock();
+    return changes.stream()
+        .max(Comparator.comparing(Change::id))
+        .map(change -> new Witness(change.id(), change.stamp().editedAtMicros()))
+        .orElseGet(
+            () ->
+                new Witness(
+                    new ChangeId(segment.origin(), segment.counters().getMax()),
+                    Witness.CLOSED_GAP));
+  }
+
+  /**
+   * Returns whether the log has another change under the ID of a witness. What {@code mark} covers
+   * was shipped from this history or checked before, so only the entries beyond it are read.
+   */
+  static boolean isContradicted(SegmentLog log, int lane, Mark mark, List<Witness> witnesses)
+      throws SQLException {
+    List<Witness> unchecked = new ArrayList<>(witnesses);
+    unchecked.removeIf(
+        witness ->
+            mark.knowledge().contains(witness.id())
+                || !log.getLogged().contains(witness.id())
+                || log.getFloor().contains(witness.id()));
+    LaneCursor cursor = new LaneCursor(log, lane, mark.getPosition(lane));
+    for (LogEntry entry;
+        !unchecked.isEmpty() && (entry = cursor.peek()) != null;
+        cursor.advance()) {
+      Segment segment = entry.segment();
+      for (Witness witness : List.copyOf(unchecked)) {
+        if (segment.origin() == witness.id().origin()
+            && segment.counters().contains(witness.id().counter())) {
+          if (findEditTime(log.getStore(), segment, witness.id()) != witness.editedAtMicros()) {
+            return true;
+          }
+          unchecked.remove(witness);
+        }
+      }
+    }
+    return false;
+  }
+
+  private static long findEditTime(SegmentStore store, Segment segment, ChangeId id)
+      throws SQLException {
+    long editTime = findEditTime(segment.decodeBlock(), id);
+    if (segment.parcel() != null) {
+      ParcelReader reader = new ParcelReader(store, segment.parcel());
+      while (editTime == Witness.CLOSED_GAP && reader.hasNextBlock()) {
+        editTime = findEditTime(reader.readBlock(), id);
+      }
+    }
+    return editTime;
+  }
+
+  private static long findEditTime(List<Change> changes, ChangeId id) {
+    return changes.stream()
+        .filter(change -> change.id().equals(id))
+        .mapToLong(change -> change.stamp().editedAtMicros())
+        .findFirst()
+        .orElse(Witness.CLOSED_GAP);
+  }
+}
