@@ -16,6 +16,8 @@ public final class HaltRecovery {
           "resolution",
           "tombstone",
           "missing_base",
+          "violation",
+          "pending_check",
           "conflict_entry",
           "segment",
           "part",

@@ -133,7 +133,7 @@ class BadInputIT {
   /** The frame is well-formed, so it is logged. It blocks its own lane and nothing else. */
   @Test
   void rowThatDoesNotFitItsShapeBlocksOnlyItsLane() throws Exception {
-Message hello = createHello();
+    Message hello = createHello();
     cluster.kill("depot", ProcessKind.AGENT);
     Shape shape;
     try (Connection connection =
@@ -161,9 +161,16 @@ Message hello = createHello();
   }
 
   /** Any other origin would be a second copy of the depot, and halt the first. */
-private static Message createHello() throws Exception { return new Message.Hello(cluster.queryLong("depot", "SELECT rowship.get_origin()"), true, false, Knowledge.EMPTY, Map.of()); }
+  private static Message createHello() throws Exception {
+    return new Message.Hello(
+        cluster.queryLong("depot", "SELECT rowship.get_origin()"),
+        true,
+        false,
+        Knowledge.EMPTY,
+        Map.of());
+  }
 
-private static byte[] encode(Message... messages) {
+  private static byte[] encode(Message... messages) {
     Encoder frame = new Encoder();
     Arrays.stream(messages).forEach(message -> MessageCodec.encode(message, frame));
     return frame.toByteArray();
