@@ -75,9 +75,6 @@ BEGIN
     RETURN;
   ELSIF EXISTS (TABLE rowship.migration_column) THEN
     PERFORM rowship.record_migration_columns();
-    IF EXISTS (SELECT FROM pg_trigger WHERE tgname = 'rowship_migration' AND tgenabled = 'D') THEN
-      RAISE feature_not_supported USING MESSAGE = 'a migration cannot disable the triggers of Rowship';
-    END IF;
     RETURN;
   END IF;
   FOR replicated IN SELECT t.relation, t.definition FROM rowship.replicated_table t WHERE t.definition IS NOT NULL LOOP

@@ -18,8 +18,8 @@ CREATE TABLE rowship.replicated_table (
   relation regclass NOT NULL UNIQUE,
   token boolean NOT NULL,
   token_condition text,
-  -- The number of the migration that last changed the table's columns.
-  shape_version int NOT NULL DEFAULT 0,
+  -- The migration that last changed the table's columns.
+  migration_id int NOT NULL DEFAULT 0,
   -- By column name, the ALTER COLUMN action that restores a serial or identity column.
   restore_actions jsonb NOT NULL DEFAULT '{}',
   -- What the DDL guard compares. Null for the tables of this schema.

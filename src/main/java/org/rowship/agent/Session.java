@@ -5,6 +5,7 @@ import org.rowship.catalog.Catalog;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.database.Database;
 import org.rowship.enrolment.EnrolmentService;
+import org.rowship.migration.MigrationService;
 import org.rowship.routing.Router;
 import org.rowship.routing.Rpc;
 import org.rowship.task.TaskGroup;
@@ -25,6 +26,7 @@ public final class Session {
     engine = new Engine(directory, tasks);
     rpc = new Rpc(engine.getRouter(), tasks);
     engine.startParentFinder(directory, rpc);
+    MigrationService.startService(directory.getDatabase(), engine, rpc, tasks);
     engine.setEnrolmentHandler(EnrolmentService.startService(directory, engine, rpc, admin, tasks));
     new VerifyService(getDatabase(), engine, rpc, admin, tasks).start();
   }

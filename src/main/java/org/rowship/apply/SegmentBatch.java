@@ -113,7 +113,7 @@ final class SegmentBatch implements ApplyJob {
       applyStream(transaction, entries.get(0).segment());
       return;
     }
-    List<Change> changes = readChanges();
+    List<Change> changes = transaction.getCatalog().upgradeChanges(readChanges());
     Map<RowKey, RowEdit> edits = RowEdit.groupByRow(changes);
     keys.complete(edits.keySet());
     List<SegmentBatch> blockers = new ArrayList<>();
@@ -215,7 +215,7 @@ final class SegmentBatch implements ApplyJob {
           }
         }
       }
-      ChangeApplier.applyInOrder(transaction, chunk);
+      ChangeApplier.applyInOrder(transaction, transaction.getCatalog().upgradeChanges(chunk));
     }
   }
 }

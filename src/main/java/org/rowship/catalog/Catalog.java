@@ -5,16 +5,22 @@ import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import org.rowship.core.change.Change;
 
 /** The replicated tables at one moment. */
 public final class Catalog {
   private static final String UNDEFINED_OBJECT = "42704";
 
   private final long version;
+  private final ShapeHistory history;
+  private final String mismatchCause;
   private final ImmutableMap<Integer, Table> tablesById;
   private final ImmutableMap<Integer, Shape> shapesById;
 
-  Catalog(long version, List<Table> tables) {
+  Catalog(long version, ShapeHistory history, String mismatchCause, List<Table> tables) {
+    this.history = history;
+    this.mismatchCause = mismatchCause;
     this.version = version;
     tablesById = Maps.uniqueIndex(tables, Table::id);
     shapesById = Maps.uniqueIndex(tables.stream().map(Table::shape).toList(), Shape::id);
@@ -33,11 +39,21 @@ public final class Catalog {
     return getTables().stream().anyMatch(Table::observesEachChange);
   }
 
+  /** Converts changes of earlier shapes to the current ones, and omits those of removed tables. */
+  public List<Change> upgradeChanges(List<Change> changes) {
+    return history.isEmpty()
+        ? changes
+        : changes.stream().map(history::upgradeChange).filter(Objects::nonNull).toList();
+  }
+
   public Table getTable(int tableId) throws SQLException {
     Table table = tablesById.get(tableId);
     if (table == null) {
       throw new SQLException(
-          "a change is for table ID " + tableId + ", which this office does not replicate",
+          "a change is for table ID "
+              + tableId
+              + ", which this office does not replicate: "
+              + mismatchCause,
           UNDEFINED_OBJECT);
     }
     return table;
@@ -49,7 +65,8 @@ public final class Catalog {
       throw new SQLException(
           "a change of "
               + getTable(tableId).name()
-              + " has other column names or types than this office's table",
+              + " has a shape that this office does not know: "
+              + mismatchCause,
           UNDEFINED_OBJECT);
     }
     return shape;

@@ -17,7 +17,7 @@ public final class CatalogReader {
       SELECT t.table_id, t.relation::text, t.token, t.token_condition,
         EXISTS (SELECT FROM pg_trigger g WHERE g.tgenabled IN ('A', 'R') AND g.tgname <> 'rowship_nested_write'
           AND t.relation IN (g.tgrelid, pg_partition_root(g.tgrelid))),
-        greatest(c.reltuples, 0)::bigint
+        greatest(c.reltuples, 0)::bigint, t.migration_id
       FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation ORDER BY t.table_id
       """;
 
@@ -47,20 +47,26 @@ public final class CatalogReader {
     long version = readVersion(connection);
     return new Catalog(
         version,
+        new ShapeHistory(connection),
+        Sql.queryOne(
+            connection,
+            "SELECT coalesce(max(cause), 'a migration has not run here yet, or the offices were installed with different schemas') FROM rowship.migration_failure",
+            row -> row.getString(1)),
         Sql.query(
             connection,
             TABLES,
             row ->
                 new Table(
-                    readShape(connection, row.getInt(1), row.getString(2)),
+                    readShape(
+                        connection, row.getInt(1), row.getInt("migration_id"), row.getString(2)),
                     row.getBoolean(3),
                     row.getString(4),
                     row.getBoolean(5),
                     row.getLong(6))));
   }
 
-  private static Shape readShape(Connection connection, int tableId, String tableName)
-      throws SQLException {
+  private static Shape readShape(
+      Connection connection, int tableId, int migrationId, String tableName) throws SQLException {
     List<Column> keyColumns = new ArrayList<>();
     List<Column> valueColumns = new ArrayList<>();
     Sql.forEachRow(
@@ -85,6 +91,6 @@ public final class CatalogReader {
         tableName,
         tableName,
         StampColumns.NAMES.toArray(String[]::new));
-    return Shape.create(tableId, tableName, keyColumns, valueColumns);
+    return Shape.create(tableId, migrationId, tableName, keyColumns, valueColumns);
   }
 }

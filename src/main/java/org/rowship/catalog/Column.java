@@ -34,6 +34,11 @@ public record Column(
         : wireType != WireType.FLOAT4 && wireType != WireType.FLOAT8;
   }
 
+  /** Returns the type of {@link #toWire}. */
+  public WireType getImageType() {
+    return wireType == WireType.TEXT ? WireType.BYTEA : wireType;
+  }
+
   /** Returns this column of {@code row} in a type whose binary format is the wire format. */
   public String toWire(String row) {
     String value = row + "." + getQuotedName();

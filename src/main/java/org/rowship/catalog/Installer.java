@@ -35,9 +35,14 @@ public final class Installer {
           "token_guard.sql",
           "token_request.sql",
           "membership.sql",
-          "table_check.sql");
+          "table_check.sql",
+          "migration.sql");
   private static final List<String> INTERNAL_TABLES =
-      List.of("rowship.office", "rowship.resolution");
+      List.of(
+          "rowship.office",
+          "rowship.resolution",
+          "rowship.schema_version",
+          "rowship.discarded_entry");
 
   /** Moves the key generator aside, or CASCADE would drop the column defaults that name it. */
   private static final String REMOVAL_SCRIPT =
@@ -163,6 +168,12 @@ public final class Installer {
         }
         for (TableConfig table : tables) {
           TableInstaller.enableTable(connection, table, seed);
+          Sql.update(
+              connection,
+              "INSERT INTO rowship.initial_table VALUES (?, ?, ?)",
+              table.name(),
+              table.token(),
+              table.tokenCondition());
         }
         List<String> cascades = DdlGuard.findLocalCascades(connection);
         if (!cascades.isEmpty()) {

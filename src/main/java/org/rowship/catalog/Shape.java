@@ -15,9 +15,13 @@ import java.util.stream.Stream;
 public record Shape(
     int id, int tableId, String tableName, List<Column> keyColumns, List<Column> valueColumns) {
 
-  /** Creates a shape with the ID that each office derives from the same columns. */
+  /** Creates a shape with the ID that each office derives from the same columns and migration. */
   public static Shape create(
-      int tableId, String tableName, List<Column> keyColumns, List<Column> valueColumns) {
+      int tableId,
+      int migrationId,
+      String tableName,
+      List<Column> keyColumns,
+      List<Column> valueColumns) {
     String description =
         Stream.of(keyColumns, valueColumns)
             .map(
@@ -28,7 +32,11 @@ public record Shape(
             .toList()
             .toString();
     return new Shape(
-        computeId(tableId + description), tableId, tableName, keyColumns, valueColumns);
+        computeId(tableId + " " + migrationId + description),
+        tableId,
+        tableName,
+        keyColumns,
+        valueColumns);
   }
 
   /** Returns a positive ID for a table's qualified name or a shape's description. */

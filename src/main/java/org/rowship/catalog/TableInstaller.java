@@ -3,6 +3,7 @@ package org.rowship.catalog;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.rowship.core.change.Change;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.database.Sql;
 
@@ -33,9 +34,46 @@ public final class TableInstaller {
   /** Stamps the existing rows with {@code seed} and starts capturing changes. */
   public static void enableTable(Connection connection, TableConfig config, ChangeId seed)
       throws SQLException {
+    enableTable(connection, config, seed, 0);
+  }
+
+  /** Enables a table on a running network. Its rows become inserts of this office. */
+  public static void addTable(Connection connection, TableConfig config, int migrationId)
+      throws SQLException {
+    long origin = Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
+    Shape shape = enableTable(connection, config, new ChangeId(origin, 0), migrationId).shape();
+    int outboxIndex =
+        Sql.queryOne(
+            connection,
+            "SELECT pg_sequence_last_value('rowship.outbox_index')",
+            row -> row.getInt(1));
+    Sql.execute(
+        connection,
+        """
+        SET LOCAL session_replication_role = replica;
+        WITH stamped AS (
+          UPDATE %s t SET (_counter, _origin_counter) = (SELECT n, n FROM nextval('rowship.change_counter') n WHERE t._version = 1),
+            _token_holder = CASE WHEN _token_holder = 0 THEN 0 ELSE (SELECT id FROM rowship.office WHERE parent_id = 0) END
+          RETURNING _origin, _origin_counter, _version, _edited_at, _token_epoch, _token_holder, %s, 0, 0, %s, %s, %s)
+        INSERT INTO rowship.outbox_%s TABLE stamped;
+        SET LOCAL session_replication_role = origin
+        """
+            .formatted(
+                shape.tableName(),
+                shape.tableId(),
+                shape.id(),
+                shape.getKeyImage("t"),
+                shape.getValuesImage("t"),
+                outboxIndex));
+  }
+
+  private static Table enableTable(
+      Connection connection, TableConfig config, ChangeId seed, int migrationId)
+      throws SQLException {
     String name = resolveName(connection, config.name());
     checkColumnNames(connection, name);
-    int tableId = Shape.computeId(name);
+    // A name can be reused after a table is removed or renamed.
+    int tableId = Shape.computeId(name + " " + migrationId);
 
     Sql.update(
         connection,
@@ -49,8 +87,31 @@ public final class TableInstaller {
     StampColumns.addColumns(connection, name, seed, config.token() ? seed.getOfficeId() : 0);
     Table table = CatalogReader.readCatalog(connection).getTable(tableId);
     TokenSql.protectSeededRows(connection, table);
+    checkRowSizes(connection, table);
     CaptureTriggers.install(connection, table, seed.getOfficeId());
     Sql.execute(connection, "INSERT INTO rowship.catalog_change DEFAULT VALUES");
+    return table;
+  }
+
+  /**
+   * Only a table with out-of-line values can have a row above the limit, so others are not read.
+   */
+  private static void checkRowSizes(Connection connection, Table table) throws SQLException {
+    long maxBytes =
+        Sql.queryOne(
+            connection,
+            """
+            SELECT max(length(%s)) FROM %s t WHERE EXISTS (
+              SELECT FROM rowship.get_table_tree(?::regclass) member JOIN pg_class c ON c.oid = member WHERE pg_relation_size(c.reltoastrelid) > 0)
+            """
+                .formatted(table.shape().getValuesImage("t"), table.name()),
+            row -> row.getLong(1),
+            table.name());
+    if (maxBytes > Change.MAX_IMAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "a row of %s has %d bytes; Rowship replicates at most %d"
+              .formatted(table.name(), maxBytes, Change.MAX_IMAGE_BYTES));
+    }
   }
 
   private static void checkColumnNames(Connection connection, String name) throws SQLException {

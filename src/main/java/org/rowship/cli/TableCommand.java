@@ -7,5 +7,5 @@ import picocli.CommandLine.Command;
     name = "table",
     description = "Adds and removes replicated tables.",
     footer = "  rowship table add invoice",
-    subcommands = {})
+    subcommands = {TableAddCommand.class, TableRemoveCommand.class})
 final class TableCommand {}

@@ -96,16 +96,21 @@ public final class Database {
                 "1",
                 "binaryTransferEnable",
                 WireType.getArrayOids()));
-    StringBuilder script = new StringBuilder(SESSION_SETTINGS);
-    TEXT_FORMAT_SETTINGS.forEach(
-        (name, value) -> script.append("SET " + name + " = '" + value + "';"));
     try {
-      Sql.execute(connection, script.toString());
+      applySettings(connection);
     } catch (SQLException e) {
       connection.close();
       throw e;
     }
     return connection;
+  }
+
+  /** Gives a session the settings of {@link #connect()}. */
+  public static void applySettings(Connection connection) throws SQLException {
+    StringBuilder script = new StringBuilder(SESSION_SETTINGS);
+    TEXT_FORMAT_SETTINGS.forEach(
+        (name, value) -> script.append("SET " + name + " = '" + value + "';"));
+    Sql.execute(connection, script.toString());
   }
 
   /** Like {@link #connect()}; closing {@code tasks} aborts the connection, even in a statement. */

@@ -29,11 +29,7 @@ final class HeadEnrolmentService {
   private static final Duration MAX_LIFETIME = Duration.ofDays(30);
 
   private static final String TABLES =
-      """
-      SELECT t.relation::text, t.token, t.token_condition
-      FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation
-      WHERE c.relnamespace <> 'rowship'::regnamespace ORDER BY 1
-      """;
+      "SELECT name, token, token_condition FROM rowship.initial_table ORDER BY 1";
 
   private final Replication replication;
   private final Database database;

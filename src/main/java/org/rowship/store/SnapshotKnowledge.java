@@ -22,10 +22,11 @@ public final class SnapshotKnowledge {
   /** Starts a repeatable read transaction on an auto-commit connection. */
   public static Knowledge beginSnapshot(Connection connection) throws SQLException {
     connection.setAutoCommit(false);
-    // TRUNCATE ignores snapshots, so the outbox is locked before the snapshot is taken.
+    // TRUNCATE and table rewrites ignore snapshots, so the outbox and migrations are locked before
+    // the snapshot is taken.
     Sql.execute(
         connection,
-        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SAVEPOINT outbox_lock; LOCK TABLE rowship.outbox IN ACCESS SHARE MODE");
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SAVEPOINT outbox_lock; LOCK TABLE rowship.migration_column, rowship.outbox IN ACCESS SHARE MODE");
     Knowledge.Builder knowledge = KnowledgeStore.APPLIED.read(connection).toBuilder();
     Sql.forEachRow(
         connection,

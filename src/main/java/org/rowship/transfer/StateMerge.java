@@ -76,7 +76,7 @@ final class StateMerge implements ApplyJob {
     long rowCount = 0;
     for (ParcelReader reader = new ParcelReader(log.getStore(), header.parcel());
         reader.hasNextBlock(); ) {
-      for (Change change : reader.readBlock()) {
+      for (Change change : transaction.getCatalog().upgradeChanges(reader.readBlock())) {
         if (chunkBytes > CHUNK_BYTES && !change.key().equals(chunk.get(chunk.size() - 1).key())) {
           mergeChunk(transaction, chunk);
           mergedRowCount = rowCount;

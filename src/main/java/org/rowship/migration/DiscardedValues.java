@@ -1,0 +1,66 @@
+package org.rowship.migration;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.rowship.catalog.Column;
+import org.rowship.catalog.Table;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.database.Sql;
+
+/** Keeps what a migration discards, if this office saved it and the head office had not seen it. */
+final class DiscardedValues {
+  private static final String INSERT =
+      "INSERT INTO rowship.discarded_entry (version, table_id, table_name, row_key, row_values, edited_at) SELECT ?, ?, ?, ";
+
+  private DiscardedValues() {}
+
+  static void saveColumns(
+      Connection connection, Migration migration, Table table, List<String> names, int officeId)
+      throws SQLException {
+    // The lock keeps applications from saving further values before the column is dropped.
+    Sql.execute(connection, "LOCK TABLE " + table.name());
+    String values =
+        names.stream()
+            .map(name -> "t." + Sql.quoteIdentifier(name))
+            .collect(Collectors.joining(", "));
+    String key =
+        table.shape().keyColumns().stream()
+            .map(Column::getQuotedName)
+            .collect(Collectors.joining(", t.", "t.", ""));
+    Knowledge known = migration.headKnowledge().filterOffice(officeId);
+    String isUnknown =
+        known.asMap().entrySet().stream()
+            .map(
+                entry ->
+                    " AND NOT (t._origin = %s AND '%s'::int8multirange @> t._origin_counter)"
+                        .formatted(entry.getKey(), entry.getValue()))
+            .collect(Collectors.joining());
+    Sql.update(
+        connection,
+        INSERT
+            + "(SELECT to_jsonb(k.*) FROM (SELECT %1$s) k), (SELECT to_jsonb(v.*) FROM (SELECT %2$s) v), t._edited_at FROM %3$s t WHERE t._origin >> 48 = ? AND num_nonnulls(%2$s) > 0%4$s"
+                .formatted(key, values, table.name(), isUnknown),
+        migration.version(),
+        table.id(),
+        table.name(),
+        officeId);
+  }
+
+  /** Keeps this office's unresolved losers of a table whose conflict log is about to be deleted. */
+  static void saveLosers(Connection connection, int version, Table table, int officeId)
+      throws SQLException {
+    Sql.execute(connection, "LOCK TABLE " + table.name());
+    Sql.update(
+        connection,
+        INSERT
+            + "row_key, losing_row, edited_at FROM rowship.conflict_entry e WHERE table_id = ? AND origin >> 48 = ? AND losing_row IS NOT NULL"
+            + " AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)",
+        version,
+        table.id(),
+        table.name(),
+        table.id(),
+        officeId);
+  }
+}

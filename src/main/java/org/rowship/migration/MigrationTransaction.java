@@ -1,0 +1,163 @@
+package org.rowship.migration;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.rowship.catalog.CaptureTriggers;
+import org.rowship.catalog.Catalog;
+import org.rowship.catalog.CatalogReader;
+import org.rowship.catalog.DdlGuard;
+import org.rowship.catalog.SerialColumns;
+import org.rowship.catalog.ShapeHistory;
+import org.rowship.catalog.ShapeStep;
+import org.rowship.catalog.Table;
+import org.rowship.catalog.TableConfig;
+import org.rowship.catalog.TableInstaller;
+import org.rowship.catalog.TableRemover;
+import org.rowship.config.Json;
+import org.rowship.database.Sql;
+
+/** Makes one schema change at one office. The caller commits or closes the connection. */
+final class MigrationTransaction {
+  private static final String VERSION_TABLE = "rowship.schema_version";
+  private static final List<String> LOCK_FAILURE_STATES = List.of("55P03", "40P01");
+
+  /** Below PostgreSQL's default deadlock_timeout, so that an application is not the victim. */
+  private static final int LOCK_TIMEOUT_MILLIS = 400;
+
+  private final Connection connection;
+  private final int officeId;
+  private final Catalog catalog;
+
+  MigrationTransaction(Connection connection, int officeId) throws SQLException {
+    this.connection = connection;
+    this.officeId = officeId;
+    connection.setAutoCommit(false);
+    limitLockWaits();
+    // The lock excludes other migrations, and snapshots to which a rewritten table would look
+    // empty.
+    Sql.execute(
+        connection,
+        "LOCK TABLE rowship.migration_column; SELECT rowship.record_migration_columns()");
+    catalog = CatalogReader.readCatalog(connection);
+  }
+
+  static boolean isLockFailure(Exception failure) {
+    return failure instanceof SQLException sql
+        && LOCK_FAILURE_STATES.contains(String.valueOf(sql.getSQLState()));
+  }
+
+  /** Runs a migration that the head office has committed. */
+  void replayMigration(Migration migration) throws SQLException {
+    for (ShapeStep step : migration.steps()) {
+      if (!step.droppedColumns().isEmpty()) {
+        DiscardedValues.saveColumns(
+            connection,
+            migration,
+            catalog.getTable(step.tableId()),
+            step.droppedColumns(),
+            officeId);
+      }
+    }
+    List<ShapeStep> steps =
+        applyChange(migration.change(), migration.version(), migration.id(), true);
+    if (!Json.MAPPER.valueToTree(steps).equals(Json.MAPPER.valueToTree(migration.steps()))) {
+      throw new IllegalArgumentException(
+          "its effect differs from that at the head office; an office must be installed with the schema that 'rowship init' saw");
+    }
+    MigrationStore.markApplied(connection, migration.version());
+  }
+
+  /** Returns the conversions of the tables whose shapes have changed. */
+  List<ShapeStep> applyChange(
+      SchemaChange change, int version, int migrationId, boolean allowsConstraints)
+      throws SQLException {
+    List<TableSnapshot> snapshots = new ArrayList<>();
+    for (Table table : catalog.getTables()) {
+      if (table.name().equals(VERSION_TABLE)
+          || (!table.isInternal() && !change.script().isEmpty())) {
+        snapshots.add(TableSnapshot.read(connection, table));
+      }
+    }
+    List<Long> earlierOids =
+        Sql.query(
+            connection,
+            "SELECT rowship.get_table_tree(relation)::int8 FROM rowship.replicated_table",
+            row -> row.getLong(1));
+    if (!change.script().isEmpty()) {
+      ScriptRunner.runScript(connection, change);
+      limitLockWaits();
+    }
+    Catalog changed = CatalogReader.readCatalog(connection);
+    List<ShapeStep> steps = new ArrayList<>();
+    for (TableSnapshot before : snapshots) {
+      if (changed.getTables().stream().noneMatch(table -> table.id() == before.table().id())) {
+        throw new IllegalArgumentException(
+            "the migration drops " + before.table().name() + "; run 'rowship table remove' first");
+      }
+      TableSnapshot after = TableSnapshot.read(connection, changed.getTable(before.table().id()));
+      StepPlanner planner = new StepPlanner(connection, before, after, change.script());
+      planner.checkStructure();
+      planner.checkTokenCondition();
+      planner.checkNewPartitions(earlierOids);
+      if (!allowsConstraints) {
+        planner.checkConstraints();
+      }
+      Table table = after.table();
+      if (planner.changesShape() || table.name().equals(VERSION_TABLE)) {
+        table = renewShape(table, migrationId);
+        ShapeStep step = planner.planStep(table.shape());
+        ShapeHistory.recordStep(connection, step);
+        StoredShapes.convertStoredState(connection, step, version);
+        steps.add(step);
+      }
+      SerialColumns.adaptColumns(connection, table.name());
+      DdlGuard.checkTable(connection, table.name());
+      if (table.shape().id() != before.table().shape().id()
+          || !after.definition().equals(before.definition())) {
+        CaptureTriggers.install(connection, table, officeId);
+      }
+    }
+    changeTableSet(change, version, migrationId);
+    DdlGuard.recordDefinitions(connection);
+    Sql.execute(
+        connection,
+        "DELETE FROM rowship.migration_column; INSERT INTO rowship.catalog_change DEFAULT VALUES");
+    return steps;
+  }
+
+  private void changeTableSet(SchemaChange change, int version, int migrationId)
+      throws SQLException {
+    for (String configuredName : change.removedTables()) {
+      String name = TableInstaller.resolveName(connection, configuredName);
+      Table table =
+          catalog.getTables().stream()
+              .filter(candidate -> candidate.name().equals(name) && !candidate.isInternal())
+              .findFirst()
+              .orElseThrow(
+                  () -> new IllegalArgumentException("table " + name + " is not replicated"));
+      DiscardedValues.saveLosers(connection, version, table, officeId);
+      TableRemover.removeTable(connection, table);
+    }
+    for (TableConfig config : change.addedTables()) {
+      TableInstaller.addTable(connection, config, migrationId);
+    }
+  }
+
+  /**
+   * A shape's ID includes the migration's, since a dropped column can return with the same name.
+   */
+  private Table renewShape(Table table, int migrationId) throws SQLException {
+    Sql.update(
+        connection,
+        "UPDATE rowship.replicated_table SET migration_id = ? WHERE table_id = ?",
+        migrationId,
+        table.id());
+    return CatalogReader.readCatalog(connection).getTable(table.id());
+  }
+
+  private void limitLockWaits() throws SQLException {
+    Sql.execute(connection, "SET LOCAL lock_timeout = " + LOCK_TIMEOUT_MILLIS);
+  }
+}

@@ -1,0 +1,73 @@
+package org.rowship.migration;
+
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rowship.catalog.ShapeStep;
+import org.rowship.config.Json;
+import org.rowship.core.change.Change;
+import org.rowship.database.Sql;
+import org.rowship.store.ChangeRelation;
+import org.rowship.store.StoredChanges;
+
+/** Brings what Rowship stores about a table, above all its conflict log, into the next shape. */
+final class StoredShapes {
+  private static final String RENAME =
+      """
+      WITH target AS (SELECT ?::int AS id, ?::jsonb AS names, ?::text[] AS dropped), renamed AS (
+        UPDATE rowship.replicated_table SET restore_actions = rowship.rename_keys(restore_actions - dropped, names)
+        FROM target WHERE table_id = id)
+      UPDATE rowship.conflict_entry SET row_key = rowship.rename_keys(row_key, names),
+        losing_row = rowship.rename_keys(losing_row, names), exact_values = rowship.rename_keys(exact_values, names)
+      FROM target WHERE table_id = id
+      """;
+
+  private StoredShapes() {}
+
+  static void convertStoredState(Connection connection, ShapeStep step, int version)
+      throws SQLException {
+    // A dropped column keeps its value under a name that no later column has.
+    Map<String, String> newNames = new HashMap<>(step.renamedColumns());
+    step.droppedColumns()
+        .forEach(name -> newNames.put(name, name + " (dropped by migration " + version + ")"));
+    if (!newNames.isEmpty()) {
+      Sql.update(
+          connection,
+          RENAME,
+          step.tableId(),
+          new String(Json.encode(newNames), StandardCharsets.UTF_8),
+          step.droppedColumns().toArray(String[]::new));
+    }
+    convertLosers(connection, step);
+  }
+
+  /** Fetches one row at a time, since each can be as large as the row limit. */
+  private static void convertLosers(Connection connection, ShapeStep step) throws SQLException {
+    Sql.execute(
+        connection,
+        "DECLARE losers CURSOR FOR SELECT %s FROM rowship.conflict_entry t WHERE table_id = %d"
+            .formatted(StoredChanges.LOSER_RECORD, step.tableId()));
+    for (List<Change> losers = fetchLoser(connection);
+        !losers.isEmpty();
+        losers = fetchLoser(connection)) {
+      ChangeRelation relation =
+          new ChangeRelation(List.of(step.convertChange(losers.get(0))))
+              .withRowKey()
+              .withId()
+              .withBytes("row_values", Change::values);
+      Sql.update(
+          connection,
+          "UPDATE rowship.conflict_entry t SET shape_id = %d, row_values = u.row_values FROM %s WHERE (t.table_id, t.key, t.origin, t.counter) = (u.table_id, u.key, u.origin, u.counter)"
+              .formatted(step.toShapeId(), relation.toSql()),
+          relation.getParameters());
+    }
+    Sql.execute(connection, "CLOSE losers");
+  }
+
+  private static List<Change> fetchLoser(Connection connection) throws SQLException {
+    return Sql.query(connection, "FETCH losers", StoredChanges::readChange);
+  }
+}

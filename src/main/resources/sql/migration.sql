@@ -1,0 +1,51 @@
+-- The history of schema changes.
+
+-- The tables that the office was installed with. A new office starts from them and replays the migrations.
+CREATE TABLE rowship.initial_table (name text PRIMARY KEY, token boolean NOT NULL, token_condition text);
+
+-- The migrations that this office has received, numbered from 1. They do not travel in the lanes,
+-- because one batch of changes can hold both a migration and changes that need it.
+CREATE TABLE rowship.migration (version int PRIMARY KEY, encoded bytea NOT NULL, applied_at timestamptz);
+
+-- Why the next migration does not succeed here. At most one row.
+CREATE TABLE rowship.migration_failure (cause text NOT NULL);
+
+-- The origin under which this office last had all migrations of each neighbor.
+CREATE TABLE rowship.migration_sync (neighbor_id int PRIMARY KEY, origin bigint NOT NULL);
+
+-- How to convert a change of an earlier shape to the next one. Null if the table was removed.
+CREATE TABLE rowship.earlier_shape (shape_id int PRIMARY KEY, step bytea);
+
+-- Replicated. Each migration gives this table a new shape and a row, so an office cannot
+-- apply the head office's later changes, and "rowship wait" cannot end, before the migration.
+CREATE TABLE rowship.schema_version (version int PRIMARY KEY);
+
+-- Replicated. Values that a migration discarded at their origin before the head office had seen them.
+CREATE TABLE rowship.discarded_entry (
+  id bigint PRIMARY KEY DEFAULT rowship.next_key(),
+  version int NOT NULL,
+  table_id int NOT NULL,
+  table_name text NOT NULL,
+  row_key jsonb NOT NULL,
+  row_values jsonb NOT NULL,
+  edited_at timestamptz NOT NULL
+);
+
+CREATE VIEW rowship.discarded_value WITH (security_barrier) AS
+SELECT e.version AS migration, e.table_name, e.row_key, e.row_values, rowship.get_office_name(e.id >> 51) AS office, e.edited_at
+FROM rowship.discarded_entry e
+  LEFT JOIN rowship.replicated_table t USING (table_id)
+  LEFT JOIN pg_class c ON c.oid = t.relation
+WHERE CASE WHEN c.oid IS NULL THEN has_table_privilege('rowship.discarded_entry', 'SELECT')
+  ELSE has_schema_privilege(c.relnamespace, 'USAGE') AND has_table_privilege(c.oid, 'SELECT') AND NOT row_security_active(c.oid) END;
+GRANT SELECT ON rowship.discarded_value TO PUBLIC;
+
+-- Inside a function, a script cannot commit or roll back a part of its migration.
+CREATE FUNCTION rowship.run_script(script text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE script;
+END $$;
+
+-- Renames the keys of an object. new_names maps old names to new ones.
+CREATE FUNCTION rowship.rename_keys(object jsonb, new_names jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE STRICT
+RETURN coalesce((SELECT jsonb_object_agg(coalesce(new_names ->> key, key), value) FROM jsonb_each(object)), '{}');
