@@ -237,6 +237,10 @@ final class Engine implements Replication {
     links.thenAccept(manager -> manager.setEnrolmentHandler(handler));
   }
 
+  Applier getApplier() {
+    return applier;
+  }
+
   CatalogCache getCatalogs() {
     return local.catalogs();
   }

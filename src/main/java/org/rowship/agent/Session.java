@@ -28,7 +28,7 @@ public final class Session {
     engine.startParentFinder(directory, rpc);
     MigrationService.startService(directory.getDatabase(), engine, rpc, tasks);
     engine.setEnrolmentHandler(EnrolmentService.startService(directory, engine, rpc, admin, tasks));
-    new VerifyService(getDatabase(), engine, rpc, admin, tasks).start();
+    new VerifyService(getDatabase(), engine, engine.getApplier(), rpc, admin, tasks).start();
   }
 
   public OfficeDirectory getDirectory() {

@@ -3,6 +3,7 @@ package org.rowship.cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.rowship.verify.Verifier;
 import org.rowship.verify.VerifyReport;
 import picocli.CommandLine.Command;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Option;
       "Compares the rows, deletions and open conflicts of all offices, also under live traffic.",
       "It names the rows that differ, and exits with 1 if there is one or an office was not compared."
     },
-    footer = "  rowship verify")
+    footer = {"  rowship verify", "  rowship verify --repair --dry-run"})
 final class VerifyCommand implements Callable<Integer> {
   @Mixin private OfficeOptions office;
   @Mixin private JsonOption json;
@@ -28,9 +29,30 @@ final class VerifyCommand implements Callable<Integer> {
       description = "How long to wait for offices that are behind. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
+  @Option(
+      names = "--repair",
+      description =
+          "Replaces differing rows by the majority's, and keeps the replaced values in the conflict log.")
+  private boolean repairs;
+
+  @Option(
+      names = "--source",
+      paramLabel = "OFFICE",
+      description = "With --repair: takes the rows from this office instead of the majority.")
+  private @Nullable String source;
+
+  @Mixin private DryRunOption dryRun;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    VerifyReport report = Verifier.verify(office.open(), timeout);
+    if (!repairs && (source != null || dryRun.isEnabled())) {
+      throw new IllegalArgumentException("--source and --dry-run need --repair");
+    }
+    VerifyReport report =
+        repairs
+            ? Verifier.repair(
+                office.open(), timeout, new Verifier.RepairOptions(source, dryRun.isEnabled()))
+            : Verifier.verify(office.open(), timeout);
     json.print(report, report::formatText);
     if (!report.identical()) {
       System.err.println("rowship: verification failed. " + report.formatSummary());

@@ -1,9 +1,11 @@
 package org.rowship.constraint;
 
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.Decoder;
@@ -119,10 +121,7 @@ final class ViolationStore {
         new ChangeRelation(List.copyOf(colliders.keySet()))
             .withBytes(
                 "colliders",
-                change ->
-                    getColliders(colliders, change)
-                        .toJson()
-                        .getBytes(java.nio.charset.StandardCharsets.UTF_8))
+                change -> getColliders(colliders, change).toJson().getBytes(StandardCharsets.UTF_8))
             .withNumber(
                 "is_exclusion",
                 WireType.INT4,
@@ -135,7 +134,7 @@ final class ViolationStore {
   }
 
   private static Colliders getColliders(Map<Change, Colliders> colliders, Change change) {
-    return java.util.Objects.requireNonNull(colliders.get(change));
+    return Objects.requireNonNull(colliders.get(change));
   }
 
   void deleteEntries(List<Change> changes) throws SQLException {

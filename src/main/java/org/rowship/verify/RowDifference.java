@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.verify.RowCopy;
@@ -15,7 +16,7 @@ import org.rowship.core.verify.RowCopy;
  *
  * @param variants offices with equal heads, the largest group first
  */
-record RowDifference(String key, List<Variant> variants) {
+record RowDifference(String key, Map<Office, RowCopy> copies, List<Variant> variants) {
   record Variant(RowCopy copy, List<Office> offices) {}
 
   static RowDifference compare(String key, Map<Office, RowCopy> copies) {
@@ -37,7 +38,13 @@ record RowDifference(String key, List<Variant> variants) {
                             .anyMatch(copy -> copies.values().stream().anyMatch(copy::differsFrom)))
             .sorted(Comparator.comparingInt(variant -> -variant.offices().size()))
             .toList();
-    return new RowDifference(key, differing);
+    return new RowDifference(key, copies, differing);
+  }
+
+  /** Returns an office of the largest variant, or null if two variants are the largest. */
+  @Nullable Office findMajority() {
+    List<Office> largest = variants.get(0).offices();
+    return largest.size() > variants.get(1).offices().size() ? largest.get(0) : null;
   }
 
   List<VerifyReport.Copy> describeCopies() {

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rowship.admin.AdminClient;
 import org.rowship.config.Json;
 import org.rowship.config.OfficeDirectory;
@@ -17,11 +19,20 @@ public final class Verifier {
   private static final int MAX_NAMED_ROW_COUNT = 100;
 
   private final SnapshotSet snapshots;
+  private final @Nullable Repairer repairer;
   private final List<VerifyReport.Difference> namedDifferences = new ArrayList<>();
   private long differingRowCount;
 
-  private Verifier(SnapshotSet snapshots) {
+  /**
+   * The options of a repair.
+   *
+   * @param source the office whose rows are right, or null to follow the majority for each row
+   */
+  public record RepairOptions(@Nullable String source, boolean isDryRun) {}
+
+  private Verifier(SnapshotSet snapshots, @Nullable Repairer repairer) {
     this.snapshots = snapshots;
+    this.repairer = repairer;
   }
 
   /**
@@ -31,15 +42,45 @@ public final class Verifier {
    */
   public static VerifyReport verify(OfficeDirectory office, Duration timeout)
       throws IOException, InterruptedException {
+    return compareCopies(office, timeout, null);
+  }
+
+  /** Compares and repairs the copies. After a repair, a second comparison decides the result. */
+  public static VerifyReport repair(OfficeDirectory office, Duration timeout, RepairOptions options)
+      throws IOException, InterruptedException {
+    VerifyReport before = compareCopies(office, timeout, options);
+    if (options.isDryRun() || before.repairedCopyCount() == 0) {
+      return before;
+    }
+    VerifyReport after = verify(office, timeout);
+    return new VerifyReport(
+        after.identical(),
+        before.elapsedSeconds() + after.elapsedSeconds(),
+        after.offices(),
+        after.tables(),
+        before.differences(),
+        before.repairedCopyCount(),
+        false,
+        after.problems());
+  }
+
+  private static VerifyReport compareCopies(
+      OfficeDirectory office, Duration timeout, @Nullable RepairOptions options)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     AdminClient client = new AdminClient(office);
     try (SnapshotSet snapshots =
         new SnapshotSet(
             client, client.call(VerifyProtocol.GET_NETWORK, new Json.Empty()).offices())) {
       snapshots.open(timeout);
-      Verifier verifier = new Verifier(snapshots);
+      List<TableVersion> versions = selectTables(snapshots);
+      Repairer repairer =
+          options == null
+              ? null
+              : new Repairer(snapshots, findSource(snapshots, options), options.isDryRun());
+      Verifier verifier = new Verifier(snapshots, repairer);
       List<VerifyReport.TableResult> tables = new ArrayList<>();
-      for (TableVersion table : verifier.selectTables()) {
+      for (TableVersion table : versions) {
         tables.add(verifier.compareTable(table));
       }
       return new VerifyReport(
@@ -48,12 +89,29 @@ public final class Verifier {
           snapshots.getOffices().stream().map(Office::name).toList(),
           tables,
           verifier.namedDifferences,
+          repairer == null ? 0 : repairer.getRepairedCopyCount(),
+          options != null && options.isDryRun(),
           snapshots.getProblems());
     }
   }
 
+  private static @Nullable Office findSource(SnapshotSet snapshots, RepairOptions options) {
+    if (options.source() == null) {
+      return null;
+    }
+    return snapshots.getOffices().stream()
+        .filter(office -> office.name().equals(options.source()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "--source is '"
+                        + options.source()
+                        + "', which is not an office that can be compared now"));
+  }
+
   /** Returns the tables of most offices, and removes the offices that have others. */
-  private List<TableVersion> selectTables() {
+  private static List<TableVersion> selectTables(SnapshotSet snapshots) {
     List<List<TableVersion>> schemas =
         snapshots.getOffices().stream()
             .map(office -> snapshots.getSnapshot(office).tables())
@@ -79,9 +137,12 @@ public final class Verifier {
         comparison.compare(
             table.id(),
             differences -> {
-              nameDifferences(table, differences);
+              nameDifferences(
+                  table,
+                  differences,
+                  repairer == null ? Map.of() : repairer.repairRows(differences));
               differingRowCount += differences.size();
-              return differingRowCount - previousCount < MAX_NAMED_ROW_COUNT;
+              return repairer != null || differingRowCount - previousCount < MAX_NAMED_ROW_COUNT;
             });
     return new VerifyReport.TableResult(
         table.name(),
@@ -91,7 +152,8 @@ public final class Verifier {
         isComplete);
   }
 
-  private void nameDifferences(TableVersion table, List<RowDifference> differences)
+  private void nameDifferences(
+      TableVersion table, List<RowDifference> differences, Map<String, String> repairs)
       throws IOException {
     List<String> keys =
         differences.stream()
@@ -113,7 +175,7 @@ public final class Verifier {
               table.name(),
               Json.MAPPER.readTree(texts.get(index)),
               differences.get(index).describeCopies(),
-              null));
+              repairs.get(keys.get(index))));
     }
   }
 }

@@ -48,6 +48,16 @@ final class VerifyProtocol {
   static final Endpoint<Keys, Texts> FORMAT_KEYS =
       new Endpoint<>("verify/format-keys", Keys.class, Texts.class);
 
+  /** Returns the heads of the first of the given keys, with their values. */
+  static final Endpoint<ReadHeads, HeadSlice> READ_HEADS =
+      new Endpoint<>("verify/read-heads", ReadHeads.class, HeadSlice.class);
+
+  /**
+   * Copies keys of the scanned table from the source office, and returns those that it replaced.
+   */
+  static final Endpoint<Repair, Texts> REPAIR =
+      new Endpoint<>("verify/repair", Repair.class, Texts.class);
+
   private VerifyProtocol() {}
 
   /** A request that the local agent forwards. */
@@ -59,6 +69,10 @@ final class VerifyProtocol {
     @Override
     public Target target() {
       return this;
+    }
+
+    Target withOffice(int otherOfficeId) {
+      return new Target(otherOfficeId, snapshotId, timeoutMillis);
     }
   }
 
@@ -83,4 +97,11 @@ final class VerifyProtocol {
   record Sums(List<Sum> sums) {}
 
   record Texts(List<String> texts) {}
+
+  record ReadHeads(Target target, List<String> keys, int offset) implements Request {}
+
+  record HeadSlice(int keyCount, byte[] bytes, boolean last) {}
+
+  record Repair(Target target, Target source, Map<String, List<HeadDigest>> expected)
+      implements Request {}
 }

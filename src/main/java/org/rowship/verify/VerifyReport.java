@@ -12,6 +12,7 @@ import org.rowship.text.Units;
  * @param identical whether each office was compared and no row differs
  * @param offices the offices that were compared
  * @param differences the first of the differing rows
+ * @param repairedCopyCount the rows that were or would be replaced, counted once for each office
  * @param problems why the other offices were not compared
  */
 public record VerifyReport(
@@ -20,6 +21,8 @@ public record VerifyReport(
     List<String> offices,
     List<TableResult> tables,
     List<Difference> differences,
+    long repairedCopyCount,
+    boolean dryRun,
     List<Problem> problems) {
   /**
    * The counts of one table.
@@ -74,6 +77,12 @@ public record VerifyReport(
     }
     problems.forEach(
         problem -> appendLine(text, problem.office() + " was not compared: " + problem.cause()));
+    if (repairedCopyCount > 0) {
+      appendLine(
+          text,
+          "Copies of rows that %s replaced: %s. The conflict log keeps their values with the kind 'repair'."
+              .formatted(dryRun ? "would be" : "were", Units.formatCount(repairedCopyCount)));
+    }
     return text.append(formatSummary()).toString();
   }
 

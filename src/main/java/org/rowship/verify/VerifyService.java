@@ -3,11 +3,14 @@ package org.rowship.verify;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rowship.admin.AdminException;
 import org.rowship.admin.AdminServer;
 import org.rowship.agent.Replication;
+import org.rowship.apply.Applier;
 import org.rowship.config.Json;
 import org.rowship.database.Database;
 import org.rowship.routing.Endpoint;
@@ -28,6 +31,7 @@ public final class VerifyService {
   private final Database database;
   private final Replication replication;
   private final Rpc rpc;
+  private final RepairService repairs;
   private final AdminServer admin;
   private final TaskGroup tasks;
   private final Map<Long, OpenSnapshot> snapshots = new ConcurrentHashMap<>();
@@ -36,14 +40,20 @@ public final class VerifyService {
 
   @FunctionalInterface
   private interface SnapshotHandler<Q, R> {
-    R handle(OfficeSnapshot snapshot, Q request) throws SQLException;
+    R handle(OfficeSnapshot snapshot, Q request) throws Exception;
   }
 
   public VerifyService(
-      Database database, Replication replication, Rpc rpc, AdminServer admin, TaskGroup tasks) {
+      Database database,
+      Replication replication,
+      Applier applier,
+      Rpc rpc,
+      AdminServer admin,
+      TaskGroup tasks) {
     this.database = database;
     this.replication = replication;
     this.rpc = rpc;
+    repairs = new RepairService(rpc, applier);
     this.admin = admin;
     this.tasks = tasks;
   }
@@ -74,6 +84,10 @@ public final class VerifyService {
         (snapshot, request) ->
             new VerifyProtocol.Texts(
                 snapshot.getQueries().formatKeys(snapshot.getConnection(), request.keys())));
+    serveSnapshot(VerifyProtocol.READ_HEADS, RepairService::readHeads);
+    serveSnapshot(
+        VerifyProtocol.REPAIR,
+        (snapshot, request) -> repairs.repairRows(snapshot.getScannedShape(), request));
     tasks.startPeriodic("verify-expiry", EXPIRY_INTERVAL, () -> closeIdleSnapshots(IDLE_TIMEOUT));
     tasks.<AutoCloseable>register(() -> closeIdleSnapshots(Duration.ZERO));
   }
@@ -131,9 +145,9 @@ public final class VerifyService {
     closeSnapshot(target.snapshotId());
     if (snapshots.size() >= MAX_SNAPSHOT_COUNT) {
       closeSnapshot(
-          java.util.Collections.min(
+          Collections.min(
                   snapshots.entrySet(),
-                  java.util.Comparator.comparingLong(entry -> entry.getValue().usedAtNanos()))
+                  Comparator.comparingLong(entry -> entry.getValue().usedAtNanos()))
               .getKey());
     }
     Connection connection = database.connect();

@@ -24,7 +24,7 @@ class VerifyIT {
       new TestCluster(
               TestCluster.CHAIN,
               "item: {}",
-              "CREATE TABLE item (id int PRIMARY KEY, name text, price numeric)")
+              "CREATE TABLE item (id int PRIMARY KEY, name text UNIQUE, price numeric)")
           .withSeed(
               "INSERT INTO item SELECT n, 'item ' || n, 1.0 FROM generate_series(1, 20000) n");
 
@@ -48,6 +48,81 @@ class VerifyIT {
         .isEqualTo("[\"depot-1\"]");
     executeWithoutCapture("depot-1", "UPDATE public.item SET price = 1.0 WHERE id = 7000");
     assertThat(verify().identical()).isTrue();
+  }
+
+  @Test
+  void repairsChangedMissingAndExtraRowsAndLogsTheReplacedOnes() throws Exception {
+    cluster.execute("head", "DELETE FROM item WHERE id = 1003");
+    cluster.waitUntilConverged();
+    executeWithoutCapture(
+        "hub-1",
+        """
+        UPDATE public.item SET name = 'changed' WHERE id = 1001; DELETE FROM public.item WHERE id = 1002;
+        INSERT INTO public.item (id, name) VALUES (1003, 'over a tombstone'), (30000, 'item 1001');
+        UPDATE public.item SET price = 2 WHERE id > 14000 AND id <= 20000
+        """);
+    CommandResult dryRun =
+        cluster
+            .runCommand("verify", "--repair", "--dry-run")
+            .assertFailure("Differing rows: 6,004.");
+    assertThat(dryRun.stdout()).contains("would be repaired at hub-1 from head");
+    assertThat(cluster.queryString("hub-1", "SELECT name FROM item WHERE id = 1001"))
+        .isEqualTo("changed");
+    cluster.runCommand("verify", "--repair").assertSuccess();
+    cluster.assertCopiesEqual();
+    assertThat(
+            cluster.queryStrings(
+                "hub-1",
+                "SELECT losing_row ->> 'name' FROM rowship.conflict WHERE kind = 'repair' AND losing_row -> 'price' <> '2'"))
+        .containsExactlyInAnyOrder("changed", "over a tombstone", "item 1001");
+    cluster.execute(
+        "hub-1",
+        "SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict WHERE losing_row ->> 'name' = 'changed'");
+    cluster.waitUntilValue("head", "SELECT name FROM item WHERE id = 1001", "changed");
+  }
+
+  @Test
+  void needsASourceWithoutAMajority() throws Exception {
+    cluster.execute("head", "INSERT INTO item (id) VALUES (40000)");
+    cluster.waitUntilConverged();
+    executeWithoutCapture("head", "UPDATE public.item SET price = 5 WHERE id = 40000");
+    executeWithoutCapture("hub-1", "UPDATE public.item SET price = 6 WHERE id = 40000");
+    assertThat(
+            cluster.runCommand("verify", "--repair").assertFailure("Differing rows: 1.").stdout())
+        .contains("--source");
+    cluster.runCommand("verify", "--repair", "--source", "hub-1").assertSuccess();
+    assertThat(cluster.queryLong("depot-1", "SELECT price FROM item WHERE id = 40000"))
+        .isEqualTo(6);
+  }
+
+  @Test
+  void findsAndRepairsALostConflict() throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute("head", "UPDATE item SET price = 7 WHERE id = 2001");
+    cluster.execute("depot-1", "UPDATE item SET price = 8 WHERE id = 2001");
+    cluster.healLink("depot-1");
+    cluster.runCommand("wait").assertSuccess();
+    cluster.executeAsAdmin(
+        "head", "DELETE FROM rowship.conflict_entry WHERE row_key -> 'id' = '2001'");
+    assertThat(verify().differences())
+        .singleElement()
+        .satisfies(row -> assertThat(row.key().get("id").asInt()).isEqualTo(2001));
+    cluster.runCommand("verify", "--repair").assertSuccess();
+    assertThat(
+            cluster.queryLong(
+                "head",
+                "SELECT losing_row -> 'price' FROM rowship.conflict WHERE row_key -> 'id' = '2001'"))
+        .isEqualTo(7);
+  }
+
+  @Test
+  void failsWhenAnOfficeCannotApplyAChange() throws Exception {
+    try (Connection connection = cluster.connect("depot-1")) {
+      connection.setAutoCommit(false);
+      Sql.execute(connection, "SELECT FROM item WHERE id = 3001 FOR UPDATE");
+      cluster.execute("head", "UPDATE item SET price = 9 WHERE id = 3001");
+      cluster.runCommand("verify", "--timeout", "3s").assertFailure("depot-1");
+    }
   }
 
   @Test

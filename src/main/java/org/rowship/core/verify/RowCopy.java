@@ -23,13 +23,18 @@ public record RowCopy(List<HeadDigest> digests, Knowledge knowledge) {
         || (isComparableWith(other) && !getHeads().equals(other.getHeads()));
   }
 
+  /** Returns whether replacing this copy's heads by those of {@code source} loses no change. */
+  public boolean isReplaceableBy(RowCopy source) {
+    return isComparableWith(source) && source.getHeads().size() == source.digests.size();
+  }
+
   /** Returns whether both offices have applied the same changes of this row. */
-  public boolean isComparableWith(RowCopy other) {
+  private boolean isComparableWith(RowCopy other) {
     return isCoveredBy(other.knowledge) && other.isCoveredBy(knowledge);
   }
 
   /** Returns whether both offices hold one change ID with different stamps or values. */
-  public boolean hasOtherValues(RowCopy other) {
+  private boolean hasOtherValues(RowCopy other) {
     List<HeadDigest> otherHeads = other.getHeads();
     return getHeads().stream()
         .anyMatch(
