@@ -54,7 +54,9 @@ public final class RowStaging {
           Sql.update(
               connection,
               INSERT
-                  + "?, edited_at, token_holder, table_id, ?, key, NULL FROM rowship.tombstone t WHERE table_id = ? AND placeholder_counter IS NULL AND origin >> 48 = ? AND "
+                  + "?, edited_at, token_holder, table_id, ?, key, (SELECT e.row_values FROM rowship.violation e WHERE "
+                  + StoredChanges.IS_EVICTION
+                  + ") FROM rowship.tombstone t WHERE table_id = ? AND placeholder_counter IS NULL AND origin >> 48 = ? AND "
                   + StoredChanges.getUnknownCondition(own, "t.origin", "t.counter"),
               origin,
               table.shape().id(),

@@ -3,12 +3,12 @@ package org.rowship.apply;
 import java.sql.SQLException;
 
 /** The apply transaction lost a race, and will succeed when it runs again. */
-final class RetryException extends SQLException {
+public final class RetryException extends SQLException {
   static final String SERIALIZATION_FAILURE = "40001";
 
   private static final long serialVersionUID = 1L;
 
-  RetryException(String reason) {
+  public RetryException(String reason) {
     super(reason, SERIALIZATION_FAILURE);
   }
 }

@@ -10,21 +10,30 @@ import org.rowship.database.Sql;
  */
 public final class ConflictRetention {
   /**
-   * A head stays if a constraint evicted it, because it can return to the table, or if its row is
-   * protected, because a state transfer relies on a winner's version being the row's highest.
+   * A head stays if its row is protected, because a state transfer relies on a winner's version
+   * being the row's highest.
    */
   private static final String DELETE =
       """
       DELETE FROM rowship.conflict_entry WHERE ctid = ANY (ARRAY(
         SELECT e.ctid FROM rowship.conflict_entry e JOIN rowship.resolution r USING (conflict_id)
         WHERE r.resolved_at < now() - (SELECT resolved_conflict_age FROM rowship.retention)
-          AND (NOT e.is_head OR (e.is_reported AND e.kind = 'concurrent_edit' AND e.token_holder = 0))
+          AND (NOT e.is_head OR (e.is_reported AND e.token_holder = 0))
         LIMIT 100000 FOR UPDATE OF e SKIP LOCKED))
+      """;
+
+  /** An open violation describes the rows as they are, so it stays until they change. */
+  private static final String DELETE_VIOLATIONS =
+      """
+      DELETE FROM rowship.violation v USING rowship.resolution r
+      WHERE r.conflict_id = v.conflict_id AND NOT v.is_head
+        AND r.resolved_at < now() - (SELECT resolved_conflict_age FROM rowship.retention)
       """;
 
   private ConflictRetention() {}
 
   public static void deleteResolvedConflicts(Connection connection) throws SQLException {
     Sql.update(connection, DELETE);
+    Sql.update(connection, DELETE_VIOLATIONS);
   }
 }

@@ -4,11 +4,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.rowship.apply.RetryException;
 import org.rowship.catalog.CatalogCache;
+import org.rowship.catalog.CatalogReader;
 import org.rowship.constraint.PendingChecks.Check;
 import org.rowship.constraint.TableConstraints.ForeignKey;
 import org.rowship.core.change.Change;
@@ -85,14 +86,14 @@ public final class ConstraintMonitor {
     }
     // Evictions come first, because they queue checks of their own.
     long startNanos = System.nanoTime();
-    settleViolations(connection, definitions.tables(), ViolationStore.EVICTION, applied);
+    settleViolations(connection, definitions, ViolationStore.EVICTION, applied);
     long settleNanos = System.nanoTime() - startNanos;
-    runChecks(connection, definitions.tables(), true);
-    runChecks(connection, definitions.tables(), false);
+    runChecks(connection, definitions, true);
+    runChecks(connection, definitions, false);
     startNanos = System.nanoTime();
-    settleViolations(connection, definitions.tables(), ViolationStore.ORPHAN, applied);
+    settleViolations(connection, definitions, ViolationStore.ORPHAN, applied);
     hasWork = new PendingChecks(connection).readLastId() > 0;
-    connection.commit();
+    commitIfCurrent(connection, definitions);
     checkedKnowledge = applied;
     checkedDefinitions = definitions;
     checkedAtNanos = System.nanoTime();
@@ -100,7 +101,7 @@ public final class ConstraintMonitor {
   }
 
   private void settleViolations(
-      Connection connection, Map<Integer, TableConstraints> tables, String cause, Knowledge applied)
+      Connection connection, Constraints.Definitions definitions, String cause, Knowledge applied)
       throws SQLException {
     for (int tableId :
         Sql.query(
@@ -108,19 +109,19 @@ public final class ConstraintMonitor {
             "SELECT DISTINCT table_id FROM rowship.violation WHERE is_head AND cause = ?",
             row -> row.getInt(1),
             cause)) {
-      TableConstraints table = tables.get(tableId);
+      TableConstraints table = definitions.tables().get(tableId);
       if (table != null && cause.equals(ViolationStore.EVICTION)) {
         new Evictor(connection, table, Frontier.EMPTY).settleEvictions(true, applied);
       } else if (table != null) {
         new OrphanChecker(connection, table).settleOrphans(applied);
       }
-      connection.commit();
+      commitIfCurrent(connection, definitions);
     }
   }
 
   /** Runs the checks of one type that were queued before the call. */
   private void runChecks(
-      Connection connection, Map<Integer, TableConstraints> tables, boolean isRemoval)
+      Connection connection, Constraints.Definitions definitions, boolean isRemoval)
       throws SQLException {
     PendingChecks checks = new PendingChecks(connection);
     long lastId = checks.readLastId();
@@ -132,7 +133,7 @@ public final class ConstraintMonitor {
               .collect(Collectors.groupingBy(check -> check.tableId() + " " + check.foreignKey()))
               .values()) {
         long[] checkIds = group.stream().mapToLong(Check::id).toArray();
-        TableConstraints table = tables.get(group.get(0).tableId());
+        TableConstraints table = definitions.tables().get(group.get(0).tableId());
         if (table != null) {
           runGroup(connection, table, group, checkIds);
         }
@@ -142,7 +143,7 @@ public final class ConstraintMonitor {
         } else {
           checks.deleteChecks(checkIds);
         }
-        connection.commit();
+        commitIfCurrent(connection, definitions);
       }
     }
   }
@@ -171,5 +172,13 @@ public final class ConstraintMonitor {
       }
     }
     new OrphanChecker(connection, table).checkRows(keys, frontier);
+  }
+
+  private static void commitIfCurrent(Connection connection, Constraints.Definitions definitions)
+      throws SQLException {
+    if (CatalogReader.readVersion(connection) != definitions.catalog().getVersion()) {
+      throw new RetryException("a table's definition changed");
+    }
+    connection.commit();
   }
 }

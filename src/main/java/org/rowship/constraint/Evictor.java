@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.rowship.apply.RetryException;
 import org.rowship.constraint.TableConstraints.Index;
 import org.rowship.constraint.ViolationStore.Entry;
 import org.rowship.core.change.Change;
@@ -27,7 +28,6 @@ import org.rowship.store.TombstoneStore;
  * values.
  */
 final class Evictor implements CollisionRule.Rows<SQLException> {
-  private static final String SERIALIZATION_FAILURE = "40001";
 
   private final Connection connection;
   private final TableConstraints table;
@@ -171,9 +171,8 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
 
   private void checkUnchanged(boolean isUnchanged) throws SQLException {
     if (!isUnchanged) {
-      throw new SQLException(
-          "a colliding row of " + table.shape().tableName() + " was changed meanwhile",
-          SERIALIZATION_FAILURE);
+      throw new RetryException(
+          "a colliding row of " + table.shape().tableName() + " was changed meanwhile");
     }
   }
 }

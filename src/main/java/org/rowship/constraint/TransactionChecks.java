@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.rowship.apply.RetryException;
 import org.rowship.core.change.Change;
 import org.rowship.core.constraint.CollisionRule;
 import org.rowship.core.constraint.FrontierWaits.Decision;
@@ -26,7 +27,6 @@ import org.rowship.database.Sql;
  */
 public final class TransactionChecks {
   private static final Set<String> COLLISION_STATES = Set.of("23505", "23P01");
-  private static final String SERIALIZATION_FAILURE = "40001";
 
   private final Constraints constraints;
   private final Connection connection;
@@ -200,10 +200,9 @@ public final class TransactionChecks {
               : Decision.WAIT;
     }
     if (decision == Decision.WAIT) {
-      throw new SQLException(
+      throw new RetryException(
           "a row of %s collides with another, and waits for earlier changes of the offices with IDs %s"
-              .formatted(table.shape().tableName(), awaitedLanes),
-          SERIALIZATION_FAILURE);
+              .formatted(table.shape().tableName(), awaitedLanes));
     }
     Frontier awaited = decision == Decision.EVICT ? Frontier.EMPTY : frontier;
     return evictors.computeIfAbsent(

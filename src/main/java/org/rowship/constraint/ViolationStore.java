@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.rowship.apply.RetryException;
 import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.Decoder;
@@ -89,6 +90,9 @@ final class ViolationStore {
               (Object) lastKey);
       if (page.isEmpty()) {
         return;
+      }
+      if (page.stream().anyMatch(entry -> entry.change().shapeId() != shape.id())) {
+        throw new RetryException("the columns of " + shape.tableName() + " have changed");
       }
       consumer.accept(page);
       lastKey = page.get(page.size() - 1).change().key().image();

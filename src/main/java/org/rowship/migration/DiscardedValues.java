@@ -55,7 +55,7 @@ final class DiscardedValues {
     Sql.update(
         connection,
         INSERT
-            + "row_key, losing_row, edited_at FROM rowship.conflict_entry e WHERE table_id = ? AND origin >> 48 = ? AND losing_row IS NOT NULL"
+            + "row_key, losing_row, edited_at FROM rowship.conflict_log e WHERE table_id = ? AND origin >> 48 = ? AND losing_row IS NOT NULL"
             + " AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)",
         version,
         table.id(),

@@ -19,6 +19,9 @@ final class StoredShapes {
       """
       WITH target AS (SELECT ?::int AS id, ?::jsonb AS names, ?::text[] AS dropped), renamed AS (
         UPDATE rowship.replicated_table SET restore_actions = rowship.rename_keys(restore_actions - dropped, names)
+        FROM target WHERE table_id = id), violations AS (
+        UPDATE rowship.violation SET row_key = rowship.rename_keys(row_key, names), colliders = '[]',
+          losing_row = rowship.rename_keys(losing_row, names), exact_values = rowship.rename_keys(exact_values, names)
         FROM target WHERE table_id = id)
       UPDATE rowship.conflict_entry SET row_key = rowship.rename_keys(row_key, names),
         losing_row = rowship.rename_keys(losing_row, names), exact_values = rowship.rename_keys(exact_values, names)
@@ -41,15 +44,17 @@ final class StoredShapes {
           new String(Json.encode(newNames), StandardCharsets.UTF_8),
           step.droppedColumns().toArray(String[]::new));
     }
-    convertLosers(connection, step);
+    convertLosers(connection, "rowship.conflict_entry", step);
+    convertLosers(connection, "rowship.violation", step);
   }
 
   /** Fetches one row at a time, since each can be as large as the row limit. */
-  private static void convertLosers(Connection connection, ShapeStep step) throws SQLException {
+  private static void convertLosers(Connection connection, String logName, ShapeStep step)
+      throws SQLException {
     Sql.execute(
         connection,
-        "DECLARE losers CURSOR FOR SELECT %s FROM rowship.conflict_entry t WHERE table_id = %d"
-            .formatted(StoredChanges.LOSER_RECORD, step.tableId()));
+        "DECLARE losers CURSOR FOR SELECT %s FROM %s t WHERE table_id = %d"
+            .formatted(StoredChanges.LOSER_RECORD, logName, step.tableId()));
     for (List<Change> losers = fetchLoser(connection);
         !losers.isEmpty();
         losers = fetchLoser(connection)) {
@@ -60,8 +65,8 @@ final class StoredShapes {
               .withBytes("row_values", Change::values);
       Sql.update(
           connection,
-          "UPDATE rowship.conflict_entry t SET shape_id = %d, row_values = u.row_values FROM %s WHERE (t.table_id, t.key, t.origin, t.counter) = (u.table_id, u.key, u.origin, u.counter)"
-              .formatted(step.toShapeId(), relation.toSql()),
+          "UPDATE %s t SET shape_id = %d, row_values = u.row_values FROM %s WHERE (t.table_id, t.key, t.origin, t.counter) = (u.table_id, u.key, u.origin, u.counter)"
+              .formatted(logName, step.toShapeId(), relation.toSql()),
           relation.getParameters());
     }
     Sql.execute(connection, "CLOSE losers");

@@ -26,13 +26,14 @@ public final class SnapshotKnowledge {
     // the snapshot is taken.
     Sql.execute(
         connection,
-        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SAVEPOINT outbox_lock; LOCK TABLE rowship.migration_column, rowship.outbox IN ACCESS SHARE MODE");
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; LOCK TABLE rowship.migration_column IN ACCESS SHARE MODE;"
+            + " SAVEPOINT outbox_lock; LOCK TABLE rowship.outbox IN ACCESS SHARE MODE");
     Knowledge.Builder knowledge = KnowledgeStore.APPLIED.read(connection).toBuilder();
     Sql.forEachRow(
         connection,
         OUTBOX_RANGES,
         row -> knowledge.add(row.getLong(1), CounterSet.ofRange(row.getLong(2), row.getLong(3))));
-    // This releases the lock and keeps the snapshot.
+    // This releases the outbox's lock and keeps the snapshot.
     Sql.execute(connection, "ROLLBACK TO outbox_lock; RELEASE outbox_lock");
     return knowledge.build();
   }

@@ -52,7 +52,10 @@ final class TokenTable {
       SELECT n FROM written
       """;
 
-  /** A placeholder without a row stands for a key that never existed. */
+  /**
+   * A placeholder without a row stands for a key that never existed. An evicted row keeps its
+   * values.
+   */
   private static final String TOMBSTONE_TRANSFER =
       """
       WITH locked AS MATERIALIZED (
@@ -67,10 +70,15 @@ final class TokenTable {
           token_holder = l.new_holder, placeholder_counter = NULL
         FROM locked l WHERE t.table_id = %3$s AND t.key = l.key
         RETURNING t.*, l.n, l.base_origin, l.base_counter),
+      evicted AS (
+        UPDATE rowship.violation e SET (origin, counter, version, edited_at, token_epoch, token_holder)
+          = (w.origin, w.counter, w.version, w.edited_at, w.token_epoch, w.token_holder)
+        FROM written w WHERE (e.table_id, e.cause, e.key, e.origin, e.counter) = (w.table_id, 'eviction', w.key, w.base_origin, w.base_counter)
+        RETURNING e.key, e.row_values),
       captured AS (
         INSERT INTO rowship.outbox_%4$s %5$s
         SELECT origin, counter, version, edited_at, token_epoch, token_holder, table_id,
-          base_origin, base_counter, %6$s, key, NULL FROM written)
+          base_origin, base_counter, %6$s, key, row_values FROM written LEFT JOIN evicted USING (key))
       SELECT n FROM written
       """;
 

@@ -2,6 +2,8 @@ package org.rowship.constraint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -35,14 +37,26 @@ class ConstraintIT {
       CREATE TABLE parcel_2 PARTITION OF parcel FOR VALUES IN (2);
       CREATE TABLE shipment (id int PRIMARY KEY, account_id int REFERENCES account, email text REFERENCES account (email), note text);
       CREATE TABLE plain (id int PRIMARY KEY, note text);
+      CREATE TABLE rate (id bigint PRIMARY KEY, code text UNIQUE);
+      CREATE TABLE tariff (id int PRIMARY KEY, code text UNIQUE, note text);
       """;
   private static final List<String> TABLES =
       List.of(
-          "account", "login", "slot", "booking", "stop", "label", "parcel", "shipment", "plain");
+          "account",
+          "login",
+          "slot",
+          "booking",
+          "stop",
+          "label",
+          "parcel",
+          "shipment",
+          "plain",
+          "tariff");
 
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(TestCluster.CHAIN, String.join(": {}\n", TABLES) + ": {}", SCHEMA);
+      new TestCluster(
+          TestCluster.CHAIN, String.join(": {}\n", TABLES) + ": {}\nrate: {token: true}", SCHEMA);
 
   private static void waitUntilChecked() throws Exception {
     OfficeDirectory head = OfficeDirectory.open(cluster.getOffice("head").getDirectory());
@@ -253,6 +267,42 @@ class ConstraintIT {
     assertEverywhere(selectIds("account", 80), "81", "82", "83");
     assertEverywhere(selectConflicts("account", 80));
     assertEverywhere(selectConflicts("shipment", 80));
+  }
+
+  @Test
+  void keepsAnEvictedRowThroughAMigration() throws Exception {
+    editConcurrently(
+        "INSERT INTO tariff VALUES (1, 'a', 'first')",
+        "INSERT INTO tariff VALUES (2, 'a', 'second')");
+    Path script =
+        Files.writeString(
+            cluster.getDirectory().resolve("tariff.sql"),
+            "ALTER TABLE tariff RENAME note TO annotation; ALTER TABLE tariff ADD amount int DEFAULT 5");
+    cluster.runCommand("schema", "apply", script.toString()).assertSuccess();
+    waitUntilChecked();
+    cluster.execute("hub-1", "DELETE FROM tariff WHERE id = 2");
+    waitUntilChecked();
+    assertEverywhere(
+        "SELECT concat_ws(' ', id, code, annotation, amount) FROM tariff", "1 a first 5");
+  }
+
+  @Test
+  void keepsAnEvictedRowWhenItsTokenMoves() throws Exception {
+    for (String office : List.of("head", "depot-1")) {
+      String insert = "INSERT INTO rate VALUES (rowship.next_key(), '" + office + "')";
+      Waits.waitUntilAsserted(() -> cluster.execute(office, insert));
+    }
+    editConcurrently(
+        "UPDATE rate SET code = 'a' WHERE code = 'head'",
+        "UPDATE rate SET code = 'a' WHERE code = 'depot-1'");
+    String key =
+        cluster.queryString(
+            "hub-1", "SELECT row_key FROM rowship.conflict WHERE table_name = 'rate'");
+    cluster.execute("hub-1", "CALL rowship.acquire_token('rate', '" + key + "', '2 minutes')");
+    waitUntilChecked();
+    assertEverywhere("SELECT jsonb_build_object('id', id) FROM rate", key);
+    assertEverywhere(
+        "SELECT count(*) FROM rowship.conflict WHERE table_name = 'rate' AND state = 'open'", "1");
   }
 
   @Test
