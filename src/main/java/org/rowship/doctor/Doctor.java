@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,8 @@ import org.rowship.text.TextTable;
 
 /** Checks one office. It changes nothing, and works while the agent is stopped. */
 public final class Doctor {
+  private static final int DATABASE_TIMEOUT_SECONDS = 15;
+
   private Doctor() {}
 
   /** {@code healthy} is false if a check has the level error. */
@@ -37,7 +40,9 @@ public final class Doctor {
 
   public static Report checkOffice(OfficeDirectory office) throws IOException {
     List<Check> checks = new ArrayList<>();
+    DriverManager.setLoginTimeout(DATABASE_TIMEOUT_SECONDS);
     try (Connection connection = office.getDatabase().connect()) {
+      connection.setNetworkTimeout(Runnable::run, DATABASE_TIMEOUT_SECONDS * 1000);
       checks.addAll(SettingChecks.checkSettings(connection));
       checks.addAll(SchemaChecks.checkSchema(connection, office.getOfficeId()));
       checks.add(checkDatabaseDisk(connection));
