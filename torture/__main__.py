@@ -1,0 +1,137 @@
+"""The command line. Exit code 1 means a violated promise, and 2 that the run could not be done."""
+
+import argparse
+import json
+import os
+import shlex
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from . import schema
+from .checker import build_report, find_violations
+from .checks.history import History
+from .collect import collect_results
+from .connection import read_office_urls
+from .fault_plan import WEIGHTS, plan_faults
+from .local_cluster import CommandError, LocalCluster
+from .record import read_record
+from .workload import WorkloadOptions, run_workload
+
+
+def get_workload_options(arguments: argparse.Namespace) -> WorkloadOptions:
+    return WorkloadOptions(
+        arguments.seed, arguments.seconds, arguments.edit_rate, arguments.token_rate, arguments.processes,
+        arguments.backlog_office, arguments.backlog_rows,
+    )
+
+
+def check_record(record_directory: Path, fault_file: Path) -> int:
+    history = History(read_record(record_directory, fault_file))
+    violations = find_violations(history, schema.get_seeded_item_keys(), schema.COUNTER_ROW_COUNT)
+    print(json.dumps(build_report(history, violations), indent=2))
+    return 1 if violations else 0
+
+
+def run_local(arguments: argparse.Namespace) -> int:
+    directory = arguments.directory.resolve()
+    kinds = [kind for kind in arguments.faults.split(",") if kind]
+    faults = plan_faults(schema.build_parents(arguments.offices), kinds, arguments.seed, arguments.seconds, arguments.fault_gap)
+    directory.mkdir(parents=True)
+    (directory / "plan.txt").write_text("".join(f"{fault}\n" for fault in faults))
+    cluster = LocalCluster(shlex.split(arguments.rowship), directory)
+    cluster.create(arguments.offices)
+    try:
+        urls = read_office_urls(cluster.directory / "cluster.json")
+        with ThreadPoolExecutor(1) as threads:
+            injection = threads.submit(cluster.inject_faults, faults, directory / "faults.txt")
+            run_workload(urls, get_workload_options(arguments), directory / "record")
+            injection.result()
+        collect_results(urls, directory / "record")
+    finally:
+        if not arguments.keep:
+            cluster.run_command("cluster", "down")
+    return check_record(directory / "record", directory / "faults.txt")
+
+
+def run_remote(arguments: argparse.Namespace) -> int:
+    urls = read_office_urls(arguments.urls)
+    run_workload(urls, get_workload_options(arguments), arguments.record)
+    collect_results(urls, arguments.record)
+    return 0
+
+
+def print_file(arguments: argparse.Namespace) -> int:
+    if arguments.file == "network":
+        print(schema.format_network(arguments.offices, arguments.hosts), end="")
+    elif arguments.file == "urls":
+        offices = {
+            office: {"url": f"postgresql://postgres@{arguments.hosts.format(index)}:5432/postgres"}
+            for index, office in enumerate(schema.build_parents(arguments.offices))
+        }
+        print(json.dumps({"offices": offices}, indent=2))
+    else:
+        print(schema.SCHEMA if arguments.file == "schema" else schema.SEED, end="")
+    return 0
+
+
+def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--seed", type=int, default=1, help="seed of the random choices")
+    parser.add_argument("--seconds", type=float, default=120, help="duration of the workload")
+    parser.add_argument("--edit-rate", type=float, default=3000, help="row edits a second, without the token clients'")
+    parser.add_argument("--token-rate", type=float, default=300, help="token requests a second")
+    parser.add_argument("--processes", type=int, default=min(8, os.cpu_count() or 1), help="client processes")
+    parser.add_argument("--backlog-office", help="an office that inserts --backlog-rows more rows during the run")
+    parser.add_argument("--backlog-rows", type=int, default=2_000_000, help="see --backlog-office")
+
+
+def build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python3 -m torture", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    def add_command(name: str, description: str, example: str) -> argparse.ArgumentParser:
+        return commands.add_parser(
+            name, help=description, description=description, epilog=f"Example: {parser.prog} {name} {example}",
+            formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+        )
+
+    local = add_command("local", "Create a local cluster, run the workload under faults, and check it.", "/tmp/run --seed 7")
+    local.add_argument("directory", type=Path, help="a new directory for the cluster and the record")
+    local.add_argument("--offices", type=int, default=7, help="number of offices")
+    local.add_argument("--faults", default=",".join(WEIGHTS), help="kinds of faults")
+    local.add_argument("--fault-gap", type=float, default=4, help="mean seconds between the starts of two faults")
+    local.add_argument("--rowship", default=shlex.quote(str(Path(__file__).parents[1] / "bin/rowship")), help="the command")
+    local.add_argument("--keep", action="store_true", help="leave the cluster running")
+    add_workload_arguments(local)
+    local.set_defaults(run=run_local)
+
+    workload = add_command("workload", "Run the workload on a new network, and record the results.", "urls.json record")
+    workload.add_argument("urls", type=Path, help="the offices' URLs, in the format of cluster.json")
+    workload.add_argument("record", type=Path, help="a new directory for the record")
+    add_workload_arguments(workload)
+    workload.set_defaults(run=run_remote)
+
+    check = add_command("check", "Check a record, and print a report as JSON.", "record faults.txt")
+    check.add_argument("record", type=Path, help="the record's directory")
+    check.add_argument("faults", type=Path, help="lines of OFFICE KIND START END [BACKUP_TIME]")
+    check.set_defaults(run=lambda arguments: check_record(arguments.record, arguments.faults))
+
+    printer = add_command("print", "Print a file for a network on separate hosts.", "network --offices 40")
+    printer.add_argument("file", choices=("schema", "seed", "network", "urls"))
+    printer.add_argument("--offices", type=int, default=40, help="number of offices")
+    printer.add_argument("--hosts", default="node{}", help="host names, where {} is an office's index from 0")
+    printer.set_defaults(run=print_file)
+    return parser
+
+
+def main() -> int:
+    arguments = build_parser().parse_args()
+    try:
+        return arguments.run(arguments)
+    except (CommandError, OSError, ValueError) as error:
+        print(f"torture: {error}", file=sys.stderr)
+        return 2
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,61 @@
+"""Checks a record against every promise, and summarizes the run."""
+
+from collections import Counter
+from collections.abc import Collection
+
+from .checks import conflicts, delivery, order, tokens
+from .checks.history import History, Violation
+
+EXAMPLES_PER_PROMISE = 5
+
+
+def find_violations(history: History, seeded_item_keys: Collection[int], counter_row_count: int) -> list[Violation]:
+    return [
+        *delivery.check_convergence(history),
+        *delivery.check_no_loss(history),
+        *delivery.check_final_entries(history),
+        *delivery.check_exactly_once(history),
+        *delivery.check_no_echo(history),
+        *order.check_snapshots(history),
+        *order.check_trigger_order(history),
+        *tokens.check_single_writer(history),
+        *tokens.check_increments(history, counter_row_count),
+        *tokens.check_editable(history, counter_row_count),
+        *conflicts.check_items(history, seeded_item_keys),
+        *conflicts.check_labels(history),
+    ]
+
+
+def build_report(history: History, violations: list[Violation]) -> dict[str, object]:
+    """Rates and counts cover the workload, without the final edit of each counter."""
+    record = history.record
+    transactions = [t for t in record.transactions if t.finished_at < record.settlement.probe_started_at]
+    requests = [request for request in record.token_requests if request.sent_at < record.settlement.probe_started_at]
+    committed = [transaction for transaction in transactions if transaction.outcome == "committed"]
+    if not committed or not record.snapshots:
+        raise ValueError("the record has no committed transaction or no snapshot, so it shows nothing")
+    seconds = max(t.finished_at for t in committed) - min(t.connected_at for t in committed)
+    edit_count = sum(1 + transaction.entry_count + len(transaction.edits) for transaction in committed)
+    convergence_seconds = delivery.get_convergence_seconds(history)
+    logged_conflicts = next(iter(record.contents.values())).conflicts if record.contents else []
+    messages: dict[str, list[str]] = {}
+    for violation in violations:
+        messages.setdefault(violation.promise, []).append(violation.message)
+    return {
+        "offices": len(record.settlement.digests),
+        "seconds": round(seconds),
+        "faults": Counter(fault.kind for fault in record.faults),
+        "transactions": Counter(transaction.outcome for transaction in transactions),
+        "transaction_errors": Counter(transaction.error for transaction in transactions if transaction.error),
+        "transactions_lost_with_disks": sum(not history.has_survived(transaction) for transaction in committed),
+        "edits": edit_count,
+        "edits_per_second": round(edit_count / seconds),
+        "token_requests": Counter(request.error or "granted" for request in requests),
+        "token_requests_per_second": round(len(requests) / seconds),
+        "snapshots": len(record.snapshots),
+        "open_conflicts": Counter(conflict.kind for conflict in logged_conflicts if conflict.state == "open"),
+        "convergence_seconds": None if convergence_seconds is None else round(convergence_seconds, 1),
+        "violations": {
+            promise: {"count": len(texts), "examples": texts[:EXAMPLES_PER_PROMISE]} for promise, texts in messages.items()
+        },
+    }

@@ -1,0 +1,123 @@
+"""Every concurrent edit is kept, and nothing else is reported as a conflict."""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator
+
+from ..record import Conflict
+from ..schema import SEED_EDIT_ID
+from .history import History, Violation, Write, describe_transaction
+
+EXPECTED_KINDS = {("item", "concurrent_edit"), ("label", "unique_violation")}
+
+
+class EditTree:
+    """The edits of one item, linked by the bases that the clients saw.
+
+    A client cannot see which delete its insert replaces, so each earlier delete of the preceding version
+    is a possible base. certain_heads and possible_heads bound the surviving edits that nothing replaced.
+    """
+
+    def __init__(self, writes: list[Write]) -> None:
+        self.writes = {write.edit.edit_id: write for write in writes}
+        self.by_version: dict[int | None, list[Write]] = defaultdict(list)
+        for write in writes:
+            self.by_version[write.edit.version].append(write)
+        bases = {write.edit.edit_id: self._find_bases(write) for write in writes}
+        self.survivors = {edit_id for edit_id, write in self.writes.items() if write.has_survived}
+        self.possible_heads = self.survivors - {bases[i][0] for i in self.survivors if len(bases[i]) == 1}
+        ancestors: set[int] = set()
+        pending = [base for edit_id in self.survivors for base in bases[edit_id]]
+        while pending:
+            if (edit_id := pending.pop()) not in ancestors:
+                ancestors.add(edit_id)
+                pending += bases.get(edit_id, [])
+        self.certain_heads = self.survivors - ancestors
+        self.unknown_bases = ancestors - self.writes.keys() - {SEED_EDIT_ID}
+        top_version = max((self.writes[edit_id].edit.version for edit_id in self.survivors), default=None)
+        self.possible_winners = {i for i in self.possible_heads if self.writes[i].edit.version == top_version}
+
+    def _find_bases(self, write: Write) -> list[int]:
+        if write.edit.base_id is not None:
+            return [write.edit.base_id]
+        deletes = [
+            other
+            for other in self.by_version[write.edit.version - 1]
+            if other.edit.operation == "delete" and other.transaction.commit_sent_at <= write.transaction.commit_sent_at
+        ]
+        own_deletes = [other for other in deletes if other.transaction is write.transaction]
+        return [other.edit.edit_id for other in own_deletes or deletes]
+
+    def count_deletes_by_office(self, edit_ids: set[int]) -> Counter[str]:
+        return Counter(self.writes[i].transaction.office for i in edit_ids if self.writes[i].edit.operation == "delete")
+
+    def has_rival(self, edit_id: int) -> bool:
+        """An edit can lose only to a branch that has an edit of the same version, or across a lost edit."""
+        return len(self.by_version[self.writes[edit_id].edit.version]) > 1 or len(self.survivors) < len(self.writes)
+
+
+def check_item(tree: EditTree, stored_id: int | None, conflicts: list[Conflict]) -> Iterator[tuple[str, str]]:
+    """Yields the promise and the message of each violation for one item at one office."""
+    winning_deletes = tree.count_deletes_by_office(tree.possible_winners) if stored_id is None else Counter()
+    if stored_id not in tree.possible_winners and not winning_deletes:
+        yield "winner", f"holds edit {stored_id}, expected one of {sorted(tree.possible_winners)}"
+    open_conflicts = [conflict for conflict in conflicts if conflict.state == "open"]
+    for edit_id in tree.certain_heads - {stored_id} - {conflict.edit_id for conflict in open_conflicts}:
+        write = tree.writes[edit_id]
+        if write.edit.operation != "delete":
+            yield "conflict_logged", f"lacks edit {edit_id} of {describe_transaction(write.transaction)}"
+    logged_deletes = Counter(conflict.office for conflict in open_conflicts if conflict.edit_id is None)
+    unlogged_deletes = tree.count_deletes_by_office(tree.certain_heads) - logged_deletes
+    if unlogged_deletes.total() > 1 or unlogged_deletes - winning_deletes:
+        yield "conflict_logged", f"lacks the deletes of {dict(unlogged_deletes)}"
+    if false_deletes := logged_deletes - tree.count_deletes_by_office(tree.possible_heads):
+        yield "no_false_conflict", f"has open conflicts for deletes of {dict(false_deletes)} that are no heads"
+    for conflict in conflicts:
+        if conflict.edit_id is None:
+            continue
+        if conflict.state == "open":
+            is_valid = conflict.edit_id in tree.possible_heads and conflict.edit_id != stored_id
+        else:
+            is_valid = conflict.edit_id in tree.survivors and tree.has_rival(conflict.edit_id)
+        if not is_valid:
+            yield "no_false_conflict", f"logs edit {conflict.edit_id} as {conflict.state}"
+
+
+def check_items(history: History, seeded_keys: Collection[int]) -> Iterator[Violation]:
+    trees = {key: EditTree(writes) for key, writes in history.group_writes_by_key("item").items()}
+    trees = {key: tree for key, tree in trees.items() if tree.survivors}
+    for key, tree in trees.items():
+        if tree.unknown_bases:
+            yield Violation("atomicity", f"clients saw the refused edits {sorted(tree.unknown_bases)} of item {key}")
+    for office, contents in history.record.contents.items():
+        stored_ids = dict(contents.items)
+        conflicts = defaultdict(list)
+        for conflict in contents.conflicts:
+            if (conflict.table, conflict.kind) not in EXPECTED_KINDS or (
+                conflict.table == "item" and conflict.key not in trees
+            ):
+                yield Violation("no_false_conflict", f"{office} logs {conflict}")
+            elif conflict.table == "item":
+                conflicts[conflict.key].append(conflict)
+        for key in (stored_ids.keys() | seeded_keys) - trees.keys():
+            if stored_ids.get(key) != (SEED_EDIT_ID if key in seeded_keys else None):
+                yield Violation("winner", f"item {key} at {office} holds edit {stored_ids.get(key)}, but has no saved edit")
+        for key, tree in trees.items():
+            for promise, message in check_item(tree, stored_ids.get(key), conflicts[key]):
+                yield Violation(promise, f"item {key} at {office} {message}")
+
+
+def check_labels(history: History) -> Iterator[Violation]:
+    """Each label's last edit is in the table, or is logged while another row has its code."""
+    last_edits = {write.edit.key: write.edit for write in history.iterate_writes("label") if write.has_survived}
+    codes = {edit.edit_id: edit.value for edit in last_edits.values() if edit.operation != "delete"}
+    for office, contents in history.record.contents.items():
+        stored_ids = {edit_id for _, edit_id, _ in contents.labels}
+        stored_codes = {code for _, _, code in contents.labels}
+        logged_ids = {c.edit_id for c in contents.conflicts if c.table == "label" and c.state == "open"}
+        for edit_id in codes.keys() - stored_ids - logged_ids:
+            yield Violation("conflict_logged", f"label edit {edit_id} is in neither the table nor the log of {office}")
+        for edit_id in stored_ids - codes.keys():
+            yield Violation("winner", f"{office} holds label edit {edit_id}, which is not the last saved edit of its row")
+        for edit_id in logged_ids:
+            if edit_id in stored_ids or codes.get(edit_id) not in stored_codes:
+                yield Violation("no_false_conflict", f"{office} logs label edit {edit_id}, which collides with no row")

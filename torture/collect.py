@@ -1,0 +1,145 @@
+"""After the workload: waits for equal copies, edits every protected row, and reads the final contents."""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+import psycopg2
+from psycopg2.extensions import cursor as Cursor
+
+from .connection import open_cursor
+from .operations import increment_counter
+from .record import Conflict, Contents, RecordWriter, Settlement, write_results
+from .schema import COUNTER_ROW_COUNT, REPLICATED_TABLES
+from .stream import Stream
+
+T = TypeVar("T")
+
+CONVERGENCE_TIMEOUT_SECONDS = 300
+QUIET_SECONDS = 5
+PROBE_TIMEOUT_SECONDS = 30
+PROBE_STREAMS_PER_OFFICE = 4
+FIRST_PROBE_STREAM_ID = 10**9
+
+DIGEST_SOURCES = {
+    "stream": ("stream", "id, sequence"),
+    "entry": ("entry", "stream_id, entry_index, transaction_id, payload"),
+    "item": ("item", "id, edit_id, base_id, _version"),
+    "label": ("label", "id, edit_id, code"),
+    "counter": ("counter", "id, edit_id, base_id, value, _token_holder"),
+    "event": ("event", "id"),
+    "conflict": ("rowship.conflict WHERE state = 'open'", "conflict_id, table_name, row_key, losing_row"),
+}
+DIGEST_SQL = "SELECT concat_ws(' ', {})".format(
+    ", ".join(
+        f"(SELECT format('{name}=%s/%s', count(*), sum(hashtext(ROW({columns})::text))) FROM {source})"
+        for name, (source, columns) in DIGEST_SOURCES.items()
+    )
+)
+# Any write of a row changes its xmin, even one that keeps the values.
+WRITE_DIGEST_SQL = "SELECT concat_ws(' ', {})".format(
+    ", ".join(f"(SELECT sum(xmin::text::bigint) FROM {table})" for table in REPLICATED_TABLES)
+)
+
+
+def query_offices(urls: dict[str, str], query: Callable[[Cursor], T]) -> dict[str, T | None]:
+    """Returns None for an office that fails."""
+
+    def query_office(url: str) -> T | None:
+        try:
+            cursor = open_cursor(url)
+            try:
+                return query(cursor)
+            finally:
+                cursor.connection.close()
+        except psycopg2.Error:
+            return None
+
+    with ThreadPoolExecutor(len(urls)) as threads:
+        return dict(zip(urls, threads.map(query_office, urls.values())))
+
+
+def query_rows(cursor: Cursor, sql: str) -> list:
+    cursor.execute(sql)
+    return cursor.fetchall()
+
+
+def query_digests(urls: dict[str, str], sql: str) -> dict[str, str | None]:
+    return query_offices(urls, lambda cursor: query_rows(cursor, sql)[0][0])
+
+
+def wait_until_equal(urls: dict[str, str]) -> tuple[float | None, dict[str, str | None]]:
+    """Returns the time from which all copies were equal for QUIET_SECONDS, or None, and the last digests."""
+    deadline = time.time() + CONVERGENCE_TIMEOUT_SECONDS
+    equal_since = None
+    previous_digests = None
+    while True:
+        digests = query_digests(urls, DIGEST_SQL)
+        if len(set(digests.values())) > 1 or None in digests.values():
+            equal_since = None
+        elif digests != previous_digests:
+            equal_since = time.time()
+        if equal_since and time.time() > equal_since + QUIET_SECONDS:
+            return equal_since, digests
+        if time.time() > deadline:
+            return None, digests
+        previous_digests = digests
+        time.sleep(1)
+
+
+def find_rewriting_offices(urls: dict[str, str]) -> list[str]:
+    before = query_digests(urls, WRITE_DIGEST_SQL)
+    time.sleep(2)
+    return [office for office, digest in query_digests(urls, WRITE_DIGEST_SQL).items() if digest != before[office]]
+
+
+def probe_counters(urls: dict[str, str], record_directory: Path) -> None:
+    """Increments each counter once, with the rows spread over all offices."""
+    offices = list(urls) * PROBE_STREAMS_PER_OFFICE
+    writer = RecordWriter(record_directory, "probes")
+    deadline = time.time() + CONVERGENCE_TIMEOUT_SECONDS
+
+    def probe_office(index: int) -> None:
+        stream = Stream(offices[index], urls[offices[index]], FIRST_PROBE_STREAM_ID + index, writer)
+        for key in range(index, COUNTER_ROW_COUNT, len(offices)):
+            if time.time() < deadline and stream.acquire_token(key, PROBE_TIMEOUT_SECONDS):
+                increment_counter(stream, key)
+        stream.close()
+
+    try:
+        with ThreadPoolExecutor(len(offices)) as threads:
+            list(threads.map(probe_office, range(len(offices))))
+    finally:
+        writer.close()
+
+
+def read_contents(cursor: Cursor) -> Contents:
+    cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+    conflict_sql = """SELECT table_name, (row_key ->> 'id')::bigint, kind, state, losing_office,
+        (losing_row ->> 'edit_id')::bigint FROM rowship.conflict"""
+    entry_sql = "SELECT stream_id, count(*), sum(transaction_id) FROM entry GROUP BY 1"
+    received_sql = "SELECT DISTINCT stream_id FROM entry WHERE _source <> _origin >> 48"
+    return Contents(
+        streams=query_rows(cursor, "SELECT id, sequence FROM stream"),
+        entries=[(stream_id, count, int(total)) for stream_id, count, total in query_rows(cursor, entry_sql)],
+        received_streams=[row[0] for row in query_rows(cursor, received_sql)],
+        items=query_rows(cursor, "SELECT id, edit_id FROM item"),
+        labels=query_rows(cursor, "SELECT id, edit_id, code FROM label"),
+        counters=query_rows(cursor, "SELECT id, edit_id, value FROM counter"),
+        events=[row[0] for row in query_rows(cursor, "SELECT id FROM event")],
+        audit=query_rows(cursor, "SELECT event_id, xact_id FROM audit ORDER BY position"),
+        conflicts=[Conflict(*row) for row in query_rows(cursor, conflict_sql)],
+    )
+
+
+def collect_results(urls: dict[str, str], record_directory: Path) -> None:
+    converged_at, digests = wait_until_equal(urls)
+    rewriting_offices = find_rewriting_offices(urls) if converged_at else []
+    probe_started_at = time.time()
+    if converged_at:
+        probe_counters(urls, record_directory)
+        _, digests = wait_until_equal(urls)
+    contents = {office: rows for office, rows in query_offices(urls, read_contents).items() if rows}
+    write_results(record_directory, Settlement(converged_at, digests, rewriting_offices, probe_started_at), contents)

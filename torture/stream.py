@@ -1,0 +1,109 @@
+"""One client connection, and the recording of its transactions."""
+
+import time
+from collections.abc import Callable
+
+import psycopg2
+
+from .connection import get_error_code, open_cursor
+from .record import Edit, Outcome, RecordWriter, TokenRequest, Transaction
+
+# The stream's row goes first. _version does not exist until the office has joined, so nothing is
+# written to a rebuilt office whose tables are not yet replicated.
+BEGIN_SQL = """BEGIN;
+INSERT INTO stream (id, sequence) VALUES (%(stream_id)s, %(sequence)s)
+  ON CONFLICT (id) DO UPDATE SET sequence = excluded.sequence RETURNING _version;
+INSERT INTO entry (stream_id, entry_index, transaction_id, payload)
+  SELECT %(stream_id)s, n, %(transaction_id)s, md5(random()::text)
+  FROM generate_series(%(first_index)s, %(last_index)s) n"""
+
+ATTEMPTS_PER_STREAM = 10**7
+EDITS_PER_TRANSACTION = 10
+
+
+class Stream:
+    """A connection that ends at its first failure, so that all its commits are on one disk, without a gap."""
+
+    def __init__(self, office: str, url: str, stream_id: int, writer: RecordWriter) -> None:
+        self.connected_at = time.time()
+        self.cursor = open_cursor(url)
+        self.edits: list[Edit] = []
+        self._office = office
+        self._stream_id = stream_id
+        self._writer = writer
+        self._transaction_id = stream_id * ATTEMPTS_PER_STREAM
+        self._sequence = 0
+        self._entry_count = 0
+
+    def is_open(self) -> bool:
+        return not self.cursor.connection.closed
+
+    def close(self) -> None:
+        self.cursor.connection.close()
+
+    def get_next_edit_id(self) -> int:
+        return self._transaction_id * EDITS_PER_TRANSACTION + len(self.edits)
+
+    def query_row(self, sql: str, *parameters: object) -> tuple | None:
+        self.cursor.execute(sql, parameters)
+        return self.cursor.fetchone()
+
+    def run_transaction(self, entry_count: int, write: Callable[[], bool]) -> Outcome:
+        """Inserts entry_count entries and calls write, which adds to self.edits and returns whether to commit."""
+        self._transaction_id += 1
+        self.edits = []
+        outcome: Outcome = "refused"
+        error_code = None
+        commit_sent_at = time.time()
+        try:
+            self._begin_transaction(entry_count)
+            if write():
+                outcome, commit_sent_at = "unknown", time.time()
+                self.cursor.execute("COMMIT")
+                outcome = "committed"
+        except psycopg2.Error as error:
+            error_code = get_error_code(error)
+        self._writer.append(
+            Transaction(
+                self._office, self._stream_id, self._transaction_id, self._sequence + 1, self.connected_at,
+                commit_sent_at, time.time(), outcome, error_code, entry_count, self.edits,
+            )
+        )
+        if outcome == "committed":
+            self._sequence += 1
+            self._entry_count += entry_count
+        elif outcome == "unknown":
+            self.close()
+        else:
+            self._roll_back()
+        return outcome
+
+    def acquire_token(self, key: int, timeout_seconds: float) -> bool:
+        sent_at = time.time()
+        error_code = None
+        try:
+            self.cursor.execute(
+                "CALL rowship.acquire_token('counter', %s, %s)", (f'{{"id": {key}}}', f"{timeout_seconds} s")
+            )
+        except psycopg2.Error as error:
+            error_code = get_error_code(error)
+        self._writer.append(TokenRequest(self._office, key, sent_at, time.time(), error_code))
+        return error_code is None
+
+    def _begin_transaction(self, entry_count: int) -> None:
+        self.cursor.execute(
+            BEGIN_SQL,
+            {
+                "stream_id": self._stream_id,
+                "sequence": self._sequence + 1,
+                "transaction_id": self._transaction_id,
+                "first_index": self._entry_count + 1,
+                "last_index": self._entry_count + entry_count,
+            },
+        )
+
+    def _roll_back(self) -> None:
+        try:
+            self.cursor.execute("ROLLBACK")
+        except psycopg2.Error:
+            self.close()

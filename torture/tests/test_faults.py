@@ -1,0 +1,36 @@
+import tempfile
+import unittest
+from pathlib import Path
+
+from ..fault_events import FaultEvent, read_fault_events
+from ..fault_plan import WEIGHTS, plan_faults
+from ..schema import build_parents
+
+
+def parse_fault_file(content: bytes) -> list[FaultEvent]:
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory) / "faults.txt"
+        path.write_bytes(content)
+        return read_fault_events(path)
+
+
+class FaultsTest(unittest.TestCase):
+    def test_reads_byte_order_mark_crlf_and_comments(self) -> None:
+        self.assertEqual(
+            parse_fault_file(b"\xef\xbb\xbfhead kill 1 2\r\n\r\n# comment\r\nhub-1 restore 5 6.5 3\r\n"),
+            [FaultEvent("head", "kill", 1, 2), FaultEvent("hub-1", "restore", 5, 6.5, 3)],
+        )
+
+    def test_names_invalid_line(self) -> None:
+        for line in (b"head explode 1 2", b"head restore 1 2", b"head kill 2 1", b"head kill one 2"):
+            with self.subTest(line), self.assertRaisesRegex(ValueError, "faults.txt:2: "):
+                parse_fault_file(b"\n" + line)
+
+    def test_seed_determines_plan_with_every_kind(self) -> None:
+        plans = [plan_faults(build_parents(7), list(WEIGHTS), seed, 120, 4) for seed in (1, 1, 2)]
+        self.assertEqual(plans[0], plans[1])
+        self.assertNotEqual(plans[0], plans[2])
+        self.assertEqual({fault.kind for fault in plans[0]}, set(WEIGHTS))
+
+    def test_forty_offices_have_six_hubs(self) -> None:
+        self.assertEqual(list(build_parents(40).values()).count("head"), 6)
