@@ -44,12 +44,13 @@ def print_network(arguments: argparse.Namespace) -> None:
     print("tables:\n  shipment: {}\n  marker: {}")
 
 
-def write_rows(host: str, arguments: argparse.Namespace, first: int, count: int) -> None:
+def write_rows(host: str, arguments: argparse.Namespace, first: int, count: int, client_count: int) -> None:
     """Updates positions first to first + count of this run's permutation of the rows, five a transaction."""
-    script = f"\\set first {first} + :client_id * {count // 8} + :done\n\\set done :done + 5\n"
+    script = f"\\set first {first} + :client_id * {count // client_count} + :done\n\\set done :done + 5\n"
     script += "".join(f"\\set id{i} 1 + permute(:first + {i}, {arguments.rows}, {arguments.seed})\n" for i in range(5))
     script += f"{UPDATE} WHERE id IN (:id0, :id1, :id2, :id3, :id4);\n"
-    run_pgbench(get_url(host) + "?options=-csynchronous_commit%3Doff", script, "-D", "done=0", "-t", count // 40, "--max-tries=10")
+    run_pgbench(get_url(host) + "?options=-csynchronous_commit%3Doff", script, "-D", "done=0", "-c", client_count,
+                "-t", count // client_count // 5, "--max-tries=10")
 
 
 def write_backlogs(arguments: argparse.Namespace) -> None:
@@ -58,8 +59,9 @@ def write_backlogs(arguments: argparse.Namespace) -> None:
     share = arguments.missed_rows // len(others)
     run_sql(get_url(depot), "UPDATE shipment SET note = 'in the backlog' WHERE id = 0")
     with ThreadPoolExecutor(len(arguments.hosts)) as executor:
-        futures = [executor.submit(write_rows, depot, arguments, 0, arguments.backlog_rows)]
-        futures += [executor.submit(write_rows, host, arguments, first_missed + index * share, share) for index, host in enumerate(others)]
+        futures = [executor.submit(write_rows, depot, arguments, 0, arguments.backlog_rows, 64)]
+        futures += [executor.submit(write_rows, host, arguments, first_missed + index * share, share, 2)
+                    for index, host in enumerate(others)]
         for future in futures:
             future.result()
 

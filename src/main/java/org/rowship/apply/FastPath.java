@@ -10,6 +10,7 @@ import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Knowledge;
 import org.rowship.store.RowStore;
 import org.rowship.store.TombstoneStore;
 
@@ -53,6 +54,47 @@ public final class FastPath {
       skipped.addAll(skippedInserts);
       skipped.addAll(
           undoInsertsOverTombstones(rows, tombstones, excludeKeys(inserts, skippedInserts)));
+    }
+    return skipped;
+  }
+
+  /** Writes the rows of a first copy into empty tables, and returns those that it did not write. */
+  public static List<Change> appendRows(ApplyTransaction transaction, List<Change> rows)
+      throws SQLException {
+    return writeRows(
+        transaction,
+        rows,
+        (store, group) -> {
+          store.appendRows(group, transaction.getArrivals());
+          return List.of();
+        });
+  }
+
+  /** Writes each row over a stored one that is in {@code replaced}, and returns the other rows. */
+  public static List<Change> replaceRows(
+      ApplyTransaction transaction, List<Change> rows, Knowledge replaced) throws SQLException {
+    return writeRows(
+        transaction,
+        rows,
+        (store, group) -> store.replaceRows(group, transaction.getArrivals(), replaced));
+  }
+
+  @FunctionalInterface
+  private interface GroupWriter {
+    List<Change> write(RowStore store, List<Change> group) throws SQLException;
+  }
+
+  private static List<Change> writeRows(
+      ApplyTransaction transaction, List<Change> rows, GroupWriter writer) throws SQLException {
+    if (transaction.getChecks().isEvicting()) {
+      return rows;
+    }
+    transaction.getChecks().recordWrites(rows);
+    List<Change> skipped = new ArrayList<>();
+    for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(rows).entrySet()) {
+      skipped.addAll(
+          writer.write(
+              new RowStore(transaction.getConnection(), group.getKey()), group.getValue()));
     }
     return skipped;
   }

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.rowship.catalog.Column;
 import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
+import org.rowship.core.knowledge.Knowledge;
 import org.rowship.database.Sql;
 import org.rowship.database.WireType;
 
@@ -67,10 +68,29 @@ public final class RowStore {
 
   public List<Change> updateRows(List<Change> changes, Function<Change, Arrival> arrivals)
       throws SQLException {
+    return updateWhere(changes, createRowRelation(changes, arrivals).withBase(), IS_BASE);
+  }
+
+  /** Like {@link #updateRows}, but replaces each stored row whose change is in {@code replaced}. */
+  public List<Change> replaceRows(
+      List<Change> changes, Function<Change, Arrival> arrivals, Knowledge replaced)
+      throws SQLException {
+    StringBuilder isReplaced = new StringBuilder("CASE t._origin WHEN 0 THEN false");
+    replaced
+        .asMap()
+        .forEach(
+            (origin, counters) ->
+                isReplaced.append(
+                    " WHEN %s THEN t._origin_counter <@ '%s'::int8multirange"
+                        .formatted(origin, counters)));
+    return updateWhere(changes, createRowRelation(changes, arrivals), isReplaced + " END");
+  }
+
+  private List<Change> updateWhere(List<Change> changes, ChangeRelation relation, String condition)
+      throws SQLException {
     if (changes.isEmpty()) {
       return List.of();
     }
-    ChangeRelation relation = createRowRelation(changes, arrivals).withBase();
     String assignments =
         getAssignments().entrySet().stream()
             .map(entry -> entry.getKey() + " = " + entry.getValue())
@@ -87,8 +107,15 @@ public final class RowStore {
             + " WHERE "
             + keyMatch
             + " AND "
-            + IS_BASE
+            + condition
             + " RETURNING u.n) SELECT array_agg(n) FROM written");
+  }
+
+  /** Inserts rows whose keys are certainly free, which saves an index probe for each. */
+  public void appendRows(List<Change> changes, Function<Change, Arrival> arrivals)
+      throws SQLException {
+    ChangeRelation relation = createRowRelation(changes, arrivals);
+    Sql.update(connection, getInsert(relation), relation.getParameters());
   }
 
   /** Inserts the rows whose keys are free. The caller deals with tombstones. */
@@ -98,24 +125,11 @@ public final class RowStore {
       return List.of();
     }
     ChangeRelation relation = createRowRelation(changes, arrivals);
-    Map<String, String> assignments = getAssignments();
-    List<String> keyNames = new ArrayList<>();
-    for (Column column : shape.keyColumns()) {
-      assignments.put(column.getQuotedName(), column.fromWire("u.k" + keyNames.size()));
-      keyNames.add(column.getQuotedName());
-    }
+    String keyNames =
+        shape.keyColumns().stream().map(Column::getQuotedName).collect(Collectors.joining(", "));
     String sql =
-        "WITH written AS (INSERT INTO "
-            + shape.tableName()
-            + " ("
-            + String.join(", ", assignments.keySet())
-            + ") OVERRIDING SYSTEM VALUE SELECT "
-            + String.join(", ", assignments.values())
-            + " FROM "
-            + relation.toSql()
-            + " ON CONFLICT ("
-            + String.join(", ", keyNames)
-            + ") DO NOTHING RETURNING 1) SELECT count(*) FROM written";
+        "WITH written AS (%s ON CONFLICT (%s) DO NOTHING RETURNING 1) SELECT count(*) FROM written"
+            .formatted(getInsert(relation), keyNames);
     if (Sql.queryOne(connection, sql, row -> row.getInt(1), relation.getParameters())
         == changes.size()) {
       return List.of();
@@ -154,6 +168,20 @@ public final class RowStore {
             + " AND "
             + IS_BASE
             + " RETURNING u.n) SELECT array_agg(n) FROM written");
+  }
+
+  private String getInsert(ChangeRelation relation) {
+    Map<String, String> assignments = getAssignments();
+    for (int index = 0; index < shape.keyColumns().size(); index++) {
+      Column column = shape.keyColumns().get(index);
+      assignments.put(column.getQuotedName(), column.fromWire("u.k" + index));
+    }
+    return "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s"
+        .formatted(
+            shape.tableName(),
+            String.join(", ", assignments.keySet()),
+            String.join(", ", assignments.values()),
+            relation.toSql());
   }
 
   private ChangeRelation createRowRelation(

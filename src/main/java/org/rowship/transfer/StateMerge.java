@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.rowship.apply.ApplyJob;
 import org.rowship.apply.ApplyTransaction;
 import org.rowship.apply.FastPath;
@@ -36,6 +37,7 @@ final class StateMerge implements ApplyJob {
   private final SegmentLog log;
   private final Arrival arrival;
   private final boolean isFirstCopy;
+  private final ForkedKeys forkedKeys = new ForkedKeys();
   private Knowledge floorAddition = Knowledge.EMPTY;
   private volatile long mergedRowCount;
 
@@ -71,6 +73,7 @@ final class StateMerge implements ApplyJob {
     if (isFirstCopy) {
       FirstCopyGuard.removePolicies(connection);
     }
+    forkedKeys.load(connection);
     List<Change> chunk = new ArrayList<>();
     long chunkBytes = 0;
     long rowCount = 0;
@@ -123,10 +126,23 @@ final class StateMerge implements ApplyJob {
   private void mergeRows(
       ApplyTransaction transaction, List<List<Change>> part, Map<RowKey, List<Change>> rows)
       throws SQLException {
-    List<Change> inserts = new ArrayList<>();
+    // A single new head replaces a single head that the sender knows, so that row need not be read.
+    Predicate<ChangeId> isApplied = transaction.getKnownChanges();
+    List<Change> singleHeads = new ArrayList<>();
     List<Change> merges = new ArrayList<>();
-    part.forEach(row -> (isFirstCopy && row.size() == 1 ? inserts : merges).add(row.get(0)));
-    merges.addAll(FastPath.writeChanges(transaction, inserts));
+    for (List<Change> row : part) {
+      Change head = row.get(0);
+      boolean isSingleHead =
+          row.size() == 1
+              && !head.isDelete()
+              && !isApplied.test(head.id())
+              && !forkedKeys.mightContain(head.key());
+      (isSingleHead ? singleHeads : merges).add(head);
+    }
+    merges.addAll(
+        isFirstCopy
+            ? FastPath.appendRows(transaction, singleHeads)
+            : FastPath.replaceRows(transaction, singleHeads, header.covered()));
     SlowPath.mergeRows(
         transaction,
         merges,

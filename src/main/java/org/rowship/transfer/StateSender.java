@@ -3,17 +3,17 @@ package org.rowship.transfer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.StateHeader;
 import org.rowship.database.Database;
 import org.rowship.database.Sql;
+import org.rowship.log.KnowledgeStore;
 import org.rowship.log.LogWriter;
 import org.rowship.log.Marks;
 import org.rowship.log.ParcelWriter;
@@ -28,7 +28,9 @@ public final class StateSender {
   private final Database database;
   private final LogWriter writer;
   private final TaskGroup tasks;
-  private final Map<Integer, Lock> locksByPeer = new ConcurrentHashMap<>();
+
+  /** One state is built at a time, so peers that need the same one share it. */
+  private final Lock lock = new ReentrantLock();
 
   public StateSender(int officeId, Database database, LogWriter writer, TaskGroup tasks) {
     this.officeId = officeId;
@@ -42,7 +44,6 @@ public final class StateSender {
     tasks.start(
         "state-builder-" + peerId,
         () -> {
-          Lock lock = getLock(peerId);
           lock.lockInterruptibly();
           try (Connection connection = database.connect(tasks)) {
             consumer.accept(findOrBuildState(connection, peerId, applied));
@@ -55,9 +56,7 @@ public final class StateSender {
   /** Deletes the states that are merged, or whose receiver is no longer a neighbor. */
   public void deleteFinishedStates(Connection connection, Marks marks, List<Integer> neighborIds)
       throws SQLException {
-    for (int peerId :
-        Sql.query(connection, "SELECT peer_id FROM rowship.outgoing_state", row -> row.getInt(1))) {
-      Lock lock = getLock(peerId);
+    for (int peerId : readPeerIds(connection)) {
       if (lock.tryLock()) {
         try {
           for (StateHeader header : readState(connection, peerId)) {
@@ -81,6 +80,10 @@ public final class StateSender {
       }
     }
     deleteState(connection, peerId);
+    StateHeader shared = shareState(connection, peerId, applied);
+    if (shared != null) {
+      return shared;
+    }
     StateHeader header =
         new StateBuilder(connection, new ParcelWriter(writer, officeId), applied).build();
     Sql.update(
@@ -92,8 +95,32 @@ public final class StateSender {
     return header;
   }
 
-  private Lock getLock(int peerId) {
-    return locksByPeer.computeIfAbsent(peerId, id -> new ReentrantLock());
+  /**
+   * Gives {@code peerId} another peer's state, if that is for the same knowledge and not outdated.
+   */
+  private static @Nullable StateHeader shareState(
+      Connection connection, int peerId, Knowledge applied) throws SQLException {
+    Knowledge floor = KnowledgeStore.FLOOR.read(connection);
+    for (int otherId : readPeerIds(connection)) {
+      for (StateHeader header : readState(connection, otherId)) {
+        if (header.since().equals(applied)
+            && header.covered().containsAll(floor)
+            && Sql.update(
+                    connection,
+                    "INSERT INTO rowship.outgoing_state SELECT ?, parcel_id, header FROM rowship.outgoing_state WHERE peer_id = ? FOR SHARE",
+                    peerId,
+                    otherId)
+                == 1) {
+          return header;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static List<Integer> readPeerIds(Connection connection) throws SQLException {
+    return Sql.query(
+        connection, "SELECT peer_id FROM rowship.outgoing_state", row -> row.getInt(1));
   }
 
   private static List<StateHeader> readState(Connection connection, int peerId)
@@ -108,7 +135,11 @@ public final class StateSender {
   private static void deleteState(Connection connection, int peerId) throws SQLException {
     Sql.update(
         connection,
-        "WITH deleted AS (DELETE FROM rowship.outgoing_state WHERE peer_id = ? RETURNING parcel_id) DELETE FROM rowship.part WHERE parcel_id = (TABLE deleted)",
+        """
+        WITH deleted AS (DELETE FROM rowship.outgoing_state WHERE peer_id = ? RETURNING peer_id, parcel_id)
+        DELETE FROM rowship.part WHERE parcel_id = (SELECT parcel_id FROM deleted d WHERE NOT EXISTS (
+          SELECT FROM rowship.outgoing_state s WHERE s.parcel_id = d.parcel_id AND s.peer_id <> d.peer_id))
+        """,
         peerId);
   }
 }
