@@ -19,7 +19,7 @@ final class DoctorCommand implements Callable<Integer> {
   @Mixin private JsonOption json;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     Doctor.Report report = Doctor.checkOffice(office.open());
     json.print(report, report::formatText);
     if (!report.healthy()) {

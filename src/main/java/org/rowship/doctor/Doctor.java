@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.rowship.admin.AdminClient;
 import org.rowship.admin.AdminException;
@@ -18,11 +21,12 @@ import org.rowship.status.OfficeStatus;
 import org.rowship.status.ProblemFinder;
 import org.rowship.status.StatusRequest;
 import org.rowship.status.StatusService;
+import org.rowship.task.ThreadPools;
 import org.rowship.text.TextTable;
 
 /** Checks one office. It changes nothing, and works while the agent is stopped. */
 public final class Doctor {
-  private static final int DATABASE_TIMEOUT_SECONDS = 15;
+  private static final int DATABASE_TIMEOUT_SECONDS = 20;
 
   private Doctor() {}
 
@@ -38,29 +42,48 @@ public final class Doctor {
     }
   }
 
-  public static Report checkOffice(OfficeDirectory office) throws IOException {
-    List<Check> checks = new ArrayList<>();
-    DriverManager.setLoginTimeout(DATABASE_TIMEOUT_SECONDS);
-    try (Connection connection = office.getDatabase().connect()) {
-      connection.setNetworkTimeout(Runnable::run, DATABASE_TIMEOUT_SECONDS * 1000);
-      checks.addAll(SettingChecks.checkSettings(connection));
-      checks.addAll(SchemaChecks.checkSchema(connection, office.getOfficeId()));
-      checks.add(checkDatabaseDisk(connection));
-    } catch (SQLException e) {
-      checks.add(
-          Check.require(
-              "database",
-              false,
-              "answers queries",
-              String.valueOf(e.getMessage()),
-              "start PostgreSQL, or correct 'database' in office.yaml"));
-    }
+  public static Report checkOffice(OfficeDirectory office)
+      throws IOException, InterruptedException {
+    List<Check> checks = new ArrayList<>(checkDatabaseWithTimeout(office));
     checks.add(FileChecks.checkFreeSpace("free space for the office directory", office.getPath()));
     checks.add(FileChecks.checkSecretFiles(office));
     checks.addAll(FileChecks.checkCertificates(office));
     checks.addAll(checkAgent(office));
     return new Report(
         checks.stream().noneMatch(check -> check.level() == Check.Level.ERROR), checks);
+  }
+
+  /** A paused server accepts the connection and never answers. */
+  private static List<Check> checkDatabaseWithTimeout(OfficeDirectory office)
+      throws InterruptedException {
+    String failure;
+    try {
+      return ThreadPools.createBounded("doctor", 1)
+          .submit(() -> checkDatabase(office))
+          .get(DATABASE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      failure = String.valueOf(Objects.requireNonNull(e.getCause()).getMessage());
+    } catch (TimeoutException e) {
+      failure = "no answer in " + DATABASE_TIMEOUT_SECONDS + " s";
+    }
+    return List.of(
+        Check.require(
+            "database",
+            false,
+            "answers queries",
+            failure,
+            "start PostgreSQL, or correct 'database' in office.yaml"));
+  }
+
+  private static List<Check> checkDatabase(OfficeDirectory office)
+      throws SQLException, IOException {
+    try (Connection connection = office.getDatabase().connect()) {
+      List<Check> checks = new ArrayList<>();
+      checks.addAll(SettingChecks.checkSettings(connection));
+      checks.addAll(SchemaChecks.checkSchema(connection, office.getOfficeId()));
+      checks.add(checkDatabaseDisk(connection));
+      return checks;
+    }
   }
 
   /** SQL cannot report free space, so this needs a server on this host. */
