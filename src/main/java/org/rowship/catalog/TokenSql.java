@@ -150,6 +150,11 @@ public final class TokenSql {
     }
   }
 
+  public static boolean areTokensResumed(Connection connection) throws SQLException {
+    return Sql.queryOne(
+        connection, "SELECT rowship.are_tokens_resumed()", row -> row.getBoolean(1));
+  }
+
   /** Stores that the current incarnation's tokens are usable. */
   public static void resumeTokens(Connection connection) throws SQLException {
     Sql.execute(

@@ -13,5 +13,6 @@ import picocli.CommandLine.Command;
       RetireCommand.class,
       AdoptCommand.class,
       RecoverCommand.class,
+      VouchCommand.class,
     })
 final class OfficeCommand {}

@@ -24,6 +24,16 @@ public final class OfficeOptions {
       description = "The office, if DIR is a local cluster. Default: the head office.")
   private @Nullable String officeName;
 
+  /** Opens the office that a command names in a positional parameter. */
+  public OfficeDirectory open(String name) throws IOException {
+    if (officeName != null && !officeName.equals(name)) {
+      throw new IllegalArgumentException(
+          "--office is '" + officeName + "', but OFFICE is '" + name + "'");
+    }
+    officeName = name;
+    return open();
+  }
+
   public OfficeDirectory open() throws IOException {
     Path clusterFile = directory.resolve("cluster.json");
     if (Files.exists(clusterFile)) {

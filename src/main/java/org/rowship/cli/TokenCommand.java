@@ -1,5 +1,6 @@
 package org.rowship.cli;
 
+import org.rowship.cli.cluster.TokenBenchCommand;
 import picocli.CommandLine.Command;
 
 /** The {@code rowship token} group. */
@@ -7,5 +8,5 @@ import picocli.CommandLine.Command;
     name = "token",
     description = "Acquires and shows edit tokens.",
     footer = "  rowship token show rate '{\"id\": 7}'",
-    subcommands = {})
+    subcommands = {TokenAcquireCommand.class, TokenShowCommand.class, TokenBenchCommand.class})
 final class TokenCommand {}

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.rowship.agent.Replication;
+import org.rowship.catalog.TokenSql;
 import org.rowship.core.token.TokenMessage.Watermark;
 import org.rowship.database.Sql;
 
@@ -61,7 +62,6 @@ final class Suspension {
           pendingIds.toArray(Integer[]::new));
       storedPendingIds = pendingIds;
     }
-    isSuspended =
-        !Sql.queryOne(connection, "SELECT rowship.are_tokens_resumed()", row -> row.getBoolean(1));
+    isSuspended = !TokenSql.areTokensResumed(connection);
   }
 }

@@ -18,6 +18,7 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Token;
 import org.rowship.core.topology.Topology;
 import org.rowship.routing.Endpoint;
+import org.rowship.text.TextTable;
 
 /**
  * The manager's queues, which any office's agent fetches from the head office.
@@ -34,6 +35,18 @@ public record TokenQueues(List<RowQueue> queues, int totalCount) {
 
   /** {@code rowKey} is JSON text, and {@code waiting} names the offices in their order. */
   public record RowQueue(String table, String rowKey, String holder, List<String> waiting) {}
+
+  public String formatText() {
+    if (queues.isEmpty()) {
+      return "No office is waiting for a token.";
+    }
+    TextTable text = new TextTable("TABLE", "KEY", "HOLDER", "WAITING");
+    queues.forEach(
+        queue ->
+            text.addRow(queue.table, queue.rowKey, queue.holder, String.join(", ", queue.waiting)));
+    return text
+        + (totalCount > queues.size() ? "and " + (totalCount - queues.size()) + " more" : "");
+  }
 
   static void register(Session session, Supplier<Map<RowKey, List<Integer>>> queues) {
     int managerId = session.getReplication().getTopology().getHead().id();

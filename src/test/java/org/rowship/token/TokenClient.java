@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.rowship.database.Sql;
@@ -14,6 +15,11 @@ record TokenClient(TestCluster cluster, String office) {
   static String createCall(String table, String key, String timeout) {
     return "CALL rowship.acquire_token(%s, %s, '%s')"
         .formatted(Sql.quoteLiteral(table), Sql.quoteLiteral(key), timeout);
+  }
+
+  /** Returns a JSON array of keys with the one column {@code id}. */
+  static String formatKeys(int... ids) {
+    return Arrays.stream(ids).mapToObj(id -> "{\"id\": " + id + "}").toList().toString();
   }
 
   void acquire(String table, String key) throws SQLException {

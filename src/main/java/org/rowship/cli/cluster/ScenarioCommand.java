@@ -2,35 +2,27 @@ package org.rowship.cli.cluster;
 
 import java.io.IOException;
 import java.io.PrintStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.rowship.bench.FreightNetwork;
 import org.rowship.bench.Scenario;
 import org.rowship.bench.ScenarioOptions;
 import org.rowship.bench.ScenarioResult;
 import org.rowship.cli.JsonOption;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.postgres.ServerSettings;
-import org.rowship.cluster.process.ExitCleanup;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.console.ConsoleSite;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/**
- * What {@code demo} and {@code bench} share: the options, and a cluster for the length of the run.
- */
+/** What {@code demo} and {@code bench} share: the options and the scenario. */
 abstract class ScenarioCommand implements Callable<Integer> {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final long GIB = 1L << 30;
 
-  @Mixin private ServerOptions servers;
+  @Mixin private TemporaryCluster temporary;
   @Mixin private JsonOption json;
 
   @Option(
@@ -104,15 +96,6 @@ abstract class ScenarioCommand implements Callable<Integer> {
       description = "Limit on each wait for replication. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
-  @Option(
-      names = "--directory",
-      paramLabel = "DIR",
-      description = "An empty directory for the cluster. Default: a temporary one.")
-  private @Nullable Path directory;
-
-  @Option(names = "--keep", description = "Leave the cluster running afterwards.")
-  private boolean keep;
-
   /** Runs after the scenario, while the cluster is still up. */
   void inspectCluster(LocalCluster cluster, PrintStream log, Duration timeout) throws Exception {}
 
@@ -120,27 +103,22 @@ abstract class ScenarioCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     ScenarioOptions options = createOptions();
     PrintStream log = json.isEnabled() ? System.err : System.out;
-    Path clusterDirectory = createDirectory();
-    ExitCleanup cleanup = ExitCleanup.register(() -> deleteCluster(clusterDirectory));
-    try {
-      LocalCluster cluster = startCluster(clusterDirectory, options, log);
-      log.println(
-          "Web console: "
-              + ConsoleSite.createLoginUrl(OfficeDirectory.open(cluster.getHead().getDirectory())));
-      ScenarioResult result = new Scenario(cluster, options, log).run();
-      if (result.problems().isEmpty()) {
-        inspectCluster(cluster, log, timeout);
-      }
-      log.println();
-      json.print(result, result::formatText);
-      result.checkCorrect();
-    } finally {
-      if (keep) {
-        cleanup.cancel();
-        log.println("Stop the cluster with: rowship cluster down --directory " + clusterDirectory);
-      }
-      cleanup.runNow();
-    }
+    temporary.run(
+        options,
+        log,
+        cluster -> {
+          log.println(
+              "Web console: "
+                  + ConsoleSite.createLoginUrl(
+                      OfficeDirectory.open(cluster.getHead().getDirectory())));
+          ScenarioResult result = new Scenario(cluster, options, log).run();
+          if (result.problems().isEmpty()) {
+            inspectCluster(cluster, log, timeout);
+          }
+          log.println();
+          json.print(result, result::formatText);
+          result.checkCorrect();
+        });
     return 0;
   }
 
@@ -161,58 +139,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
   }
 
   private int chooseOfficeCount() throws IOException {
-    Path path =
-        directory != null
-            ? directory.toAbsolutePath()
-            : Path.of(System.getProperty("java.io.tmpdir"));
-    while (!Files.exists(path)) {
-      path = Objects.requireNonNull(path.getParent());
-    }
     boolean isLarge =
         CORE_COUNT >= 24
             && ServerSettings.getMemoryBytes() >= 30 * GIB
-            && Files.getFileStore(path).getUsableSpace() >= 30 * GIB;
+            && temporary.getUsableBytes() >= 30 * GIB;
     return isLarge ? 40 : 7;
-  }
-
-  private Path createDirectory() throws IOException {
-    if (directory == null) {
-      return Files.createTempDirectory("rowship-");
-    }
-    if (!LocalCluster.isMissingOrEmpty(directory)) {
-      throw new IllegalArgumentException("--directory must be empty, but " + directory + " is not");
-    }
-    return Files.createDirectories(directory);
-  }
-
-  private LocalCluster startCluster(Path clusterDirectory, ScenarioOptions options, PrintStream log)
-      throws IOException {
-    FreightNetwork network = new FreightNetwork(options);
-    log.printf(
-        Locale.ROOT,
-        "Starting %s with %,d shipments in %s%n",
-        network.describeOffices(),
-        rowCount,
-        clusterDirectory);
-    long startNanos = System.nanoTime();
-    FreightNetwork.InputFiles files = network.writeFiles(clusterDirectory);
-    LocalCluster cluster =
-        LocalCluster.create(
-            clusterDirectory, servers.createOptions(files.config(), files.schema(), files.seed()));
-    log.printf(
-        Locale.ROOT,
-        "Every office has the rows after %.1f s%n",
-        (System.nanoTime() - startNanos) / 1e9);
-    return cluster;
-  }
-
-  private void deleteCluster(Path clusterDirectory) throws IOException {
-    LocalCluster.destroyIfPresent(clusterDirectory);
-    for (String name : List.of("network.yaml", "schema.sql", "seed.sql")) {
-      Files.deleteIfExists(clusterDirectory.resolve(name));
-    }
-    if (directory == null) {
-      Files.delete(clusterDirectory);
-    }
   }
 }

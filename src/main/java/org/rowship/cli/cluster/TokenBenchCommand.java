@@ -1,0 +1,93 @@
+package org.rowship.cli.cluster;
+
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.rowship.bench.FreightNetwork;
+import org.rowship.bench.ScenarioOptions;
+import org.rowship.bench.TokenBenchmark;
+import org.rowship.cli.JsonOption;
+import org.rowship.cluster.LocalOffice;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rowship token bench}. */
+@Command(
+    name = "bench",
+    description = {
+      "Measures handoffs/s under skewed load, and the time of an uncontended handoff, on a local cluster.",
+      "Fails if an increment of a protected counter is repeated or lost."
+    },
+    footer = "  rowship token bench --offices 7 --delay-ms 10 --json")
+public final class TokenBenchCommand implements Callable<Integer> {
+  private static final int SHIPMENT_COUNT = 1000;
+
+  @Mixin private TemporaryCluster temporary;
+  @Mixin private JsonOption json;
+
+  @Option(
+      names = "--offices",
+      paramLabel = "N",
+      defaultValue = "7",
+      description = "Default: ${DEFAULT-VALUE}.")
+  private int officeCount;
+
+  @Option(
+      names = "--keys",
+      paramLabel = "N",
+      defaultValue = "100000",
+      description = "Protected rows. Default: ${DEFAULT-VALUE}.")
+  private int keyCount;
+
+  @Option(
+      names = "--clients",
+      paramLabel = "N",
+      defaultValue = "8",
+      description = "Clients at each office. Default: ${DEFAULT-VALUE}.")
+  private int clientCount;
+
+  @Option(
+      names = "--keys-per-call",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "Default: ${DEFAULT-VALUE}.")
+  private int keysPerCall;
+
+  @Option(
+      names = "--delay-ms",
+      paramLabel = "N",
+      description = "One-way delay of every link. Default: 0.")
+  private int delayMs;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "DURATION",
+      defaultValue = "20s",
+      description = "Of the warm-up and of each measurement. Default: ${DEFAULT-VALUE}.")
+  private Duration duration;
+
+  @Override
+  public Integer call() throws Exception {
+    TokenBenchmark.Options options =
+        new TokenBenchmark.Options(keyCount, clientCount, keysPerCall, duration);
+    ScenarioOptions size =
+        new ScenarioOptions(
+            officeCount, SHIPMENT_COUNT, 0, 0, 0, 0, 1, delayMs, 0, duration, duration);
+    PrintStream log = json.isEnabled() ? System.err : System.out;
+    temporary.run(
+        size,
+        log,
+        cluster -> {
+          for (LocalOffice office : cluster.getOffices()) {
+            if (delayMs > 0 && office.getId() != cluster.getHead().getId()) {
+              cluster.slowLink(office.getName(), delayMs, 0);
+            }
+          }
+          TokenBenchmark.Result result =
+              new TokenBenchmark(cluster, new FreightNetwork(size), options).run();
+          json.print(result, result::formatText);
+        });
+    return 0;
+  }
+}
