@@ -27,11 +27,11 @@ BEGIN
 END $$;
 
 -- Returns the only office that may create the token of a key. home_key is the first key column if
--- that is a bigint.
+-- that is a bigint. A retired office stays the first holder until the manager revokes the token.
 CREATE FUNCTION rowship.get_first_holder(home_key bigint) RETURNS int LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN coalesce(
-    (SELECT o.id FROM rowship.office o WHERE o.id = (home_key >> 51)::int AND NOT o.retired),
+    (SELECT o.id FROM rowship.office o WHERE o.id = (home_key >> 51)::int),
     (SELECT o.id FROM rowship.office o WHERE o.parent_id = 0 AND NOT o.retired));
 END $$;
 

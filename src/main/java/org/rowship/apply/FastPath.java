@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.rowship.catalog.Shape;
+import org.rowship.catalog.Table;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.knowledge.ChangeId;
@@ -31,9 +32,8 @@ public final class FastPath {
     List<Change> skipped = new ArrayList<>();
     for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(changes).entrySet()) {
       Shape shape = group.getKey();
-      boolean canInsert =
-          !transaction.overlapsStream()
-              && !transaction.getCatalog().getTable(shape.tableId()).observesEachChange();
+      Table table = transaction.getCatalog().getTable(shape.tableId());
+      boolean canInsert = !transaction.overlapsStream() && !table.observesEachChange();
       List<Change> deletes = new ArrayList<>();
       List<Change> updates = new ArrayList<>();
       List<Change> inserts = new ArrayList<>();
@@ -41,7 +41,10 @@ public final class FastPath {
         if (!change.base().equals(ChangeId.NONE)) {
           (change.isDelete() ? deletes : updates).add(change);
         } else {
-          (canInsert && !change.isDelete() ? inserts : skipped).add(change);
+          (canInsert && !change.isDelete() && !table.canRaceWithFirstToken(change)
+                  ? inserts
+                  : skipped)
+              .add(change);
         }
       }
       RowStore rows = new RowStore(transaction.getConnection(), shape);

@@ -38,9 +38,6 @@ import org.rowship.database.Sql;
 public final class TokenBenchmark {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
-  /** With 3, a tenth of the keys gets 46% of the requests, and a thousandth gets 10%. */
-  private static final double SKEW_EXPONENT = 3;
-
   private final LocalCluster cluster;
   private final FreightNetwork network;
   private final Options options;
@@ -49,8 +46,12 @@ public final class TokenBenchmark {
 
   private record Increment(int id, int revision) {}
 
-  /** {@code clientCount} is for each office. */
-  public record Options(int keyCount, int clientCount, int keysPerCall, Duration duration) {
+  /**
+   * @param clientCount for each office
+   * @param skew a key is drawn as {@code keyCount} times a uniform number to this power
+   */
+  public record Options(
+      int keyCount, int clientCount, int keysPerCall, double skew, Duration duration) {
     public Options {
       checkArgument(
           keyCount >= FreightNetwork.RATE_COUNT,
@@ -58,6 +59,7 @@ public final class TokenBenchmark {
           FreightNetwork.RATE_COUNT);
       checkArgument(
           clientCount > 0 && keysPerCall > 0, "--clients and --keys-per-call must be positive");
+      checkArgument(skew >= 1, "--skew must be at least 1, but is %s", skew);
       checkArgument(duration.toMillis() > 0, "--duration must be positive");
     }
   }
@@ -141,7 +143,7 @@ public final class TokenBenchmark {
         () ->
             1
                 + (int)
-                    (Math.pow(ThreadLocalRandom.current().nextDouble(), SKEW_EXPONENT)
+                    (Math.pow(ThreadLocalRandom.current().nextDouble(), options.skew())
                         * options.keyCount());
     List<Callable<Boolean>> clients = new ArrayList<>();
     for (LocalOffice office : cluster.getOffices()) {

@@ -1,6 +1,7 @@
 package org.rowship.catalog;
 
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
 
 /**
  * A replicated table.
@@ -21,6 +22,14 @@ public record Table(
   /** Returns whether this is one of Rowship's own replicated tables. */
   public boolean isInternal() {
     return name().startsWith("rowship.");
+  }
+
+  /**
+   * Returns whether this office may be creating a token for the key of a first {@code insert}. Only
+   * the key's tombstone entry orders the two. An adopted row has version 0.
+   */
+  public boolean canRaceWithFirstToken(Change insert) {
+    return token && (tokenCondition != null || insert.stamp().version() == 0);
   }
 
   /** Returns the quoted, qualified name. */

@@ -66,7 +66,7 @@ final class RetiredHolders {
       List<Transfer> transfers =
           store.readTokens(keys).entrySet().stream()
               .filter(entry -> retiredIds.contains(entry.getValue().holderId()))
-              .map(entry -> new Transfer(entry.getKey(), entry.getValue(), managerId))
+              .map(entry -> new Transfer(entry.getKey(), entry.getValue(), managerId, true))
               .toList();
       if (store.transferTokens(transfers, false).isEmpty()) {
         return keys.isEmpty();

@@ -34,14 +34,14 @@ final class TokenTable {
   private static final String ROW_TRANSFER =
       """
       WITH locked AS MATERIALIZED (
-        SELECT k.*, u.n AS _counter, u.new_holder AS _token_holder, t._origin, t._origin_counter
+        SELECT k.*, u.n AS _counter, u.new_holder AS _token_holder, u.new_epoch AS _token_epoch, t._origin, t._origin_counter
         FROM %1$s, %2$s t WHERE %3$s AND t._token_holder = u.holder AND t._token_epoch = u.epoch
         FOR NO KEY UPDATE OF t %4$s),
       stamped AS MATERIALIZED (SELECT *, nextval('rowship.change_counter') AS _version FROM locked),
       written AS (
         UPDATE %2$s t SET _counter = k._version, _origin_counter = k._version, _origin = rowship.get_origin(),
           _source = rowship.get_office_id(), _version = t._version + 1, _edited_at = clock_timestamp(),
-          _token_holder = k._token_holder, _token_epoch = t._token_epoch + 1
+          _token_holder = k._token_holder, _token_epoch = k._token_epoch
         FROM stamped k WHERE %3$s
         RETURNING k._counter AS n, t._origin, t._origin_counter, t._version, t._edited_at, t._token_epoch, t._token_holder,
           k._origin AS base_origin, k._origin_counter AS base_counter, %5$s AS key, %6$s AS row_values),
@@ -59,14 +59,14 @@ final class TokenTable {
   private static final String TOMBSTONE_TRANSFER =
       """
       WITH locked AS MATERIALIZED (
-        SELECT u.n, u.key, u.new_holder, s.epoch, s.version,
-          CASE WHEN s.version > 0 THEN d.origin ELSE 0 END AS base_origin,
-          CASE WHEN s.version > 0 THEN d.counter ELSE 0 END AS base_counter
+        SELECT u.n, u.key, u.new_holder, u.new_epoch, s.version,
+          CASE WHEN d.placeholder_counter IS NULL THEN d.origin ELSE 0 END AS base_origin,
+          CASE WHEN d.placeholder_counter IS NULL THEN d.counter ELSE 0 END AS base_counter
         FROM %1$s, LATERAL (%2$s) s, rowship.tombstone d
         WHERE NOT s.is_live AND s.holder = u.holder AND s.epoch = u.epoch AND d.table_id = %3$s AND d.key = u.key),
       written AS (
         UPDATE rowship.tombstone t SET origin = rowship.get_origin(), counter = nextval('rowship.change_counter'),
-          version = l.version + 1, edited_at = clock_timestamp(), token_epoch = l.epoch + 1,
+          version = l.version + 1, edited_at = clock_timestamp(), token_epoch = l.new_epoch,
           token_holder = l.new_holder, placeholder_counter = NULL
         FROM locked l WHERE t.table_id = %3$s AND t.key = l.key
         RETURNING t.*, l.n, l.base_origin, l.base_counter),
@@ -162,6 +162,11 @@ final class TokenTable {
 
   /** Like {@link #transferRows}, for keys without a row. It waits for any open insert of them. */
   List<Transfer> transferTombstones(List<Transfer> transfers) throws SQLException {
+    if (transfers.stream()
+        .anyMatch(transfer -> transfer.isRevocation() && transfer.token().authorId() == 0)) {
+      // The applier may be inserting the retired office's row, which locks no tombstone entry.
+      Sql.execute(connection, "LOCK TABLE " + shape.tableName() + " IN SHARE MODE");
+    }
     new TombstoneStore(connection, shape)
         .lockKeys(toChanges(transfers.stream().map(Transfer::key).toList()));
     ChangeRelation relation =
@@ -190,6 +195,7 @@ final class TokenTable {
     return createKeyRelation(transfers.stream().map(Transfer::key).toList())
         .withNumber("holder", WireType.INT4, change -> find.apply(change).token().holderId())
         .withNumber("epoch", WireType.INT8, change -> find.apply(change).token().epoch())
+        .withNumber("new_epoch", WireType.INT8, change -> find.apply(change).getNewEpoch())
         .withNumber("new_holder", WireType.INT4, change -> find.apply(change).newHolderId());
   }
 

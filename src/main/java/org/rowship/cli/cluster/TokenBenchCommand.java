@@ -55,6 +55,14 @@ public final class TokenBenchCommand implements Callable<Integer> {
   private int keysPerCall;
 
   @Option(
+      names = "--skew",
+      paramLabel = "X",
+      defaultValue = "2",
+      description =
+          "1 is uniform; with 2, a hundredth of the keys gets a tenth of the calls. Default: ${DEFAULT-VALUE}.")
+  private double skew;
+
+  @Option(
       names = "--delay-ms",
       paramLabel = "N",
       description = "One-way delay of every link. Default: 0.")
@@ -70,7 +78,7 @@ public final class TokenBenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     TokenBenchmark.Options options =
-        new TokenBenchmark.Options(keyCount, clientCount, keysPerCall, duration);
+        new TokenBenchmark.Options(keyCount, clientCount, keysPerCall, skew, duration);
     ScenarioOptions size =
         new ScenarioOptions(
             officeCount, SHIPMENT_COUNT, 0, 0, 0, 0, 1, delayMs, 0, duration, duration);

@@ -113,7 +113,7 @@ final class TokenHolder {
       actions.setAwaitsLocalWrite();
       cause = new WaitCause(Kind.RESERVED, officeId);
     } else {
-      actions.getTransfers().add(new Transfer(state.key, token, recall.newHolderId()));
+      actions.getTransfers().add(new Transfer(state.key, token, recall.newHolderId(), false));
       cause = new WaitCause(Kind.LOCKED, officeId);
     }
     if (state.owesRecallStatus) {

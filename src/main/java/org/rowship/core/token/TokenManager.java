@@ -145,7 +145,7 @@ final class TokenManager {
       if (observation.isSuspended()) {
         return new WaitCause(Kind.SUSPENDED, officeId);
       }
-      actions.getTransfers().add(new Transfer(key, token, officeId));
+      actions.getTransfers().add(new Transfer(key, token, officeId, true));
       return new WaitCause(Kind.IN_TRANSIT, officeId);
     }
     boolean isGrant = holderId == officeId;

@@ -81,9 +81,7 @@ final class SimulatedOffice {
       int holderId =
           simulation.defect == Defect.ANY_OFFICE_CREATES_A_TOKEN
               ? id
-              : homeId == 0 || simulation.retiredIds.contains(homeId)
-                  ? TokenSimulation.HEAD_ID
-                  : homeId;
+              : homeId == 0 ? TokenSimulation.HEAD_ID : homeId;
       return new Token(holderId, 0, 0, 0, false, holderId == id && !isSuspended());
     }
     Stamp stamp = winner.stamp();
@@ -170,7 +168,7 @@ final class SimulatedOffice {
     if (lockedUntilMillis.getOrDefault(transfer.key(), 0L) <= nowMillis
         && token.holderId() == transfer.token().holderId()
         && token.epoch() == transfer.token().epoch()) {
-      commitChange(transfer.key(), transfer.newHolderId(), token.epoch() + 1, true);
+      commitChange(transfer.key(), transfer.newHolderId(), transfer.getNewEpoch(), true);
     }
   }
 

@@ -42,7 +42,7 @@ class TokenSimulationTest {
   @ParameterizedTest
   @CsvSource({
     "NO_SUSPENSION, two writers",
-    "RESUMES_AFTER_ONE_NEIGHBOR, two writers",
+    "RESUMES_AFTER_ONE_NEIGHBOR, two writers|forked row",
     "TRUSTS_EVERY_GRANT, two writers",
     "ANY_OFFICE_CREATES_A_TOKEN, two writers",
     "RELEASE_IGNORES_THE_LAST_WRITE, forked row",
@@ -50,7 +50,7 @@ class TokenSimulationTest {
   })
   void checksNoticeAMissingRule(Defect defect, String expectedMessage) {
     assertThatThrownBy(() -> IntStream.range(0, 5000).forEach(seed -> runSchedule(seed, defect)))
-        .hasMessageContaining(expectedMessage);
+        .hasMessageFindingMatch(expectedMessage);
   }
 
   /** Office 6 requests what office 4 holds, so the token crosses both hubs and the head office. */
@@ -151,6 +151,26 @@ class TokenSimulationTest {
     simulation.healAndCheck();
   }
 
+  @Test
+  void revocationOutranksAReleaseThatAHubStillHas() {
+    TokenSimulation simulation = new TokenSimulation(1, Defect.NONE);
+    SimulatedOffice holder = simulation.getOffice(4);
+    RowKey key = HOT_KEY.get(0);
+    acquireKeys(simulation, 4, HOT_KEY);
+    simulation.startCall(simulation.getOffice(HEAD_ID), HOT_KEY, NO_TIMEOUT);
+    simulation.runUntil("no release", 1000, () -> !holder.writeRow(key));
+    simulation.cutIds.add(2);
+    simulation.getOffice(2).disk = holder.disk.createCopy();
+    simulation.retiredIds.add(4);
+    runTicks(simulation, 50);
+    Token revoked = simulation.getOffice(HEAD_ID).readToken(key);
+    simulation.cutIds.clear();
+    runTicks(simulation, 50);
+    assertThat(revoked.authorId()).isEqualTo(HEAD_ID);
+    assertThat(simulation.getOffice(2).readToken(key).epoch()).isEqualTo(revoked.epoch());
+    assertThat(simulation.getOffice(HEAD_ID).readToken(key)).isEqualTo(revoked);
+  }
+
   /** One office has an old disk at a time: it is restored again only after it has resumed. */
   private static void runSchedule(int seed, Defect defect) {
     TokenSimulation simulation = new TokenSimulation(seed, defect);
@@ -171,9 +191,9 @@ class TokenSimulationTest {
           office.lockedUntilMillis.put(pickKeys(random, 1).get(0), simulation.nowMillis + 300);
         } else if (draw < 104) {
           backup = restored.disk.createCopy();
-        } else if (draw < 106) {
-          simulation.cutIds.clear();
-        } else if (draw < 111) {
+        } else if (draw < 108) {
+          simulation.cutIds.remove(office.id);
+        } else if (draw < 114) {
           Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
           injectFault(simulation, fault == Fault.OLD_DISK ? restored : office, fault, backup);
         }
