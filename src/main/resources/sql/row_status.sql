@@ -1,10 +1,13 @@
 -- Looks rows up by a key such as {"id": 7}, with the caller's privileges.
 
--- Returns the primary key's columns, in order.
-CREATE FUNCTION rowship.get_key_columns(relation regclass) RETURNS text[] LANGUAGE sql STABLE
-RETURN (SELECT array_agg(a.attname::text ORDER BY k.position)
-  FROM pg_constraint c, unnest(c.conkey) WITH ORDINALITY k (attnum, position), pg_attribute a
-  WHERE c.conrelid = relation AND c.contype = 'p' AND a.attrelid = relation AND a.attnum = k.attnum);
+-- Returns the primary key's columns, in order. PL/pgSQL keeps the plan for the whole session.
+CREATE FUNCTION rowship.get_key_columns(relation regclass) RETURNS text[]
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN (SELECT array_agg(a.attname::text ORDER BY k.position)
+    FROM pg_constraint c, unnest(c.conkey) WITH ORDINALITY k (attnum, position), pg_attribute a
+    WHERE c.conrelid = relation AND c.contype = 'p' AND a.attrelid = relation AND a.attnum = k.attnum);
+END $$;
 
 -- Returns an SQL condition on the alias t that selects the row with this key.
 CREATE FUNCTION rowship.get_key_condition(relation regclass, key jsonb) RETURNS text

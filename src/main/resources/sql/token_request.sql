@@ -54,7 +54,7 @@ END $$;
 
 -- Returns the new request's ID, or null if none of the tables has tokens.
 CREATE FUNCTION rowship.create_token_request(relations regclass[], keys jsonb[]) RETURNS bigint
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   request rowship.token_request;
   item record;
@@ -123,6 +123,9 @@ BEGIN
     DELETE FROM rowship.token_request r WHERE r.request_id = id;
   ELSIF request.expires_at < clock_timestamp() + interval '1 second' THEN
     UPDATE rowship.token_request r SET expires_at = DEFAULT WHERE r.request_id = id;
+  END IF;
+  IF cause IS NULL OR NOT is_last THEN
+    RETURN cause;
   END IF;
   RETURN 'the token of row ' || request.row_keys[key_index]::text || ' of '
     || (SELECT t.relation::text FROM rowship.replicated_table t WHERE t.table_id = request.table_ids[key_index]) || ': ' || cause;

@@ -49,7 +49,7 @@ final class TokenStore {
     }
     Sql.execute(
         connection,
-        "SET session_replication_role = replica; SET plan_cache_mode = force_generic_plan");
+        "SET session_replication_role = replica; SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off");
   }
 
   Connection getConnection() {

@@ -32,7 +32,8 @@ final class KeyState {
 
   @Nullable Recall recall;
   long recallExpiresAtMillis;
-  boolean owesRecallStatus;
+  boolean isRecallRepeated;
+  boolean isRecallUnanswered;
 
   private long turnEpoch = -1;
   private long reservedUntilMillis = Long.MIN_VALUE;

@@ -33,7 +33,8 @@ final class TokenHolder {
   void receive(TokenMessage message, long nowMillis) {
     if (message instanceof Recall recall) {
       KeyState state = getState(recall.key());
-      state.owesRecallStatus = state.recall != null && state.recall.epoch() == recall.epoch();
+      state.isRecallRepeated = state.recall != null && state.recall.epoch() == recall.epoch();
+      state.isRecallUnanswered = true;
       state.recall = recall;
       state.recallExpiresAtMillis = nowMillis + recall.leaseMillis();
     } else if (message instanceof CancelRecall cancel && states.containsKey(cancel.key())) {
@@ -116,10 +117,15 @@ final class TokenHolder {
       actions.getTransfers().add(new Transfer(state.key, token, recall.newHolderId(), false));
       cause = new WaitCause(Kind.LOCKED, officeId);
     }
-    if (state.owesRecallStatus) {
+    // A recall that was obeyed is forgotten, so that the next steps need not read its row.
+    boolean isObsolete = state.recall != null && state.recall.epoch() < state.epoch;
+    if (state.isRecallUnanswered && (state.isRecallRepeated || isObsolete)) {
       actions.send(managerId, new RecallStatus(state.key, cause));
       contactAuthor(state, actions);
-      state.owesRecallStatus = false;
+    }
+    state.isRecallUnanswered = false;
+    if (isObsolete) {
+      state.recall = null;
     }
   }
 
