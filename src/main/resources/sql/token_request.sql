@@ -14,7 +14,7 @@ CREATE UNLOGGED TABLE rowship.token_request (
   table_ids int[] NOT NULL,
   row_keys jsonb[] NOT NULL,
   key_images bytea[] NOT NULL
-) WITH (fillfactor = 50);
+) WITH (fillfactor = 50, vacuum_truncate = false);
 CREATE INDEX ON rowship.token_request (expires_at);
 
 CREATE VIEW rowship.token_wait WITH (security_barrier) AS

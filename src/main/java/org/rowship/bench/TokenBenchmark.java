@@ -47,6 +47,8 @@ public final class TokenBenchmark {
   private record Increment(int id, int revision) {}
 
   /**
+   * The size of a run.
+   *
    * @param clientCount for each office
    * @param skew a key is drawn as {@code keyCount} times a uniform number to this power
    */
@@ -80,7 +82,10 @@ public final class TokenBenchmark {
   }
 
   /**
-   * @param handoffsPerSecond moves from one office's clients to another's, by the rows' epochs
+   * The figures of a run.
+   *
+   * @param handoffsPerSecond half the releases and grants, so a move to or from the head office
+   *     counts half
    * @param refusedCount writes that came too late after their acquire, and were skipped
    */
   public record Result(

@@ -54,9 +54,11 @@ public final class TokenService {
     this.session = session;
     replication = session.getReplication();
     node = new TokenNode(replication.getOrigin(), replication.getTopology().getHead().id());
+    // Only the store's connection meets applications' locks and has a lock timeout.
+    Connection connection = session.getDatabase().connect(session.getTasks());
     store = new TokenStore(session);
-    requests = new RequestStore(store.getConnection());
-    suspension = new Suspension(store.getConnection(), replication);
+    requests = new RequestStore(connection);
+    suspension = new Suspension(connection, replication);
     session.getTasks().start("tokens", this::run);
     TokenQueues.register(session, this::getQueues);
   }

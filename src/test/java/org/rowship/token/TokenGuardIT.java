@@ -24,6 +24,7 @@ class TokenGuardIT {
               '"Rate Card"': {token: true}
               parcel: {token: true, token_condition: "doubled > 200 AND base <> 'x'"}
               audit: {}
+              tariff: {token: true, token_condition: "price > 0"}
               """,
               """
               CREATE TABLE rate (id bigint PRIMARY KEY, value int NOT NULL DEFAULT 0);
@@ -31,6 +32,10 @@ class TokenGuardIT {
               CREATE TABLE parcel (id bigint PRIMARY KEY, price int, base text DEFAULT '',
                 doubled int GENERATED ALWAYS AS (2 * price) STORED);
               CREATE TABLE audit (id bigint PRIMARY KEY, rate_id bigint);
+              CREATE TABLE tariff (id bigint PRIMARY KEY, price int) PARTITION BY RANGE (id);
+              CREATE TABLE tariff_low PARTITION OF tariff FOR VALUES FROM (0) TO (100);
+              CREATE TABLE tariff_high (price int, id bigint NOT NULL);
+              ALTER TABLE tariff ATTACH PARTITION tariff_high FOR VALUES FROM (100) TO (200);
               """)
           .withSeed(
               """
@@ -164,6 +169,17 @@ class TokenGuardIT {
     depot.execute("INSERT INTO parcel VALUES (rowship.next_key(), 500)");
     cluster.waitUntilValue(
         "head", "SELECT array_agg(_token_holder ORDER BY id) FROM parcel", "{0,1,0,3}");
+  }
+
+  @Test
+  void partitionsShareTheGuardOfTheirTable() throws SQLException {
+    head.execute("INSERT INTO tariff VALUES (1, 5), (101, 5), (102, 0)");
+    depot.acquire("tariff", "{\"id\": 1}");
+    depot.assertRefused(
+        "UPDATE tariff_high SET price = 6 WHERE id = 101", "of public.tariff: head");
+    depot.assertRefused("UPDATE tariff SET id = 103 WHERE id = 1", "{\"id\": 103}");
+    depot.acquire("tariff", "{\"id\": 103}");
+    depot.execute("UPDATE tariff SET id = 103 WHERE id = 1; DELETE FROM tariff WHERE id = 102");
   }
 
   @Test
