@@ -1,5 +1,9 @@
 package org.rowship.adoption;
 
+import org.rowship.store.Arrival;
+import org.rowship.store.RowStore;
+import org.rowship.core.change.Change;
+import org.rowship.catalog.Catalog;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -64,6 +68,23 @@ public final class RowStaging {
               officeId);
     }
     return rowCount;
+  }
+
+  /** Puts back the rows of a table that stops being replicated before they are adopted. */
+  public static void restoreRows(Connection connection, Catalog catalog, Table table) throws SQLException {
+    Sql.execute(connection, "SET LOCAL session_replication_role = replica");
+    Sql.forEachRow(
+        connection,
+        "SELECT counter FROM rowship.adopted_row WHERE table_id = ? AND row_values IS NOT NULL",
+        row -> {
+          List<Change> staged =
+              Sql.query(connection, "SELECT " + StoredChanges.LOSER_RECORD + " FROM rowship.adopted_row t WHERE counter = ?", StoredChanges::readChange, row.getLong(1));
+          if (!new RowStore(connection, table.shape()).insertRows(catalog.upgradeChanges(staged), change -> new Arrival(0, 0)).isEmpty()) {
+            throw new IllegalArgumentException("rows of " + table.name() + " are set aside; run 'rowship office adopt' first");
+          }
+        },
+        table.id());
+    Sql.execute(connection, "SET LOCAL session_replication_role = DEFAULT");
   }
 
   /** Blocks the applications until the transaction ends. */

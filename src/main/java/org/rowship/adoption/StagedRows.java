@@ -56,7 +56,8 @@ final class StagedRows {
         connection, PAGE, StoredChanges::readChange, afterCounter, BlockCodec.TARGET_BYTES);
   }
 
-  List<Comparison> compareRows(Catalog catalog, List<Change> page) throws SQLException {
+  List<Comparison> compareRows(Catalog catalog, List<Change> staged) throws SQLException {
+    List<Change> page = catalog.upgradeChanges(staged);
     Map<RowKey, Change> stored = new HashMap<>();
     for (List<Change> group :
         page.stream().collect(Collectors.groupingBy(change -> change.key().tableId())).values()) {

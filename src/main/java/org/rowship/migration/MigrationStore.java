@@ -37,7 +37,7 @@ public final class MigrationStore {
   }
 
   /** Returns the version of the first migration that has not run, or 0. */
-  static int readPendingVersion(Connection connection) throws SQLException {
+  public static int readPendingVersion(Connection connection) throws SQLException {
     return Sql.queryOne(
         connection,
         "SELECT min(version) FROM rowship.migration WHERE applied_at IS NULL",

@@ -1,5 +1,7 @@
 package org.rowship.migration;
 
+import org.rowship.transfer.FirstCopyGuard;
+import org.rowship.adoption.RowStaging;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -50,6 +52,8 @@ final class MigrationTransaction {
 
   /** Runs a migration that the head office has committed. */
   void replayMigration(Migration migration) throws SQLException {
+    // The script must see the tables' own row security, and can change it.
+    FirstCopyGuard.removePolicies(connection);
     for (ShapeStep step : migration.steps()) {
       if (!step.droppedColumns().isEmpty()) {
         DiscardedValues.saveColumns(
@@ -65,6 +69,9 @@ final class MigrationTransaction {
     if (!Json.MAPPER.valueToTree(steps).equals(Json.MAPPER.valueToTree(migration.steps()))) {
       throw new IllegalArgumentException(
           "its effect differs from that at the head office; an office must be installed with the schema that 'rowship init' saw");
+    }
+    if (!Sql.queryOne(connection, "SELECT has_rows FROM rowship.local_state", row -> row.getBoolean(1))) {
+      FirstCopyGuard.installPolicies(connection);
     }
     MigrationStore.markApplied(connection, migration.version());
   }
@@ -138,6 +145,7 @@ final class MigrationTransaction {
               .orElseThrow(
                   () -> new IllegalArgumentException("table " + name + " is not replicated"));
       DiscardedValues.saveLosers(connection, version, table, officeId);
+      RowStaging.restoreRows(connection, catalog, table);
       TableRemover.removeTable(connection, table);
     }
     for (TableConfig config : change.addedTables()) {

@@ -42,7 +42,7 @@ public final class FirstCopyGuard {
   }
 
   /** Locks the tables, so readers wait for the commit of the first copy. */
-  static void removePolicies(Connection connection) throws SQLException {
+  public static void removePolicies(Connection connection) throws SQLException {
     for (String script :
         Sql.query(
             connection,

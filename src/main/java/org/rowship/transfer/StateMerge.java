@@ -1,5 +1,6 @@
 package org.rowship.transfer;
 
+import org.rowship.migration.MigrationStore;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.Connection;
@@ -70,6 +71,10 @@ final class StateMerge implements ApplyJob {
   @Override
   public void apply(ApplyTransaction transaction) throws SQLException {
     Connection connection = transaction.getConnection();
+    // A merge that fails late, on an unknown shape, would keep the migration from getting its locks.
+    if (MigrationStore.readPendingVersion(connection) != 0) {
+      throw new SQLException("a migration has not run here yet; see 'rowship schema list'");
+    }
     if (isFirstCopy) {
       FirstCopyGuard.removePolicies(connection);
     }

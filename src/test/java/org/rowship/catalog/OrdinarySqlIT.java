@@ -1,5 +1,6 @@
 package org.rowship.catalog;
 
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -241,8 +242,10 @@ final class OrdinarySqlIT {
   void replicatesBetweenMajorVersions() throws SQLException {
     assumeTrue(OTHER_POSTGRES_BIN != null, "ROWSHIP_OTHER_POSTGRES_BIN is not set");
     String query = "SELECT current_setting('server_version_num')::int / 10000";
-    assertThat(cluster.queryString("hub-1", query))
-        .isNotEqualTo(cluster.queryString("head", query));
+    assumeFalse(cluster.queryString("hub-1", query).equals(cluster.queryString("head", query)), "both installations have one major version");
+    cluster.execute("hub-1", "INSERT INTO document VALUES ('from hub')");
+    cluster.execute("head", "INSERT INTO document VALUES ('from head')");
+    cluster.waitUntilValue("depot-1", "SELECT count(*) FROM document WHERE id LIKE 'from %'", 2);
     cluster.waitUntilConverged();
   }
 

@@ -299,7 +299,7 @@ final class MigrationIT {
   void replaysMigrationsAtRestoredAndRebuiltOffices() throws Exception {
     Path backup = cluster.copyDisk("head");
     cluster.start("head", ProcessKind.BOTH);
-    issueScript("ALTER TABLE fixed ADD forgotten int DEFAULT 4");
+    issueScript("ALTER TABLE fixed ADD forgotten int DEFAULT 4, ENABLE ROW LEVEL SECURITY");
     cluster.execute("head", "UPDATE fixed SET forgotten = 5 WHERE id = 1");
     waitUntilEqual("fixed");
     cluster.restoreDisk("head", backup);
@@ -310,6 +310,7 @@ final class MigrationIT {
             .queryStrings("hub-1", "SELECT relation FROM rowship.replicated_table")
             .toArray(String[]::new);
     waitUntilEqual(tables);
+    assertThat(cluster.queryStrings("depot-1", "SELECT relname FROM pg_class WHERE relrowsecurity AND relnamespace = 'public'::regnamespace")).containsExactly("fixed");
     issueScript("ALTER TABLE fixed RENAME forgotten TO recalled");
     cluster.waitUntilValue("depot-1", "SELECT recalled FROM fixed WHERE id = 1", 5);
     waitUntilEqual(tables);
