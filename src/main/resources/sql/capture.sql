@@ -17,6 +17,7 @@ BEGIN
         MESSAGE = format('cannot write to %s: this office does not have its first copy of the rows', TG_RELID::regclass),
         HINT = 'Run "rowship status" to see the progress of the copy.';
     END IF;
+    ${position_guard}
     SELECT * INTO tombstone FROM rowship.tombstone t
     WHERE t.table_id = ${table_id} AND t.key = ${new_key} AND t.placeholder_counter IS NULL;
     ${token_insert_stamp}

@@ -25,6 +25,14 @@ BEGIN
   RETURN (SELECT string_agg(format('t.%I = %L', name, key ->> name), ' AND ') FROM unnest(key_columns) name);
 END $$;
 
+-- Like to_jsonb. A json value that jsonb cannot hold, such as one with a NUL escape, becomes a string.
+CREATE FUNCTION rowship.convert_to_jsonb(value anyelement) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN to_jsonb(value);
+EXCEPTION WHEN data_exception THEN
+  RETURN to_jsonb(concat(value));
+END $$;
+
 -- Returns the row with its stamp, or null if there is none.
 CREATE FUNCTION rowship.get_stamped_row(relation regclass, key jsonb) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -32,6 +40,13 @@ DECLARE
   stamped_row jsonb;
 BEGIN
   EXECUTE format('SELECT to_jsonb(t.*) FROM %s t WHERE %s', relation, rowship.get_key_condition(relation, key))
+  INTO stamped_row;
+  RETURN stamped_row;
+EXCEPTION WHEN untranslatable_character OR numeric_value_out_of_range OR invalid_text_representation THEN
+  EXECUTE format('SELECT to_jsonb(r.*) FROM (SELECT %s FROM %s t WHERE %s) r',
+    (SELECT string_agg(format('rowship.convert_to_jsonb(t.%1$I) AS %1$I', attname), ', ')
+      FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
+    relation, rowship.get_key_condition(relation, key))
   INTO stamped_row;
   RETURN stamped_row;
 END $$;

@@ -1,19 +1,19 @@
 package org.rowship.adoption;
 
-import org.rowship.store.Arrival;
-import org.rowship.store.RowStore;
-import org.rowship.core.change.Change;
-import org.rowship.catalog.Catalog;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.rowship.catalog.Catalog;
 import org.rowship.catalog.CatalogReader;
 import org.rowship.catalog.Shape;
 import org.rowship.catalog.Table;
+import org.rowship.core.change.Change;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.database.Sql;
+import org.rowship.store.Arrival;
+import org.rowship.store.RowStore;
 import org.rowship.store.StoredChanges;
 
 /** Sets an office's rows aside in {@code rowship.adopted_row}, inside the caller's transaction. */
@@ -71,16 +71,26 @@ public final class RowStaging {
   }
 
   /** Puts back the rows of a table that stops being replicated before they are adopted. */
-  public static void restoreRows(Connection connection, Catalog catalog, Table table) throws SQLException {
+  public static void restoreRows(Connection connection, Catalog catalog, Table table)
+      throws SQLException {
     Sql.execute(connection, "SET LOCAL session_replication_role = replica");
     Sql.forEachRow(
         connection,
         "SELECT counter FROM rowship.adopted_row WHERE table_id = ? AND row_values IS NOT NULL",
         row -> {
           List<Change> staged =
-              Sql.query(connection, "SELECT " + StoredChanges.LOSER_RECORD + " FROM rowship.adopted_row t WHERE counter = ?", StoredChanges::readChange, row.getLong(1));
-          if (!new RowStore(connection, table.shape()).insertRows(catalog.upgradeChanges(staged), change -> new Arrival(0, 0)).isEmpty()) {
-            throw new IllegalArgumentException("rows of " + table.name() + " are set aside; run 'rowship office adopt' first");
+              Sql.query(
+                  connection,
+                  "SELECT "
+                      + StoredChanges.LOSER_RECORD
+                      + " FROM rowship.adopted_row t WHERE counter = ?",
+                  StoredChanges::readChange,
+                  row.getLong(1));
+          if (!new RowStore(connection, table.shape())
+              .insertRows(catalog.upgradeChanges(staged), change -> new Arrival(0, 0))
+              .isEmpty()) {
+            throw new IllegalArgumentException(
+                "rows of " + table.name() + " are set aside; run 'rowship office adopt' first");
           }
         },
         table.id());

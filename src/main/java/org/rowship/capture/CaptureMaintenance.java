@@ -29,9 +29,10 @@ public final class CaptureMaintenance {
   /** Runs one pass on an auto-commit connection. */
   public void run(Connection connection) throws SQLException {
     rotateOutbox(connection);
-    Sql.update(
+    // A plan that was cached for a small table would compare each row with the whole array.
+    Sql.execute(
         connection,
-        "DELETE FROM rowship.tombstone WHERE ctid = ANY (ARRAY(SELECT ctid FROM rowship.tombstone WHERE placeholder_counter IS NOT NULL LIMIT 200000 FOR UPDATE SKIP LOCKED))");
+        "SELECT set_config('enable_seqscan', 'off', true); DELETE FROM rowship.tombstone WHERE ctid = ANY (ARRAY(SELECT ctid FROM rowship.tombstone WHERE placeholder_counter IS NOT NULL LIMIT 200000 FOR UPDATE SKIP LOCKED))");
     if (Sql.queryOne(
         connection,
         "SELECT pg_current_wal_lsn() - confirmed_flush_lsn > ? FROM pg_replication_slots WHERE slot_name = ?",

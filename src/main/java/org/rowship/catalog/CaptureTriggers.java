@@ -17,6 +17,15 @@ public final class CaptureTriggers {
   /** A key must fit an index entry of the conflict log at every office. */
   private static final int MAX_KEY_BYTES = 2500;
 
+  /** Detects an insert that sets the first stamp column but not all, as a list of values does. */
+  private static final String POSITION_GUARD =
+      """
+      IF NEW._counter IS DISTINCT FROM %d AND NEW._edited_at = now() AND TG_OP = 'INSERT' THEN
+            RAISE feature_not_supported USING MESSAGE = format(
+              'INSERT INTO %%s needs a column list, because its added columns follow the stamp columns', TG_RELID::regclass);
+          END IF;"""
+          .formatted(StampColumns.UNSET_COUNTER);
+
   private CaptureTriggers() {}
 
   static void installSupport(Connection connection) throws SQLException {
@@ -37,6 +46,7 @@ public final class CaptureTriggers {
     variables.put("table_id", table.id());
     variables.put("shape_id", shape.id());
     variables.put("office_id", officeId);
+    variables.put("position_guard", hasColumnAfterStamp(connection, table) ? POSITION_GUARD : "");
     variables.put("max_key_bytes", MAX_KEY_BYTES);
     variables.put("max_image_bytes", Change.MAX_IMAGE_BYTES);
     variables.put("key_settings", getSettings(shape.keyColumns()));
@@ -59,6 +69,16 @@ public final class CaptureTriggers {
     variables.putAll(TokenSql.install(connection, table, officeId, variables));
     Sql.execute(connection, SqlTemplate.render("capture.sql", variables));
     DdlGuard.installStatementTriggers(connection, table.name());
+  }
+
+  private static boolean hasColumnAfterStamp(Connection connection, Table table)
+      throws SQLException {
+    return Sql.queryOne(
+        connection,
+        "SELECT attname::text <> ALL (?) FROM pg_attribute WHERE attrelid = ?::regclass AND NOT attisdropped ORDER BY attnum DESC LIMIT 1",
+        row -> row.getBoolean(1),
+        StampColumns.NAMES.toArray(String[]::new),
+        table.name());
   }
 
   private static String matchKey(Shape shape, Function<String, String> comparison) {

@@ -15,6 +15,7 @@ import org.rowship.database.WireType;
 public record Column(
     String name, String declaredType, String castType, String baseType, WireType wireType) {
   private static final Set<String> STRING_TYPES = Set.of("text", "varchar");
+  private static final Set<String> MAY_HOLD_JSON = Set.of("json", "_json", "other");
   private static final Set<String> FIXED_FORMAT_TYPES =
       Set.of("text", "varchar", "bpchar", "enum", "json", "jsonb", "inet");
 
@@ -55,6 +56,11 @@ public record Column(
     return STRING_TYPES.contains(baseType) || baseType.equals("xml")
         ? value + "::text"
         : "CASE WHEN num_nulls(" + value + ") = 0 THEN concat(" + value + ") END";
+  }
+
+  /** Returns {@code value} in a type on which {@code to_jsonb} cannot fail. */
+  public String toJsonInput(String value) {
+    return MAY_HOLD_JSON.contains(baseType) ? "rowship.convert_to_jsonb(" + value + ")" : value;
   }
 
   public String fromWire(String value) {

@@ -19,6 +19,9 @@ public final class StampColumns {
           "_token_holder",
           "_source");
 
+  /** The default of {@code _counter} in an insert, before the trigger stamps the row. */
+  static final long UNSET_COUNTER = -Long.MAX_VALUE;
+
   private StampColumns() {}
 
   /**
@@ -35,8 +38,15 @@ public final class StampColumns {
           ADD _counter bigint NOT NULL DEFAULT %3$s, ADD _origin bigint NOT NULL DEFAULT %2$s,
           ADD _origin_counter bigint NOT NULL DEFAULT %3$s, ADD _version bigint NOT NULL DEFAULT 1,
           ADD _edited_at timestamptz NOT NULL DEFAULT now(), ADD _token_epoch int NOT NULL DEFAULT 0,
-          ADD _token_holder smallint NOT NULL DEFAULT %4$s, ADD _source smallint NOT NULL DEFAULT %5$s
+          ADD _token_holder smallint NOT NULL DEFAULT %4$s, ADD _source smallint NOT NULL DEFAULT %5$s;
+        ALTER TABLE %1$s ALTER _counter SET DEFAULT %6$s
         """
-            .formatted(tableName, seed.origin(), seed.counter(), tokenHolder, seed.getOfficeId()));
+            .formatted(
+                tableName,
+                seed.origin(),
+                seed.counter(),
+                tokenHolder,
+                seed.getOfficeId(),
+                UNSET_COUNTER));
   }
 }

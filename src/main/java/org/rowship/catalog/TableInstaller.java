@@ -88,6 +88,7 @@ public final class TableInstaller {
     Table table = CatalogReader.readCatalog(connection).getTable(tableId);
     TokenSql.protectSeededRows(connection, table);
     checkRowSizes(connection, table);
+    checkValidated(connection, name);
     CaptureTriggers.install(connection, table, seed.getOfficeId());
     Sql.execute(connection, "INSERT INTO rowship.catalog_change DEFAULT VALUES");
     return table;
@@ -111,6 +112,20 @@ public final class TableInstaller {
       throw new IllegalArgumentException(
           "a row of %s has %d bytes; Rowship replicates at most %d"
               .formatted(table.name(), maxBytes, Change.MAX_IMAGE_BYTES));
+    }
+  }
+
+  private static void checkValidated(Connection connection, String name) throws SQLException {
+    List<String> constraints =
+        Sql.query(
+            connection,
+            "SELECT quote_ident(conname) FROM pg_constraint WHERE conrelid = ?::regclass AND contype IN ('c', 'n') AND NOT convalidated",
+            row -> row.getString(1),
+            name);
+    if (!constraints.isEmpty()) {
+      throw new IllegalArgumentException(
+          "table %1$s may have rows that other offices would reject; run ALTER TABLE %1$s VALIDATE CONSTRAINT %2$s"
+              .formatted(name, constraints.get(0)));
     }
   }
 

@@ -23,8 +23,12 @@ final class DiscardedValues {
     Sql.execute(connection, "LOCK TABLE " + table.name());
     String values =
         names.stream()
-            .map(name -> "t." + Sql.quoteIdentifier(name))
+            .map(
+                name ->
+                    "rowship.convert_to_jsonb(t.%1$s) AS %1$s".formatted(Sql.quoteIdentifier(name)))
             .collect(Collectors.joining(", "));
+    String columns =
+        names.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", t.", "t.", ""));
     String key =
         table.shape().keyColumns().stream()
             .map(Column::getQuotedName)
@@ -40,8 +44,8 @@ final class DiscardedValues {
     Sql.update(
         connection,
         INSERT
-            + "(SELECT to_jsonb(k.*) FROM (SELECT %1$s) k), (SELECT to_jsonb(v.*) FROM (SELECT %2$s) v), t._edited_at FROM %3$s t WHERE t._origin >> 48 = ? AND num_nonnulls(%2$s) > 0%4$s"
-                .formatted(key, values, table.name(), isUnknown),
+            + "(SELECT to_jsonb(k.*) FROM (SELECT %1$s) k), (SELECT to_jsonb(v.*) FROM (SELECT %2$s) v), t._edited_at FROM %3$s t WHERE t._origin >> 48 = ? AND num_nonnulls(%5$s) > 0%4$s"
+                .formatted(key, values, table.name(), isUnknown, columns),
         migration.version(),
         table.id(),
         table.name(),

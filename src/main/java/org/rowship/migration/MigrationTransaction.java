@@ -1,11 +1,10 @@
 package org.rowship.migration;
 
-import org.rowship.transfer.FirstCopyGuard;
-import org.rowship.adoption.RowStaging;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.rowship.adoption.RowStaging;
 import org.rowship.catalog.CaptureTriggers;
 import org.rowship.catalog.Catalog;
 import org.rowship.catalog.CatalogReader;
@@ -19,6 +18,7 @@ import org.rowship.catalog.TableInstaller;
 import org.rowship.catalog.TableRemover;
 import org.rowship.config.Json;
 import org.rowship.database.Sql;
+import org.rowship.transfer.FirstCopyGuard;
 
 /** Makes one schema change at one office. The caller commits or closes the connection. */
 final class MigrationTransaction {
@@ -70,7 +70,8 @@ final class MigrationTransaction {
       throw new IllegalArgumentException(
           "its effect differs from that at the head office; an office must be installed with the schema that 'rowship init' saw");
     }
-    if (!Sql.queryOne(connection, "SELECT has_rows FROM rowship.local_state", row -> row.getBoolean(1))) {
+    if (!Sql.queryOne(
+        connection, "SELECT has_rows FROM rowship.local_state", row -> row.getBoolean(1))) {
       FirstCopyGuard.installPolicies(connection);
     }
     MigrationStore.markApplied(connection, migration.version());

@@ -136,7 +136,7 @@ public final class ConflictStore {
         """
         INSERT INTO %8$s (%1$s, table_id, key, shape_id, row_values, %2$s, row_key, losing_row, exact_values)
         SELECT %1$s, table_id, key, shape_id, row_values, %3$s, (SELECT to_jsonb(k.*) FROM (SELECT %4$s) k),
-          CASE WHEN row_values IS NOT NULL THEN (SELECT to_jsonb(r.*) FROM (SELECT %5$s) r) END,
+          CASE WHEN row_values IS NOT NULL THEN (SELECT to_jsonb(j.*) FROM (SELECT %9$s FROM (SELECT %5$s) r) j) END,
           CASE WHEN row_values IS NOT NULL THEN (SELECT to_jsonb(x.*) FROM (SELECT %6$s FROM (SELECT %5$s) r) x) END
         FROM %7$s ON CONFLICT DO NOTHING
         """
@@ -148,7 +148,14 @@ public final class ConflictStore {
                 String.join(", ", columns),
                 exactValues,
                 relation.toSql(),
-                logName),
+                logName,
+                shape.getColumns().stream()
+                    .map(
+                        column ->
+                            column.toJsonInput("r." + column.getQuotedName())
+                                + " AS "
+                                + column.getQuotedName())
+                    .collect(Collectors.joining(", "))),
         relation.getParameters());
   }
 

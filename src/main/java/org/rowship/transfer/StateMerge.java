@@ -1,6 +1,5 @@
 package org.rowship.transfer;
 
-import org.rowship.migration.MigrationStore;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.Connection;
@@ -26,6 +25,7 @@ import org.rowship.database.Sql;
 import org.rowship.log.KnowledgeStore;
 import org.rowship.log.ParcelReader;
 import org.rowship.log.SegmentLog;
+import org.rowship.migration.MigrationStore;
 import org.rowship.store.Arrival;
 import org.rowship.store.ConflictStore;
 
@@ -71,7 +71,8 @@ final class StateMerge implements ApplyJob {
   @Override
   public void apply(ApplyTransaction transaction) throws SQLException {
     Connection connection = transaction.getConnection();
-    // A merge that fails late, on an unknown shape, would keep the migration from getting its locks.
+    // A merge that fails late, on an unknown shape, would keep the migration from getting its
+    // locks.
     if (MigrationStore.readPendingVersion(connection) != 0) {
       throw new SQLException("a migration has not run here yet; see 'rowship schema list'");
     }

@@ -126,6 +126,7 @@ final class GuardIT {
           CREATE COLLATION ci (provider = icu, locale = 'und-u-ks-level2', deterministic = false); CREATE TABLE t (id text COLLATE ci PRIMARY KEY) | nondeterministic
           CREATE TABLE t (n int, id int GENERATED ALWAYS AS (n + 1) STORED PRIMARY KEY) | DROP EXPRESSION
           CREATE UNLOGGED TABLE t (id int PRIMARY KEY) | SET LOGGED
+          CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t ADD CHECK (id > 0) NOT VALID | VALIDATE CONSTRAINT t_id_check
           CREATE TABLE p (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE t PARTITION OF p DEFAULT | replicate public.p instead
           CREATE TABLE t (id int PRIMARY KEY, _version int) | RENAME _version
           CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE line (id int REFERENCES t ON DELETE CASCADE) | replicate both tables
@@ -207,6 +208,22 @@ final class GuardIT {
     Waits.waitUntilAsserted(
         () -> assertThat(cluster.readAgentLog("head")).contains("make it an ordinary trigger"));
     cluster.execute("head", "DROP TRIGGER add_event ON item");
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void holdsBackAChangeThatAReplicaTriggerModifies() throws SQLException {
+    cluster.execute(
+        "head",
+        """
+        CREATE FUNCTION shout() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.name := upper(NEW.name); RETURN NEW; END';
+        CREATE TRIGGER shout BEFORE INSERT ON item FOR EACH ROW EXECUTE FUNCTION shout();
+        ALTER TABLE item ENABLE ALWAYS TRIGGER shout
+        """);
+    cluster.execute("depot", "INSERT INTO item (name) VALUES ('quiet')");
+    Waits.waitUntilAsserted(
+        () -> assertThat(cluster.readAgentLog("head")).contains("trigger modified a row"));
+    cluster.execute("head", "DROP TRIGGER shout ON item");
     cluster.waitUntilConverged();
   }
 

@@ -1,8 +1,8 @@
 package org.rowship.catalog;
 
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
@@ -96,6 +96,7 @@ final class OrdinarySqlIT {
       weight | 1.50 | 0
       weight[] | {1.50} | {}
       reading | (2020-02-03,0.30000000000000004,"{ok}") | (,,)
+      json | "\\u0000" | 1e999999
       reading[] | {"(2020-02-03,1,)"} | {NULL}
       """
           .lines()
@@ -204,9 +205,7 @@ final class OrdinarySqlIT {
     for (String office : cluster.getOfficeNames()) {
       assertThat(
               cluster.queryLong(
-                  office,
-                  "SELECT count(DISTINCT to_jsonb(s)::text) FROM (SELECT to_jsonb(sample) - 'id' - ?::text[] AS s FROM sample) r",
-                  (Object) StampColumns.NAMES.toArray(String[]::new)))
+                  office, "SELECT count(DISTINCT " + getSampleText() + ") FROM sample"))
           .isEqualTo(3);
       assertThat(cluster.queryString(office, "SELECT c25::text FROM sample WHERE id = 14"))
           .isEqualTo(SAMPLES.get(25).get(1));
@@ -227,22 +226,32 @@ final class OrdinarySqlIT {
         "SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict WHERE table_name ~ 'sample'");
     cluster.waitUntilConverged();
     assertThat(cluster.queryStrings("depot-1", getSampleQuery())).isEqualTo(expected);
+    assertThat(
+            cluster.queryLong(
+                "head",
+                "SELECT count(winning_row) FROM rowship.conflict WHERE table_name ~ 'sample'"))
+        .isEqualTo(3);
     cluster.execute("head", "DELETE FROM sample WHERE id < 0");
     cluster.waitUntilConverged();
   }
 
   private static String getSampleQuery() {
+    return "SELECT " + getSampleText() + " FROM sample WHERE id < 0 ORDER BY id";
+  }
+
+  private static String getSampleText() {
     return IntStream.range(0, SAMPLES.size())
         .mapToObj(index -> "c" + index)
-        .collect(
-            Collectors.joining(", ", "SELECT (", ")::text FROM sample WHERE id < 0 ORDER BY id"));
+        .collect(Collectors.joining(", ", "(", ")::text"));
   }
 
   @Test
   void replicatesBetweenMajorVersions() throws SQLException {
     assumeTrue(OTHER_POSTGRES_BIN != null, "ROWSHIP_OTHER_POSTGRES_BIN is not set");
     String query = "SELECT current_setting('server_version_num')::int / 10000";
-    assumeFalse(cluster.queryString("hub-1", query).equals(cluster.queryString("head", query)), "both installations have one major version");
+    assumeFalse(
+        cluster.queryString("hub-1", query).equals(cluster.queryString("head", query)),
+        "both installations have one major version");
     cluster.execute("hub-1", "INSERT INTO document VALUES ('from hub')");
     cluster.execute("head", "INSERT INTO document VALUES ('from head')");
     cluster.waitUntilValue("depot-1", "SELECT count(*) FROM document WHERE id LIKE 'from %'", 2);

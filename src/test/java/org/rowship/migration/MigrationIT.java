@@ -121,6 +121,17 @@ final class MigrationIT {
   }
 
   @Test
+  void refusesAPositionalValueThatWouldLandInTheStamp() throws Exception {
+    issueScript("ALTER TABLE event ADD weight int");
+    assertThatThrownBy(() -> cluster.execute("head", "INSERT INTO event VALUES (1, 'new', 1)"))
+        .hasMessageContaining("needs a column list");
+    cluster.execute(
+        "head",
+        "INSERT INTO event (id, weight) VALUES (1, 5); WITH d AS (DELETE FROM event WHERE id = 1 RETURNING *) SELECT * INTO TEMP kept FROM d; INSERT INTO event TABLE kept");
+    cluster.waitUntilValue("depot-1", "SELECT weight * _version FROM event WHERE id = 1", 15);
+  }
+
+  @Test
   void addsAPartitionAndAnEnumValue() throws Exception {
     issueScript(
         "CREATE TABLE event_high PARTITION OF event FOR VALUES FROM (100) TO (200); ALTER TYPE state ADD VALUE 'late'");
@@ -310,7 +321,11 @@ final class MigrationIT {
             .queryStrings("hub-1", "SELECT relation FROM rowship.replicated_table")
             .toArray(String[]::new);
     waitUntilEqual(tables);
-    assertThat(cluster.queryStrings("depot-1", "SELECT relname FROM pg_class WHERE relrowsecurity AND relnamespace = 'public'::regnamespace")).containsExactly("fixed");
+    assertThat(
+            cluster.queryStrings(
+                "depot-1",
+                "SELECT relname FROM pg_class WHERE relrowsecurity AND relnamespace = 'public'::regnamespace"))
+        .containsExactly("fixed");
     issueScript("ALTER TABLE fixed RENAME forgotten TO recalled");
     cluster.waitUntilValue("depot-1", "SELECT recalled FROM fixed WHERE id = 1", 5);
     waitUntilEqual(tables);
