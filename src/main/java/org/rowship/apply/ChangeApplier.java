@@ -84,7 +84,9 @@ final class ChangeApplier {
 
   private static void applyGroup(ApplyTransaction transaction, List<Change> changes)
       throws SQLException {
-    transaction.getChecks().applyBisecting(changes, part -> applyPart(transaction, part));
+    transaction
+        .getChecks()
+        .applyBisecting(changes, Change::key, part -> applyPart(transaction, part));
   }
 
   private static void applyPart(ApplyTransaction transaction, List<Change> changes)

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.rowship.apply.RetryException;
-import org.rowship.constraint.TableConstraints.Index;
 import org.rowship.constraint.ViolationStore.Entry;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
@@ -57,22 +56,23 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
 
   @Override
   public void evictRow(Change row) throws SQLException {
-    storeEvicted(row, row.id());
+    storeEvicted(List.of(row.withBase(row.id())));
     evictedDuplicates.add(row.key());
   }
 
-  /**
-   * Stores {@code winner} as evicted, in place of the table's row {@code storedId} if there is one.
-   */
-  void storeEvicted(Change winner, ChangeId storedId) throws SQLException {
-    if (!storedId.equals(ChangeId.NONE)) {
-      List<Change> delete =
-          List.of(new Change(winner.key(), winner.shapeId(), null, winner.stamp(), storedId));
-      checks.addRemovedReferences(table, delete, frontier);
-      checkUnchanged(rows.deleteRows(delete).isEmpty());
-    }
-    tombstones.writeTombstones(List.of(winner));
-    violations.insertEntries(List.of(winner), frontier);
+  /** Stores winners as evicted. The base of each is the row that the table holds for it, if any. */
+  void storeEvicted(List<Change> winners) throws SQLException {
+    List<Change> deletes =
+        winners.stream()
+            .filter(winner -> !winner.base().equals(ChangeId.NONE))
+            .map(
+                winner ->
+                    new Change(winner.key(), winner.shapeId(), null, winner.stamp(), winner.base()))
+            .toList();
+    checks.addRemovedReferences(table, deletes, frontier);
+    checkUnchanged(rows.deleteRows(deletes).isEmpty());
+    tombstones.writeTombstones(winners);
+    violations.insertEntries(winners, frontier);
   }
 
   @Override
@@ -91,12 +91,7 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
   /** Returns the rows with these keys that violate a deferrable constraint. */
   List<Change> findDuplicates(List<Change> keys) throws SQLException {
     List<Change> stored = rows.readRows(keys, false);
-    List<Colliders> colliders =
-        Colliders.find(
-            connection,
-            table,
-            table.indexes().stream().filter(Index::isDeferrable).toList(),
-            stored);
+    List<Colliders> colliders = Colliders.find(connection, table, table.getIndexes(true), stored);
     List<Change> duplicates = new ArrayList<>();
     for (int index = 0; index < stored.size(); index++) {
       if (!colliders.get(index).list().isEmpty()) {

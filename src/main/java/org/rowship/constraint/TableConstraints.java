@@ -62,6 +62,10 @@ record TableConstraints(
     return indexes.isEmpty() && foreignKeys.isEmpty() && incomingKeys.isEmpty();
   }
 
+  List<Index> getIndexes(boolean isDeferrable) {
+    return indexes.stream().filter(index -> index.isDeferrable() == isDeferrable).toList();
+  }
+
   boolean hasDeferrableIndex() {
     return indexes.stream().anyMatch(Index::isDeferrable);
   }

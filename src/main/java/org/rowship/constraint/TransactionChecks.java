@@ -5,16 +5,19 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rowship.apply.RetryException;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.constraint.CollisionRule;
 import org.rowship.core.constraint.FrontierWaits.Decision;
 import org.rowship.core.knowledge.ChangeId;
@@ -26,7 +29,8 @@ import org.rowship.database.Sql;
  * Keeps the constraints that span rows in one apply transaction, which runs in the replica role.
  */
 public final class TransactionChecks {
-  private static final Set<String> COLLISION_STATES = Set.of("23505", "23P01");
+  private static final String UNIQUE_VIOLATION = "23505";
+  private static final Set<String> COLLISION_STATES = Set.of(UNIQUE_VIOLATION, "23P01");
 
   private final Constraints constraints;
   private final Connection connection;
@@ -37,7 +41,10 @@ public final class TransactionChecks {
   private final boolean isOrdered;
   private final Map<Long, TableConstraints> deferredChecks = new HashMap<>();
   private final Map<Integer, Evictor> evictors = new HashMap<>();
-  private boolean isEvicting;
+
+  /** The keys of the part that is being applied with evictions. */
+  private Set<RowKey> evictingKeys = Set.of();
+
   private boolean hasCollided;
 
   /** Applies a part of a list of changes or rows. */
@@ -73,41 +80,48 @@ public final class TransactionChecks {
 
   /** Returns whether each winner must pass {@link #evictCollisions} before it is written. */
   public boolean isEvicting() {
-    return isEvicting;
+    return !evictingKeys.isEmpty();
   }
 
   /**
-   * Applies {@code items} in order, in parts that are as large as collisions allow. The net effect
-   * of a swap collides although its single changes do not. A single item that collides causes
-   * evictions.
+   * Applies {@code items} in order, in parts that are as large as collisions allow. A part that
+   * collides with other rows causes evictions. One that collides with its own rows is split,
+   * because the net effect of a swap collides although its single changes do not.
    */
-  public <T> void applyBisecting(List<T> items, Step<T> step) throws SQLException {
-    if (items.isEmpty()) {
-      return;
-    } else if (definitions.isEmpty()) {
+  public <T> void applyBisecting(List<T> items, Function<T, RowKey> toKey, Step<T> step)
+      throws SQLException {
+    if (definitions.isEmpty() || items.isEmpty()) {
       step.apply(items);
       return;
+    } else if (tryStep(items, step) == null) {
+      return;
     }
+    evictingKeys = items.stream().map(toKey).collect(Collectors.toSet());
+    SQLException collision = tryStep(items, step);
+    evictingKeys = Set.of();
+    if (collision != null && items.size() == 1) {
+      throw collision;
+    } else if (collision != null) {
+      for (List<T> half : Lists.partition(items, (items.size() + 1) / 2)) {
+        applyBisecting(half, toKey, step);
+      }
+    }
+  }
+
+  /** Returns the collision for which the step was rolled back, or null. */
+  private <T> @Nullable SQLException tryStep(List<T> items, Step<T> step) throws SQLException {
     Sql.execute(connection, "SAVEPOINT collision");
     try {
       step.apply(items);
       Sql.execute(connection, "RELEASE collision");
-      return;
+      return null;
     } catch (SQLException e) {
       if (!isCollision(e)) {
         throw e;
       }
       Sql.execute(connection, "ROLLBACK TO collision; RELEASE collision");
       hasCollided = true;
-    }
-    if (items.size() == 1) {
-      isEvicting = true;
-      step.apply(items);
-      isEvicting = false;
-    } else {
-      for (List<T> half : Lists.partition(items, (items.size() + 1) / 2)) {
-        applyBisecting(half, step);
-      }
+      return e;
     }
   }
 
@@ -118,9 +132,7 @@ public final class TransactionChecks {
     }
     PendingChecks checks = new PendingChecks(connection);
     for (List<Change> group :
-        changes.stream()
-            .collect(Collectors.groupingBy(change -> change.key().tableId()))
-            .values()) {
+        groupByTable(changes)) {
       TableConstraints table = definitions.tables().get(group.get(0).key().tableId());
       if (table == null || table.isEmpty()) {
         continue;
@@ -141,16 +153,28 @@ public final class TransactionChecks {
    * @param hasRows whether each winner's base is in the table
    */
   public void evictCollisions(List<Change> winners, boolean hasRows) throws SQLException {
-    for (Change winner : new ArrayList<>(winners)) {
-      TableConstraints table = getTable(winner);
-      if (!new Evictor(connection, table, frontier).findColliders(winner).isEmpty()) {
-        Evictor evictor = awaitFrontier(table);
-        if (!CollisionRule.tryAdmit(evictor, winner)) {
-          evictor.storeEvicted(winner, hasRows ? winner.base() : ChangeId.NONE);
-          winners.remove(winner);
+    Set<RowKey> evictedKeys = new HashSet<>();
+    for (List<Change> group : groupByTable(winners)) {
+      TableConstraints table = getTable(group.get(0));
+      List<Colliders> colliders = Colliders.find(connection, table, table.getIndexes(false), group);
+      Map<RowKey, Change> evicted = new HashMap<>();
+      for (int index = 0; index < group.size(); index++) {
+        Change winner = group.get(index);
+        List<Change> rows = colliders.get(index).getRows();
+        if (rows.stream().anyMatch(row -> evictingKeys.contains(row.key()))) {
+          throw new SQLException("the changes collide with each other's rows", UNIQUE_VIOLATION);
+        } else if (CollisionRule.isBlocked(winner, rows)) {
+          evicted.put(winner.key(), hasRows ? winner : winner.withBase(ChangeId.NONE));
+        } else {
+          rows.forEach(row -> evicted.put(row.key(), row.withBase(row.id())));
         }
       }
+      if (!evicted.isEmpty()) {
+        awaitFrontier(table).storeEvicted(List.copyOf(evicted.values()));
+        evictedKeys.addAll(evicted.keySet());
+      }
     }
+    winners.removeIf(winner -> evictedKeys.contains(winner.key()));
   }
 
   /** Checks the deferrable constraints and reports the evictions. Call it before the commit. */
@@ -207,6 +231,12 @@ public final class TransactionChecks {
     Frontier awaited = decision == Decision.EVICT ? Frontier.EMPTY : frontier;
     return evictors.computeIfAbsent(
         table.shape().tableId(), id -> new Evictor(connection, table, awaited));
+  }
+
+  private static Collection<List<Change>> groupByTable(List<Change> changes) {
+    return changes.stream()
+        .collect(Collectors.groupingBy(change -> change.key().tableId()))
+        .values();
   }
 
   private TableConstraints getTable(Change change) {

@@ -122,7 +122,10 @@ final class StateMerge implements ApplyJob {
     }
     transaction
         .getChecks()
-        .applyBisecting(List.copyOf(rows.values()), part -> mergeRows(transaction, part, rows));
+        .applyBisecting(
+            List.copyOf(rows.values()),
+            row -> row.get(0).key(),
+            part -> mergeRows(transaction, part, rows));
     for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(superseded).entrySet()) {
       new ConflictStore(transaction.getConnection())
           .insertEntries(group.getKey(), group.getValue(), false, true);

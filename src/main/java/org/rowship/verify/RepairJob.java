@@ -92,6 +92,7 @@ final class RepairJob implements ApplyJob {
         .getChecks()
         .applyBisecting(
             keys.stream().filter(key -> sourceHeads.containsKey(key.key())).toList(),
+            Change::key,
             part ->
                 SlowPath.mergeRows(
                     transaction,
