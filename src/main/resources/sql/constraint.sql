@@ -58,9 +58,9 @@ BEGIN
   WHERE v.conflict_id = NEW.conflict_id AND v.cause = 'eviction' AND t.placeholder_counter IS NULL FOR UPDATE OF t;
   IF NOT FOUND THEN
     RETURN NULL;
-  ELSIF evicted.token_holder NOT IN (0, rowship.get_office_id()) THEN
-    RAISE SQLSTATE 'RS001' USING MESSAGE = format('cannot discard row %s of %s: its token is at %s; resolve the conflict there',
-      evicted.row_key, evicted.relation, rowship.get_office_name(evicted.token_holder));
+  ELSIF evicted.token_holder <> 0
+      AND NOT (evicted.token_holder = rowship.get_office_id() AND rowship.is_token_usable(evicted.origin, evicted.counter)) THEN
+    PERFORM rowship.raise_token_error(evicted.relation, evicted.row_key, evicted.token_holder);
   ELSIF evicted.token_holder <> 0 AND NOT rowship.is_token_usable(evicted.origin, evicted.counter) THEN
     PERFORM rowship.raise_token_error(evicted.relation, evicted.row_key, evicted.token_holder);
   END IF;

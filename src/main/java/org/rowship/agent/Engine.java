@@ -1,5 +1,6 @@
 package org.rowship.agent;
 
+import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.adoption.AdoptionPublisher;
 import org.rowship.adoption.DemotedChanges;
@@ -300,8 +300,10 @@ final class Engine implements Replication {
 
   @Override
   public List<LaneStatus> getBlockedLanes() {
-    return Stream.concat(
-            applier.getBlockedLanes().stream(), local.stateReceiver().getFailures().stream())
+    return Streams.concat(
+            applier.getBlockedLanes().stream(),
+            local.stateReceiver().getFailures().stream(),
+            constraintMonitor.getFailures())
         .toList();
   }
 

@@ -60,9 +60,9 @@ final class ApplyWorker {
   void run(ApplyJob job, LockPolicy lockPolicy, boolean overlapsStream)
       throws SQLException, InterruptedException, ExecutionException {
     Catalog catalog = catalogs.get();
-    TransactionChecks checks =
-        constraints.beginChecks(connection, catalog, job.getKnowledge(), job.getFrontier());
+    TransactionChecks checks;
     try {
+      checks = constraints.beginChecks(connection, catalog, job.getKnowledge(), job.getFrontier());
       prepareTransaction(catalog, lockPolicy);
       job.apply(
           new ApplyTransaction(
@@ -78,7 +78,7 @@ final class ApplyWorker {
         throw new RetryException("a table's definition changed");
       }
     } catch (SQLException | RuntimeException e) {
-      checks.recordFailure(e);
+      constraints.recordFailure(job.getKnowledge(), e);
       rollBack();
       throw e;
     }

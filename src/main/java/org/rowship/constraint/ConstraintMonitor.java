@@ -3,10 +3,12 @@ package org.rowship.constraint;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rowship.apply.LaneStatus;
 import org.rowship.apply.RetryException;
 import org.rowship.catalog.CatalogCache;
 import org.rowship.catalog.CatalogReader;
@@ -35,13 +37,17 @@ public final class ConstraintMonitor {
   private static final String SETTINGS =
       "SET session_replication_role = replica; SET synchronous_commit = off; SET lock_timeout = 100; SET plan_cache_mode = force_custom_plan";
 
+  /** Lock timeouts are expected under contention, so fewer failures than this are not reported. */
+  private static final int REPORTED_FAILURE_COUNT = 10;
+
   private final Constraints constraints;
   private final CatalogCache catalogs;
   private volatile Knowledge checkedKnowledge = Knowledge.EMPTY;
   private Constraints.@Nullable Definitions checkedDefinitions;
   private long checkedAtNanos = System.nanoTime();
   private boolean hasWork;
-  private @Nullable String lastFailure;
+  private int failureCount;
+  private volatile @Nullable LaneStatus failure;
 
   public ConstraintMonitor(Constraints constraints, CatalogCache catalogs) {
     this.constraints = constraints;
@@ -53,6 +59,11 @@ public final class ConstraintMonitor {
     return constraints.isEmpty() ? constraints.getApplied() : checkedKnowledge;
   }
 
+  /** Returns why the checks keep failing, as the status of this office's own lane. */
+  public Stream<LaneStatus> getFailures() {
+    return Stream.ofNullable(failure);
+  }
+
   public void run(Connection connection) throws SQLException, InterruptedException {
     Sql.execute(connection, SETTINGS);
     connection.setAutoCommit(false);
@@ -60,15 +71,27 @@ public final class ConstraintMonitor {
       long pauseNanos = 0;
       try {
         pauseNanos = PAUSE_FACTOR * runPass(connection);
+        failureCount = 0;
+        failure = null;
       } catch (SQLException e) {
+        recordFailure(e);
+      } finally {
         connection.rollback();
-        if (!Objects.equals(e.getSQLState(), lastFailure)) {
-          LOG.info("a constraint check failed and will be retried: {}", e.getMessage());
-        }
-        lastFailure = e.getSQLState();
-        hasWork = true;
       }
       Thread.sleep(Math.max(INTERVAL.toMillis(), Duration.ofNanos(pauseNanos).toMillis()));
+    }
+  }
+
+  private void recordFailure(SQLException cause) {
+    hasWork = true;
+    failureCount++;
+    if (failureCount == REPORTED_FAILURE_COUNT) {
+      failure =
+          new LaneStatus(
+              constraints.getOfficeId(),
+              Instant.now(),
+              "checking constraints fails: " + cause.getMessage());
+      LOG.warn("checking constraints fails and will be retried: {}", cause.getMessage());
     }
   }
 

@@ -5,8 +5,10 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.rowship.catalog.Catalog;
 import org.rowship.core.constraint.FrontierWaits;
+import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Frontier;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.log.AppliedKnowledge;
@@ -56,6 +58,23 @@ public final class Constraints {
       throws SQLException {
     return new TransactionChecks(
         this, connection, getDefinitions(connection, catalog), knowledge, frontier);
+  }
+
+  /** After a collision, the next batches of the same lanes are applied in order. */
+  public void recordFailure(Knowledge knowledge, Exception failure) {
+    if (failure instanceof SQLException sql && TransactionChecks.isCollision(sql)) {
+      collidingLanes.addAll(getLanes(knowledge));
+    }
+  }
+
+  static Set<Integer> getLanes(Knowledge knowledge) {
+    return knowledge.asMap().keySet().stream()
+        .map(ChangeId::getOfficeId)
+        .collect(Collectors.toSet());
+  }
+
+  int getOfficeId() {
+    return officeId;
   }
 
   @SuppressWarnings("ReferenceEquality") // The catalog is replaced whenever it changes.

@@ -64,12 +64,7 @@ public final class TransactionChecks {
     this.definitions = definitions;
     this.knowledge = knowledge;
     this.frontier = frontier;
-    lanes =
-        definitions.isEmpty()
-            ? Set.of()
-            : knowledge.asMap().keySet().stream()
-                .map(ChangeId::getOfficeId)
-                .collect(Collectors.toSet());
+    lanes = definitions.isEmpty() ? Set.of() : Constraints.getLanes(knowledge);
     isOrdered = !Collections.disjoint(lanes, constraints.getCollidingLanes());
   }
 
@@ -131,8 +126,7 @@ public final class TransactionChecks {
       return;
     }
     PendingChecks checks = new PendingChecks(connection);
-    for (List<Change> group :
-        groupByTable(changes)) {
+    for (List<Change> group : groupByTable(changes)) {
       TableConstraints table = definitions.tables().get(group.get(0).key().tableId());
       if (table == null || table.isEmpty()) {
         continue;
@@ -203,12 +197,6 @@ public final class TransactionChecks {
     }
   }
 
-  public void recordFailure(Exception failure) {
-    if (failure instanceof SQLException sql && isCollision(sql)) {
-      constraints.getCollidingLanes().addAll(lanes);
-    }
-  }
-
   /**
    * Returns the table's evictor, or throws if the collision may exist only because this lane has
    * overtaken another. The applier then retries each lane alone, in smaller batches.
@@ -243,7 +231,7 @@ public final class TransactionChecks {
     return requireNonNull(definitions.tables().get(change.key().tableId()));
   }
 
-  private static boolean isCollision(SQLException failure) {
+  static boolean isCollision(SQLException failure) {
     return COLLISION_STATES.contains(String.valueOf(failure.getSQLState()));
   }
 }

@@ -8,11 +8,13 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.rowship.catalog.Column;
 import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.database.Sql;
 import org.rowship.store.ChangeRelation;
@@ -37,8 +39,10 @@ final class HeadQueries {
   static final String DIGEST_COLUMNS = "h.key, h.origin, h.counter, " + HASH + ", h.role";
 
   private final Shape shape;
+  private final Knowledge inTransit;
 
-  HeadQueries(Shape shape) {
+  HeadQueries(Shape shape, Knowledge inTransit) {
+    this.inTransit = inTransit;
     this.shape = shape;
   }
 
@@ -47,6 +51,24 @@ final class HeadQueries {
     return getRelation("true", "true");
   }
 
+  /** Returns the condition that some snapshots lack the change with this ID. */
+  String isInTransit(String origin, String counter) {
+    if (inTransit.isEmpty()) {
+      return "false";
+    }
+    return inTransit.asMap().entrySet().stream()
+        .map(
+            entry ->
+                "WHEN %2$s THEN %1$s >= %3$s AND %1$s <@ '%4$s'::int8multirange"
+                    .formatted(
+                        counter, entry.getKey(), entry.getValue().getBound(0), entry.getValue()))
+        .collect(Collectors.joining(" ", "CASE " + origin + " ", " END"));
+  }
+
+  /**
+   * Each office deletes resolved losers at its own time, so they are left out once all know that
+   * they are resolved.
+   */
   private String getRelation(String rowCondition, String sideCondition) {
     return """
         (SELECT %1$s AS key, t._origin AS origin, t._origin_counter AS counter, t._version AS version, t._edited_at AS edited_at,
@@ -55,6 +77,7 @@ final class HeadQueries {
         UNION ALL SELECT t.key, %7$s, e.row_values, CASE WHEN e.key IS NULL THEN 'TOMBSTONE' ELSE 'ROW' END
           FROM rowship.tombstone t LEFT JOIN rowship.violation e ON %8$s WHERE %5$s AND t.placeholder_counter IS NULL
         UNION ALL SELECT t.key, %6$s, t.row_values, 'LOSER' FROM rowship.conflict_entry t WHERE %5$s AND t.is_head
+          AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = t.conflict_id AND (%9$s) IS NOT TRUE)
         UNION ALL SELECT t.key, t.origin, t.counter, 0, 'epoch', 0, 0, NULL, 'MISSING_BASE' FROM rowship.missing_base t WHERE %5$s) h
         """
         .formatted(
@@ -65,7 +88,8 @@ final class HeadQueries {
             "t.table_id = " + shape.tableId() + " AND " + sideCondition,
             ChangeRelation.STAMP,
             "t." + ChangeRelation.STAMP.replace(", ", ", t."),
-            StoredChanges.IS_EVICTION);
+            StoredChanges.IS_EVICTION,
+            isInTransit("r._origin", "r._origin_counter"));
   }
 
   /**

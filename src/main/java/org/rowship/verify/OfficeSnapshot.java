@@ -46,6 +46,7 @@ final class OfficeSnapshot {
   private final int[] extractedCounts = new int[BUCKET_COUNT];
 
   private @Nullable Shape scannedShape;
+  private Knowledge inTransit = Knowledge.EMPTY;
 
   OfficeSnapshot(Connection connection) throws SQLException {
     this.connection = connection;
@@ -74,10 +75,11 @@ final class OfficeSnapshot {
   }
 
   HeadQueries getQueries() {
-    return new HeadQueries(getScannedShape());
+    return new HeadQueries(getScannedShape(), inTransit);
   }
 
   ScanResult scan(int tableId, Knowledge inTransit) throws SQLException {
+    this.inTransit = inTransit;
     scannedShape = catalog.getTable(tableId).shape();
     Arrays.fill(hashes, 0);
     Arrays.fill(counts, 0);
@@ -91,7 +93,7 @@ final class OfficeSnapshot {
         """
             .formatted(
                 HeadQueries.BUCKET,
-                getMembership(inTransit),
+                getQueries().isInTransit("h.origin", "h.counter"),
                 HeadQueries.HASH,
                 getQueries().getRelation());
     // A query with a fetch size would not run in parallel.
@@ -112,18 +114,6 @@ final class OfficeSnapshot {
       }
     }
     return new ScanResult(rowCount, List.copyOf(keys));
-  }
-
-  private static String getMembership(Knowledge changes) {
-    if (changes.isEmpty()) {
-      return "false";
-    }
-    return changes.asMap().entrySet().stream()
-        .map(
-            entry ->
-                "WHEN %s THEN h.counter >= %s AND h.counter <@ '%s'::int8multirange"
-                    .formatted(entry.getKey(), entry.getValue().getBound(0), entry.getValue()))
-        .collect(Collectors.joining(" ", "CASE h.origin ", " END"));
   }
 
   Digests extract(List<String> keys) throws SQLException {

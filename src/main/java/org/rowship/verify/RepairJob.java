@@ -73,7 +73,7 @@ final class RepairJob implements ApplyJob {
   @Override
   public void apply(ApplyTransaction transaction) throws SQLException {
     Connection connection = transaction.getConnection();
-    HeadQueries queries = new HeadQueries(shape);
+    HeadQueries queries = new HeadQueries(shape, Knowledge.EMPTY);
     List<String> candidates = List.copyOf(expected.keySet());
     new TombstoneStore(connection, shape).lockKeys(queries.toChanges(candidates));
     new RowStore(connection, shape).readRows(queries.toChanges(candidates), true);

@@ -116,6 +116,21 @@ class VerifyIT {
   }
 
   @Test
+  void ignoresAResolvedConflictThatOneOfficeHasDeleted() throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute("head", "UPDATE item SET price = 7 WHERE id = 2002");
+    cluster.execute("depot-1", "UPDATE item SET price = 8 WHERE id = 2002");
+    cluster.healLink("depot-1");
+    cluster.waitUntilConverged();
+    cluster.execute(
+        "head",
+        "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE row_key -> 'id' = '2002'");
+    cluster.executeAsAdmin(
+        "head", "DELETE FROM rowship.conflict_entry WHERE row_key -> 'id' = '2002'");
+    assertThat(verify().identical()).isTrue();
+  }
+
+  @Test
   void failsWhenAnOfficeCannotApplyAChange() throws Exception {
     try (Connection connection = cluster.connect("depot-1")) {
       connection.setAutoCommit(false);
