@@ -21,6 +21,8 @@ import psycopg2
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 from two_offices import INSERT, SCHEMA, UPDATE, run_pgbench, run_sql  # noqa: E402
 
+TRANSACTION_ROW_COUNT = 100
+LARGE_PRIME = 2_147_483_647
 PROBE_RATE = 100
 MARKER_INTERVAL_S = 0.25
 
@@ -45,12 +47,15 @@ def print_network(arguments: argparse.Namespace) -> None:
 
 
 def write_rows(host: str, arguments: argparse.Namespace, first: int, count: int, client_count: int) -> None:
-    """Updates positions first to first + count of this run's permutation of the rows, five a transaction."""
-    script = f"\\set first {first} + :client_id * {count // client_count} + :done\n\\set done :done + 5\n"
-    script += "".join(f"\\set id{i} 1 + permute(:first + {i}, {arguments.rows}, {arguments.seed})\n" for i in range(5))
-    script += f"{UPDATE} WHERE id IN (:id0, :id1, :id2, :id3, :id4);\n"
+    """Updates positions first to first + count of this run's permutation of the rows."""
+    client_share = count // client_count // TRANSACTION_ROW_COUNT * TRANSACTION_ROW_COUNT
+    script = f"""\\set first {first} + :client_id * {client_share} + :done
+\\set done :done + {TRANSACTION_ROW_COUNT}
+{UPDATE} WHERE id = ANY (ARRAY(SELECT 1 + ((:first::bigint + i) * {LARGE_PRIME} + {arguments.seed * 1_000_003}) % {arguments.rows}
+  FROM generate_series(0, {TRANSACTION_ROW_COUNT - 1}) i));
+"""
     run_pgbench(get_url(host) + "?options=-csynchronous_commit%3Doff", script, "-D", "done=0", "-c", client_count,
-                "-t", count // client_count // 5, "--max-tries=10")
+                "-t", client_share // TRANSACTION_ROW_COUNT, "--max-tries=10")
 
 
 def write_backlogs(arguments: argparse.Namespace) -> None:
@@ -59,8 +64,8 @@ def write_backlogs(arguments: argparse.Namespace) -> None:
     share = arguments.missed_rows // len(others)
     run_sql(get_url(depot), "UPDATE shipment SET note = 'in the backlog' WHERE id = 0")
     with ThreadPoolExecutor(len(arguments.hosts)) as executor:
-        futures = [executor.submit(write_rows, depot, arguments, 0, arguments.backlog_rows, 64)]
-        futures += [executor.submit(write_rows, host, arguments, first_missed + index * share, share, 2)
+        futures = [executor.submit(write_rows, depot, arguments, 0, arguments.backlog_rows, 5)]
+        futures += [executor.submit(write_rows, host, arguments, first_missed + index * share, share, 1)
                     for index, host in enumerate(others)]
         for future in futures:
             future.result()
