@@ -32,6 +32,7 @@ unix_socket_directories = ''
 wal_level = logical
 shared_buffers = $(($(awk '/MemTotal/ { print $2 }' /proc/meminfo) / 4))kB
 max_wal_size = ${MAX_WAL_SIZE:-8GB}
+min_wal_size = ${MAX_WAL_SIZE:-8GB}
 checkpoint_timeout = 30min
 maintenance_work_mem = 512MB
 SETTINGS

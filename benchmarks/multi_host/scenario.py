@@ -145,7 +145,8 @@ def main() -> None:
     actions = {
         "network": print_network, "backlog": write_backlogs, "record": record, "report": report,
         "schema": lambda _: print(SCHEMA, "CREATE TABLE marker (office_index int PRIMARY KEY, written_at float8 NOT NULL);"),
-        "seed": lambda arguments: print(f"{INSERT} generate_series(0, {arguments.rows}) n; VACUUM ANALYZE shipment;",
+        "seed": lambda arguments: print(f"DROP INDEX shipment_customer_id_idx; {INSERT} generate_series(0, {arguments.rows}) n;",
+                                        "CREATE INDEX ON shipment (customer_id); VACUUM ANALYZE shipment;",
                                         f"INSERT INTO marker SELECT generate_series(0, {len(arguments.hosts) - 1}), 0;"),
     }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)

@@ -19,7 +19,11 @@ import org.rowship.task.Signal;
  * The durable segments of all lanes. The newest are also in memory, so live traffic reads no table.
  */
 public final class SegmentLog {
-  private static final int TAIL_BYTES = 8 << 20;
+  private static final int TAIL_BYTES = 4 << 20;
+
+  /** Entries that outlive a few young collections make each of them pause the agent for longer. */
+  private static final int MAX_TAIL_COUNT = 2000;
+
   private static final int READ_BYTES = 128 << 10;
   private static final int MAX_READ_COUNT = 1000;
 
@@ -107,7 +111,7 @@ public final class SegmentLog {
         tailBytes += entry.getMemoryBytes();
         ends.put(lane, entry.end());
       }
-      while (tailBytes > TAIL_BYTES) {
+      while (tailBytes > TAIL_BYTES || tail.size() > MAX_TAIL_COUNT) {
         LogEntry evicted = tail.remove();
         tailBytes -= evicted.getMemoryBytes();
         tailByLane.getOrDefault(evicted.segment().getLane(), new TreeMap<>()).pollFirstEntry();

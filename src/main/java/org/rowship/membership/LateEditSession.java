@@ -85,7 +85,7 @@ public final class LateEditSession implements LinkListener {
       while (!isClosed && System.nanoTime() - lastRowDataNanos < IDLE_TIMEOUT.toNanos()) {
         byte[] frame = inbox.poll(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         if (frame != null && handleFrame(frame)) {
-          sendMessage(new Message.Acknowledgement(++frameCount));
+          sendMessage(new Message.Acknowledgement(++frameCount, 0));
         }
       }
       link.close(

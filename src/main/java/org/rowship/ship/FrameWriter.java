@@ -1,5 +1,6 @@
 package org.rowship.ship;
 
+import com.google.common.primitives.Ints;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
@@ -46,8 +47,9 @@ final class FrameWriter {
   /**
    * Sends an acknowledgement in a frame of its own, which is not acknowledged. It is thread-safe.
    */
-  void acknowledge(long frameCount) {
-    send(MessageCodec.encode(new Message.Acknowledgement(frameCount), new Encoder(32)));
+  void acknowledge(long frameCount, long arrivedAtNanos) {
+    int handlingMicros = Ints.saturatedCast((System.nanoTime() - arrivedAtNanos) / 1000);
+    send(MessageCodec.encode(new Message.Acknowledgement(frameCount, handlingMicros), new Encoder(32)));
   }
 
   private void send(Encoder encoded) {

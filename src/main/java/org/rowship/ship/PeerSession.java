@@ -30,6 +30,7 @@ import org.rowship.task.Signal;
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 final class PeerSession implements LinkListener {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
+  private static final Duration MARK_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_INBOX_BYTES = 48 << 20;
   private static final int MAX_ROUTED_EXTRA_BYTES = 4 << 20;
 
@@ -37,6 +38,8 @@ final class PeerSession implements LinkListener {
   private static final int STATE_COST_FACTOR = 4;
 
   private static final long MIN_DEEP_BACKLOG_ROWS = 5_000_000;
+
+  private record Frame(byte[] bytes, long arrivedAtNanos) {}
 
   private record Checkpoint(Mark mark, long frameCount) {}
 
@@ -47,7 +50,7 @@ final class PeerSession implements LinkListener {
   private final Consumer<Message.Routed> router;
   private final FrameWriter frames;
   private final Signal signal = new Signal();
-  private final Queue<byte[]> inbox = new ConcurrentLinkedQueue<>();
+  private final Queue<Frame> inbox = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
   private final AtomicLong inboxBytes = new AtomicLong();
   private final CountDownLatch ended = new CountDownLatch(1);
@@ -57,6 +60,7 @@ final class PeerSession implements LinkListener {
   private boolean peerHasRows;
   private long receivedFrameCount;
   private @Nullable Checkpoint checkpoint;
+  private long checkpointAtNanos = System.nanoTime();
   private long reportAtNanos = System.nanoTime();
 
   PeerSession(
@@ -83,7 +87,7 @@ final class PeerSession implements LinkListener {
       throw new LinkException(
           "the peer has sent more than " + MAX_INBOX_BYTES + " unacknowledged bytes");
     }
-    inbox.add(frame);
+    inbox.add(new Frame(frame, System.nanoTime()));
     signal.notifyWaiter();
   }
 
@@ -139,7 +143,7 @@ final class PeerSession implements LinkListener {
     ProgressReporter reporter = new ProgressReporter(local, hello);
     try {
       while (!isClosed) {
-        for (byte[] frame = inbox.poll(); frame != null; frame = inbox.poll()) {
+        for (Frame frame = inbox.poll(); frame != null; frame = inbox.poll()) {
           handleFrame(frame, receiver);
         }
         for (Runnable action = actions.poll(); action != null; action = actions.poll()) {
@@ -158,32 +162,34 @@ final class PeerSession implements LinkListener {
     }
   }
 
-  private void handleFrame(byte[] frame, Receiver receiver)
+  private void handleFrame(Frame frame, Receiver receiver)
       throws SQLException, InterruptedException, ExecutionException {
-    List<Message> messages = MessageCodec.decodeFrame(frame);
+    List<Message> messages = MessageCodec.decodeFrame(frame.bytes());
+    int byteCount = frame.bytes().length;
+    long arrivedAtNanos = frame.arrivedAtNanos();
     peer.lastContact = Instant.now();
-    peer.receivedBytes.add(frame.length);
+    peer.receivedBytes.add(byteCount);
     for (Message message : messages) {
       if (shipper == null && message instanceof Message.Hello hello) {
         shipper = startShipper(hello);
       } else if (shipper == null || message instanceof Message.Hello) {
         throw new LinkException("expected exactly one hello, as the first message");
       } else {
-        handleMessage(message, shipper);
+        handleMessage(message, arrivedAtNanos, shipper);
       }
     }
     if (messages.get(0) instanceof Message.Acknowledgement) {
-      inboxBytes.addAndGet(-frame.length);
+      inboxBytes.addAndGet(-byteCount);
       return;
     }
     long frameCount = ++receivedFrameCount;
-    int byteCount = frame.length;
+    
     receiver
         .appendFrame(messages)
         .thenRun(
             () -> {
               inboxBytes.addAndGet(-byteCount);
-              frames.acknowledge(frameCount);
+              frames.acknowledge(frameCount, arrivedAtNanos);
             });
   }
 
@@ -218,9 +224,10 @@ final class PeerSession implements LinkListener {
     return started;
   }
 
-  private void handleMessage(Message message, Shipper shipper) {
+  private void handleMessage(Message message, long arrivedAtNanos, Shipper shipper) {
     if (message instanceof Message.Acknowledgement acknowledgement) {
-      frames.getWindow().recordAcknowledgement(acknowledgement.frameCount(), System.nanoTime());
+      long nowNanos = System.nanoTime();
+      frames.getWindow().recordAcknowledgement(acknowledgement.frameCount(), acknowledgement.handlingMicros() * 1000L + nowNanos - arrivedAtNanos, nowNanos);
     } else if (message instanceof Message.SegmentData data) {
       shipper.recordReceived(data.segment());
       peer.receivedRows.add(data.segment().rowCount());
@@ -273,10 +280,11 @@ final class PeerSession implements LinkListener {
   }
 
   private void updateMark(Shipper shipper) {
-    if (checkpoint == null) {
+    if (checkpoint == null && System.nanoTime() - checkpointAtNanos >= 0) {
+      checkpointAtNanos = System.nanoTime() + MARK_INTERVAL.toNanos();
       checkpoint = new Checkpoint(shipper.getMark(), frames.getWindow().getSentFrameCount());
     }
-    if (checkpoint.frameCount() <= frames.getWindow().getAcknowledgedFrameCount()) {
+    if (checkpoint != null && checkpoint.frameCount() <= frames.getWindow().getAcknowledgedFrameCount()) {
       local.marks().set(link.getPeerId(), checkpoint.mark());
       checkpoint = null;
     }

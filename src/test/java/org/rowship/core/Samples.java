@@ -103,7 +103,7 @@ public final class Samples {
     return List.of(
         new Message.Hello(
             ORIGIN, true, false, createKnowledge(random), Map.of(random.nextLong(), 3)),
-        new Message.Acknowledgement(random.nextLong(Long.MAX_VALUE)),
+        new Message.Acknowledgement(random.nextLong(Long.MAX_VALUE), random.nextInt(1_000_000)),
         new Message.Progress(false, createKnowledge(random), createKnowledge(random)),
         new Message.SegmentData(createSegment(random)),
         new Message.SegmentData(

@@ -95,7 +95,7 @@ class BadInputIT {
         .contains("a block");
     assertThat(sendFrames(encode(hello, VALID_SEGMENT, new Message.Part(1, 5, new byte[1]))))
         .contains("has 0 parts");
-    assertThat(sendFrames(encode(hello, VALID_SEGMENT, new Message.Acknowledgement(1000))))
+    assertThat(sendFrames(encode(hello, VALID_SEGMENT, new Message.Acknowledgement(1000, 0))))
         .contains("acknowledged 1000 frames");
 
     cluster.start("depot", ProcessKind.AGENT);

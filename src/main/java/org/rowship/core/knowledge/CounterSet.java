@@ -99,7 +99,8 @@ public final class CounterSet {
   }
 
   public CounterSet subtract(CounterSet other) {
-    return isEmpty() || other.isEmpty() ? this : combine(other, false);
+    if (other.containsAll(this)) { return EMPTY; }
+    return other.isEmpty() ? this : combine(other, false);
   }
 
   private int countBoundsUpTo(long counter) {

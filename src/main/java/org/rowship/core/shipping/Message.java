@@ -40,8 +40,8 @@ public sealed interface Message {
     }
   }
 
-  /** The sender has durably handled the first {@code frameCount} frames. */
-  record Acknowledgement(long frameCount) implements Message {}
+  /** The sender has durably handled the first {@code frameCount} frames, the last in this time. */
+  record Acknowledgement(long frameCount, int handlingMicros) implements Message {}
 
   /** The sender's knowledge of the origins that changed since its last such message. */
   record Progress(boolean hasRows, Knowledge logged, Knowledge applied) implements Message {}

@@ -11,7 +11,14 @@ import org.rowship.core.codec.MalformedDataException;
 public final class SendWindow {
   private static final long MIN_BYTES = 32 << 10;
   private static final long MAX_BYTES = 4 << 20;
+
+  /** The window grows at once but shrinks over this time, so that one pause does not close it. */
+  private static final double SHRINK_NANOS = 500e6;
+
   private static final long QUEUE_NANOS = 30_000_000L;
+
+  /** A slower peer gets less in flight, since live changes would wait behind it there. */
+  private static final long MAX_HANDLING_NANOS = 80_000_000L;
 
   /** The minimum round trip expires after this many of itself, in case the path has slowed. */
   private static final long PROBE_ROUND_TRIPS = 50;
@@ -29,6 +36,7 @@ public final class SendWindow {
   private long minRoundTripNanos = Long.MAX_VALUE;
   private long probedAtNanos;
   private long lastRoundTripNanos;
+  private long adjustedAtNanos;
 
   /** While set, no backlog is sent, so that the next round trip is measured without a queue. */
   private boolean isDraining;
@@ -67,8 +75,13 @@ public final class SendWindow {
     bytesInFlight += byteCount;
   }
 
-  /** Records that the peer has durably handled the first {@code frameCount} frames of the link. */
-  public void recordAcknowledgement(long frameCount, long nowNanos) {
+  /**
+   * Records that the peer has durably handled the first {@code frameCount} frames of the link.
+   *
+   * @param handlingNanos the part of the round trip that the two agents spent, which is no queue on
+   *     the link
+   */
+  public void recordAcknowledgement(long frameCount, long handlingNanos, long nowNanos) {
     if (frameCount > getSentFrameCount()) {
       throw new MalformedDataException(
           "the peer acknowledged "
@@ -84,15 +97,17 @@ public final class SendWindow {
       bytesInFlight -= frame.byteCount;
       long roundTripNanos = Math.max(1, nowNanos - frame.sentAtNanos);
       lastRoundTripNanos = roundTripNanos;
-      if (frame.isProbe || roundTripNanos < minRoundTripNanos) {
-        minRoundTripNanos = roundTripNanos;
+      long linkNanos = Math.max(1, roundTripNanos - handlingNanos);
+      if (frame.isProbe || linkNanos < minRoundTripNanos) { minRoundTripNanos = linkNanos;
         probedAtNanos = nowNanos;
       }
       double bytesPerNano =
           (double) (acknowledgedBytes - frame.acknowledgedBytesAtSend) / roundTripNanos;
-      double targetBytes = bytesPerNano * (1.25 * minRoundTripNanos + QUEUE_NANOS);
+      double targetBytes = bytesPerNano * (1.25 * minRoundTripNanos + QUEUE_NANOS + Math.min(handlingNanos, MAX_HANDLING_NANOS));
+      double weight = targetBytes > limitBytes ? 0.5 : Math.min(0.5, (nowNanos - adjustedAtNanos) / SHRINK_NANOS);
+      adjustedAtNanos = nowNanos;
       limitBytes =
-          Math.max(MIN_BYTES, Math.min(MAX_BYTES, (long) (0.5 * limitBytes + 0.5 * targetBytes)));
+          Math.max(MIN_BYTES, Math.min(MAX_BYTES, (long) (limitBytes + weight * (targetBytes - limitBytes))));
       isDraining |=
           nowNanos - probedAtNanos
               > Math.max(MIN_PROBE_INTERVAL_NANOS, PROBE_ROUND_TRIPS * minRoundTripNanos);

@@ -19,6 +19,7 @@ class SendWindowTest {
   private final Deque<Long> acknowledgementTimes = new ArrayDeque<>();
   private long nowNanos;
   private long linkFreeAtNanos;
+  private long handlingNanos;
 
   private record Result(double utilization, double meanQueueSeconds) {}
 
@@ -34,6 +35,13 @@ class SendWindowTest {
   }
 
   @Test
+  void peerThatBecomesBusyDoesNotCloseTheWindow() {
+    runLink(100, 20, 1);
+    handlingNanos = 60_000_000;
+    assertThat(runLink(100, 20, 2).utilization()).isGreaterThan(0.85);
+  }
+
+  @Test
   void windowFollowsALinkThatChanges() {
     runLink(100, 2, 10);
     runLink(10, 300, 30);
@@ -45,7 +53,7 @@ class SendWindowTest {
   @Test
   void acknowledgementOfUnsentFramesIsRefused() {
     window.recordSend(10, 0);
-    assertThatThrownBy(() -> window.recordAcknowledgement(2, 1))
+    assertThatThrownBy(() -> window.recordAcknowledgement(2, 0, 1))
         .isInstanceOf(MalformedDataException.class);
   }
 
@@ -58,11 +66,11 @@ class SendWindowTest {
         window.recordSend(FRAME_BYTES, nowNanos);
         queueNanos += Math.max(0, linkFreeAtNanos - nowNanos);
         linkFreeAtNanos = Math.max(linkFreeAtNanos, nowNanos) + frameNanos;
-        acknowledgementTimes.add(linkFreeAtNanos + roundTripMillis * 1_000_000L);
+        acknowledgementTimes.add(linkFreeAtNanos + roundTripMillis * 1_000_000L + handlingNanos);
         frameCount++;
       }
       nowNanos = Math.max(nowNanos, acknowledgementTimes.remove());
-      window.recordAcknowledgement(window.getAcknowledgedFrameCount() + 1, nowNanos);
+      window.recordAcknowledgement(window.getAcknowledgedFrameCount() + 1, handlingNanos, nowNanos);
     }
     return new Result(
         (double) frameCount * frameNanos / (seconds * SECOND), queueNanos / frameCount / SECOND);
