@@ -1,5 +1,6 @@
 package org.rowship.agent;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,6 +17,7 @@ import org.slf4j.LoggerFactory;
 public final class Agent {
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(5);
 
   private final OfficeDirectory directory;
   private @Nullable String lastFailure;
@@ -32,19 +34,34 @@ public final class Agent {
   }
 
   private void runSessions(Operations operations) throws InterruptedException {
+    Duration retryDelay = RETRY_DELAY;
     for (boolean isFirstSession = true; ; isFirstSession = false) {
+      long startNanos = System.nanoTime();
       Throwable failure = runSession(operations);
       if (failure instanceof FatalAgentException fatal) {
         throw fatal;
       } else if (isFirstSession && DatabaseClaim.isRefusal(failure)) {
         throw new FatalAgentException(String.valueOf(failure.getMessage()));
       }
+      // A database that is down is polled often. Any other cause that repeats is unlikely to pass.
+      boolean isRepeated =
+          String.valueOf(failure.getMessage()).equals(lastFailure) && !isUnavailable(failure);
+      retryDelay =
+          isRepeated && System.nanoTime() - startNanos < MAX_RETRY_DELAY.toNanos()
+              ? Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY)
+              : RETRY_DELAY;
       logFailure(failure);
       operations
           .getAdmin()
           .setUnavailableCause("the agent has no database session: " + lastFailure);
-      Thread.sleep(RETRY_DELAY.toMillis());
+      Thread.sleep(retryDelay.toMillis());
     }
+  }
+
+  /** Returns whether the SQLSTATE is a connection exception or an operator intervention. */
+  private static boolean isUnavailable(Throwable failure) {
+    return failure instanceof SQLException sql
+        && String.valueOf(sql.getSQLState()).matches("(08|57).*");
   }
 
   private Throwable runSession(Operations operations) throws InterruptedException {

@@ -10,6 +10,7 @@ import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.knowledge.CounterSet;
 import org.rowship.core.knowledge.Frontier;
+import org.rowship.core.segment.Parcel;
 import org.rowship.core.segment.Segment;
 import org.rowship.log.LogWriter;
 import org.rowship.log.ParcelWriter;
@@ -21,6 +22,9 @@ import org.rowship.log.ParcelWriter;
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 final class SegmentAssembler {
   private static final int MAX_QUEUED_SEGMENT_COUNT = 32;
+
+  /** A larger block might never cross a slow link that keeps dropping, so it is sent in parts. */
+  private static final int MAX_MESSAGE_BYTES = Parcel.PART_BYTES * 4 / 3;
 
   private final int officeId;
   private final LogWriter writer;
@@ -104,6 +108,9 @@ final class SegmentAssembler {
           Segment.ofChanges(
                   committed.get(0).id().origin(), Segment.collectCounters(committed), committed)
               .withFrontier(getFrontier(isConstrained(committed)));
+      if (segment.block().length > MAX_MESSAGE_BYTES) {
+        segment = segment.withParcel(ParcelWriter.queueParcel(writer, officeId, segment.block()));
+      }
       writer.append(officeId, List.of(), List.of(segment));
       committed.clear();
       committedBytes = 0;

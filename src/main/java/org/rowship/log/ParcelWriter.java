@@ -30,21 +30,38 @@ public final class ParcelWriter {
     this.officeId = officeId;
   }
 
+  /** Queues a parcel of one block without waiting. A segment that is appended later follows it. */
+  public static Parcel queueParcel(LogWriter writer, int officeId, byte[] block) {
+    ParcelWriter parcelWriter = new ParcelWriter(writer, officeId);
+    parcelWriter.queueBlock(block);
+    return parcelWriter.queueLastPart();
+  }
+
   public void writeBlock(byte[] block) throws InterruptedException {
-    writeBytes(Ints.toByteArray(block.length));
-    writeBytes(block);
+    queueBlock(block);
+    awaitQueuedParts(MAX_QUEUED_PART_COUNT);
   }
 
   /** Returns once all parts are durable. */
   public Parcel finish() throws InterruptedException {
+    Parcel parcel = queueLastPart();
+    awaitQueuedParts(0);
+    return parcel;
+  }
+
+  private void queueBlock(byte[] block) {
+    writeBytes(Ints.toByteArray(block.length));
+    writeBytes(block);
+  }
+
+  private Parcel queueLastPart() {
     if (partSize > 0) {
       queuePart();
     }
-    awaitQueuedParts(0);
     return new Parcel(parcelId, partCount, byteCount);
   }
 
-  private void writeBytes(byte[] bytes) throws InterruptedException {
+  private void writeBytes(byte[] bytes) {
     for (int offset = 0; offset < bytes.length; ) {
       int length = Math.min(bytes.length - offset, part.length - partSize);
       System.arraycopy(bytes, offset, part, partSize, length);
@@ -52,7 +69,6 @@ public final class ParcelWriter {
       partSize += length;
       if (partSize == part.length) {
         queuePart();
-        awaitQueuedParts(MAX_QUEUED_PART_COUNT);
       }
     }
     byteCount += bytes.length;

@@ -49,7 +49,9 @@ final class FrameWriter {
    */
   void acknowledge(long frameCount, long arrivedAtNanos) {
     int handlingMicros = Ints.saturatedCast((System.nanoTime() - arrivedAtNanos) / 1000);
-    send(MessageCodec.encode(new Message.Acknowledgement(frameCount, handlingMicros), new Encoder(32)));
+    send(
+        MessageCodec.encode(
+            new Message.Acknowledgement(frameCount, handlingMicros), new Encoder(32)));
   }
 
   private void send(Encoder encoded) {

@@ -183,7 +183,7 @@ final class PeerSession implements LinkListener {
       return;
     }
     long frameCount = ++receivedFrameCount;
-    
+
     receiver
         .appendFrame(messages)
         .thenRun(
@@ -227,7 +227,12 @@ final class PeerSession implements LinkListener {
   private void handleMessage(Message message, long arrivedAtNanos, Shipper shipper) {
     if (message instanceof Message.Acknowledgement acknowledgement) {
       long nowNanos = System.nanoTime();
-      frames.getWindow().recordAcknowledgement(acknowledgement.frameCount(), acknowledgement.handlingMicros() * 1000L + nowNanos - arrivedAtNanos, nowNanos);
+      frames
+          .getWindow()
+          .recordAcknowledgement(
+              acknowledgement.frameCount(),
+              acknowledgement.handlingMicros() * 1000L + nowNanos - arrivedAtNanos,
+              nowNanos);
     } else if (message instanceof Message.SegmentData data) {
       shipper.recordReceived(data.segment());
       peer.receivedRows.add(data.segment().rowCount());
@@ -284,7 +289,8 @@ final class PeerSession implements LinkListener {
       checkpointAtNanos = System.nanoTime() + MARK_INTERVAL.toNanos();
       checkpoint = new Checkpoint(shipper.getMark(), frames.getWindow().getSentFrameCount());
     }
-    if (checkpoint != null && checkpoint.frameCount() <= frames.getWindow().getAcknowledgedFrameCount()) {
+    if (checkpoint != null
+        && checkpoint.frameCount() <= frames.getWindow().getAcknowledgedFrameCount()) {
       local.marks().set(link.getPeerId(), checkpoint.mark());
       checkpoint = null;
     }

@@ -22,7 +22,7 @@ public record Change(
   }
 
   public Change withBase(ChangeId newBase) {
-    return new Change(key, shapeId, values, stamp, newBase);
+    return newBase.equals(base) ? this : new Change(key, shapeId, values, stamp, newBase);
   }
 
   /**

@@ -99,7 +99,9 @@ public final class CounterSet {
   }
 
   public CounterSet subtract(CounterSet other) {
-    if (other.containsAll(this)) { return EMPTY; }
+    if (other.containsAll(this)) {
+      return EMPTY;
+    }
     return other.isEmpty() ? this : combine(other, false);
   }
 

@@ -77,6 +77,11 @@ public record Segment(
             segments.stream().map(Segment::frontier).reduce(Frontier.EMPTY, Frontier::union));
   }
 
+  /** Returns this segment with its block stored as {@code blockParcel}. */
+  public Segment withParcel(Parcel blockParcel) {
+    return new Segment(origin, counters, rowCount, imageBytes, new byte[0], blockParcel, frontier);
+  }
+
   /** Returns the lane, which is the ID of the origin's office. */
   public int getLane() {
     return ChangeId.getOfficeId(origin);

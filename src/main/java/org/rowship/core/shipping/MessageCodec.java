@@ -40,7 +40,10 @@ public final class MessageCodec {
     if (message instanceof Hello hello) {
       encodeHello(hello, output.writeUnsigned(HELLO));
     } else if (message instanceof Acknowledgement acknowledgement) {
-      output.writeUnsigned(ACKNOWLEDGEMENT).writeUnsigned(acknowledgement.frameCount()).writeUnsigned(acknowledgement.handlingMicros());
+      output
+          .writeUnsigned(ACKNOWLEDGEMENT)
+          .writeUnsigned(acknowledgement.frameCount())
+          .writeUnsigned(acknowledgement.handlingMicros());
     } else if (message instanceof Progress progress) {
       output
           .writeUnsigned(PROGRESS)
@@ -89,7 +92,10 @@ public final class MessageCodec {
     int type = input.readInt("a message type", Integer.MAX_VALUE);
     return switch (type) {
       case HELLO -> decodeHello(input);
-      case ACKNOWLEDGEMENT -> new Acknowledgement(input.readLong("a frame count", Long.MAX_VALUE), input.readInt("a handling time", Integer.MAX_VALUE));
+      case ACKNOWLEDGEMENT ->
+          new Acknowledgement(
+              input.readLong("a frame count", Long.MAX_VALUE),
+              input.readInt("a handling time", Integer.MAX_VALUE));
       case PROGRESS ->
           new Progress(input.readBoolean(), input.readKnowledge(), input.readKnowledge());
       case SEGMENT -> decodeSegment(input);

@@ -98,16 +98,26 @@ public final class SendWindow {
       long roundTripNanos = Math.max(1, nowNanos - frame.sentAtNanos);
       lastRoundTripNanos = roundTripNanos;
       long linkNanos = Math.max(1, roundTripNanos - handlingNanos);
-      if (frame.isProbe || linkNanos < minRoundTripNanos) { minRoundTripNanos = linkNanos;
+      if (frame.isProbe || linkNanos < minRoundTripNanos) {
+        minRoundTripNanos = linkNanos;
         probedAtNanos = nowNanos;
       }
       double bytesPerNano =
           (double) (acknowledgedBytes - frame.acknowledgedBytesAtSend) / roundTripNanos;
-      double targetBytes = bytesPerNano * (1.25 * minRoundTripNanos + QUEUE_NANOS + Math.min(handlingNanos, MAX_HANDLING_NANOS));
-      double weight = targetBytes > limitBytes ? 0.5 : Math.min(0.5, (nowNanos - adjustedAtNanos) / SHRINK_NANOS);
+      double targetBytes =
+          bytesPerNano
+              * (1.25 * minRoundTripNanos
+                  + QUEUE_NANOS
+                  + Math.min(handlingNanos, MAX_HANDLING_NANOS));
+      double weight =
+          targetBytes > limitBytes
+              ? 0.5
+              : Math.min(0.5, (nowNanos - adjustedAtNanos) / SHRINK_NANOS);
       adjustedAtNanos = nowNanos;
       limitBytes =
-          Math.max(MIN_BYTES, Math.min(MAX_BYTES, (long) (limitBytes + weight * (targetBytes - limitBytes))));
+          Math.max(
+              MIN_BYTES,
+              Math.min(MAX_BYTES, (long) (limitBytes + weight * (targetBytes - limitBytes))));
       isDraining |=
           nowNanos - probedAtNanos
               > Math.max(MIN_PROBE_INTERVAL_NANOS, PROBE_ROUND_TRIPS * minRoundTripNanos);
