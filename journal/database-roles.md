@@ -34,3 +34,15 @@ that office could then save a row that no other accepts.
 
 Canonical key images (`trim_scale`, `lower`) were rejected. The image is also the value that other offices store, so `1.50`
 at the origin would be `1.5` elsewhere. Such types are refused, with the remedy.
+
+## Found by trying clients and large inputs
+
+pgbench (also partitioned), psql, node-postgres and Hibernate 7.4 with schema validation, identity keys and `@Version` ran
+unchanged against a local cluster.
+
+- After `ADD COLUMN`, a positional `INSERT` put the new value into `_counter`, where it was overwritten without an error.
+  This was found by reading, not by a client. Such tables now get a check in the stamp trigger.
+- Dropping a temporary table took 21 ms with four replicated tables, because the guard compared them all. Drops now use the
+  `sql_drop` event, which says whether the object was temporary.
+- After an insert of a million rows, deleting the tombstone placeholders ran for over four minutes and blocked a lane. The
+  same statement, planned afresh, is a TID scan, so the likely cause is a sequential scan cached while the table was small.

@@ -70,10 +70,16 @@ DECLARE
   replicated record;
   problem text;
 BEGIN
-  IF TG_TAG IN ('COMMENT', 'GRANT', 'REVOKE', 'CREATE FUNCTION', 'CREATE TABLE AS', 'REFRESH MATERIALIZED VIEW', 'REINDEX')
-      OR (SELECT bool_and(schema_name IS NOT DISTINCT FROM 'pg_temp') FROM pg_event_trigger_ddl_commands()) THEN
+  -- The comparison takes milliseconds for each table, which work on temporary tables must not pay.
+  IF TG_EVENT = 'sql_drop' THEN
+    IF (SELECT bool_and(is_temporary) FROM pg_event_trigger_dropped_objects() WHERE original) THEN
+      RETURN;
+    END IF;
+  ELSIF TG_TAG IN ('COMMENT', 'GRANT', 'REVOKE', 'CREATE FUNCTION', 'CREATE TABLE AS', 'REFRESH MATERIALIZED VIEW', 'REINDEX')
+      OR NOT EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp') THEN
     RETURN;
-  ELSIF EXISTS (TABLE rowship.migration_column) THEN
+  END IF;
+  IF EXISTS (TABLE rowship.migration_column) THEN
     PERFORM rowship.record_migration_columns();
     RETURN;
   END IF;
@@ -107,4 +113,5 @@ BEGIN
 END $$;
 
 CREATE EVENT TRIGGER rowship_guard_ddl ON ddl_command_end EXECUTE FUNCTION rowship.guard_ddl();
+CREATE EVENT TRIGGER rowship_guard_drop ON sql_drop EXECUTE FUNCTION rowship.guard_ddl();
 CREATE EVENT TRIGGER rowship_guard_rewrite ON table_rewrite EXECUTE FUNCTION rowship.guard_rewrite();

@@ -55,6 +55,8 @@ final class GuardIT {
           ALTER TABLE item RENAME TO article | rowship schema apply
           ALTER SCHEMA public RENAME TO other | rowship schema apply
           DROP TABLE item | rowship schema apply
+          CREATE TEMP TABLE scratch (); DROP TABLE scratch, ticket | rowship schema apply
+          DROP SCHEMA public CASCADE | rowship schema apply
           DROP TYPE state CASCADE | rowship schema apply
           ALTER TYPE state RENAME VALUE 'new' TO 'fresh' | rowship schema apply
           ALTER TYPE state ADD VALUE 'late' | rowship schema apply

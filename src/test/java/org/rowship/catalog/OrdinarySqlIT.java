@@ -3,7 +3,6 @@ package org.rowship.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
 import java.io.StringReader;
@@ -28,7 +27,6 @@ import org.rowship.testing.TestCluster;
  * ROWSHIP_OTHER_POSTGRES_BIN gives the hub another PostgreSQL version.
  */
 final class OrdinarySqlIT {
-  private static final String OTHER_POSTGRES_BIN = System.getenv("ROWSHIP_OTHER_POSTGRES_BIN");
 
   /** A type and two values on each line. */
   private static final List<List<String>> SAMPLES =
@@ -154,17 +152,14 @@ final class OrdinarySqlIT {
             .splitToStream(
                 "sample pair shipment line audit scan document pgbench_branches pgbench_tellers pgbench_accounts")
             .collect(Collectors.joining(": {}\n", "'" + ODD_TABLE + "': {}\n", ": {}"));
-    TestCluster created =
-        new TestCluster(TestCluster.CHAIN, tables, SCHEMA)
-            .withSeed(
-                getSampleInsert(1)
-                    + """
+    return new TestCluster(TestCluster.CHAIN, tables, SCHEMA)
+        .withOtherPostgres("hub-1")
+        .withSeed(
+            getSampleInsert(1)
+                + """
                     INSERT INTO pgbench_branches VALUES (1, 0); INSERT INTO pgbench_tellers SELECT n, 1, 0 FROM generate_series(1, 10) n;
                     INSERT INTO pgbench_accounts SELECT n, 1, 0, '' FROM generate_series(1, 100000) n;
                     """);
-    return OTHER_POSTGRES_BIN == null
-        ? created
-        : created.withPostgresBin("hub-1", Path.of(OTHER_POSTGRES_BIN));
   }
 
   /** Inserts both sample rows and a row of nulls. */
@@ -247,11 +242,11 @@ final class OrdinarySqlIT {
 
   @Test
   void replicatesBetweenMajorVersions() throws SQLException {
-    assumeTrue(OTHER_POSTGRES_BIN != null, "ROWSHIP_OTHER_POSTGRES_BIN is not set");
+
     String query = "SELECT current_setting('server_version_num')::int / 10000";
     assumeFalse(
         cluster.queryString("hub-1", query).equals(cluster.queryString("head", query)),
-        "both installations have one major version");
+        "ROWSHIP_OTHER_POSTGRES_BIN does not name another major version");
     cluster.execute("hub-1", "INSERT INTO document VALUES ('from hub')");
     cluster.execute("head", "INSERT INTO document VALUES ('from head')");
     cluster.waitUntilValue("depot-1", "SELECT count(*) FROM document WHERE id LIKE 'from %'", 2);

@@ -51,6 +51,7 @@ final class MigrationIT {
               CREATE TABLE busy (id bigserial PRIMARY KEY, amount int);
               CREATE TABLE later (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, note text);
               """)
+          .withOtherPostgres("hub-1")
           .withSeed(
               """
               INSERT INTO parcel VALUES (1, 'seed', 'seeded', 1, 1.5, 0.1, 1);

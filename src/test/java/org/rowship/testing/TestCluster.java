@@ -103,6 +103,12 @@ public final class TestCluster
     return this;
   }
 
+  /** Gives {@code office} the installation in ROWSHIP_OTHER_POSTGRES_BIN, if that is set. */
+  public TestCluster withOtherPostgres(String office) {
+    String binDirectory = System.getenv("ROWSHIP_OTHER_POSTGRES_BIN");
+    return binDirectory == null ? this : withPostgresBin(office, Path.of(binDirectory));
+  }
+
   public TestCluster withAgentJavaOption(String option) {
     agentJavaOptions.add(option);
     return this;
