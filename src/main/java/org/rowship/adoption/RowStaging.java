@@ -21,6 +21,25 @@ public final class RowStaging {
   private static final String INSERT =
       "INSERT INTO rowship.adopted_row (origin, edited_at, token_holder, table_id, shape_id, key, row_values) SELECT ";
 
+  /**
+   * Deletes, and changes that are only in the conflict log. An evicted row's tombstone is no
+   * delete.
+   */
+  private static final String SIDE_ROWS =
+      """
+      ?, edited_at, token_holder, table_id, shape_id, key, row_values FROM (
+        SELECT origin, counter, edited_at, token_holder, table_id, ? AS shape_id, key, NULL::bytea AS row_values
+        FROM rowship.tombstone d WHERE placeholder_counter IS NULL AND NOT EXISTS (
+          SELECT FROM rowship.violation v
+          WHERE (v.table_id, v.cause, v.key, v.origin, v.counter) = (d.table_id, 'eviction', d.key, d.origin, d.counter))
+        UNION ALL
+        SELECT origin, counter, edited_at, token_holder, table_id, shape_id, key, row_values FROM rowship.conflict_entry
+        UNION ALL
+        SELECT origin, counter, edited_at, token_holder, table_id, shape_id, key, row_values FROM rowship.violation
+        WHERE cause = 'eviction') t
+      WHERE table_id = ? AND origin >> 48 = ? AND
+      """;
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private RowStaging() {}
@@ -57,11 +76,7 @@ public final class RowStaging {
       rowCount +=
           Sql.update(
               connection,
-              INSERT
-                  + "?, edited_at, token_holder, table_id, ?, key, (SELECT e.row_values FROM rowship.violation e WHERE "
-                  + StoredChanges.IS_EVICTION
-                  + ") FROM rowship.tombstone t WHERE table_id = ? AND placeholder_counter IS NULL AND origin >> 48 = ? AND "
-                  + StoredChanges.getUnknownCondition(own, "t.origin", "t.counter"),
+              INSERT + SIDE_ROWS + StoredChanges.getUnknownCondition(own, "t.origin", "t.counter"),
               origin,
               table.shape().id(),
               table.id(),

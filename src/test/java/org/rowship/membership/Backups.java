@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.postgres.PostgresServer;
 import org.rowship.cluster.process.Commands;
@@ -58,7 +59,7 @@ record Backups(TestCluster cluster, String office) {
     ProcessBuilder builder =
         new ProcessBuilder(
             getServer().installation().getProgram(name), "--dbname=" + getServer().getAdminUrl());
-    builder.command().addAll(java.util.List.of(arguments));
+    builder.command().addAll(List.of(arguments));
     Commands.runCommand(name, builder, "");
   }
 

@@ -17,8 +17,12 @@ import org.rowship.testing.Waits;
 class MembershipIT {
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(TestCluster.TREE, LiveTraffic.TABLES, LiveTraffic.SCHEMA)
-          .withSeed("INSERT INTO item SELECT i, 'seed' FROM generate_series(1, 100) i");
+      new TestCluster(
+              TestCluster.TREE,
+              LiveTraffic.TABLES + "\nrate: {token: true}",
+              LiveTraffic.SCHEMA + "; CREATE TABLE rate (id int PRIMARY KEY, price int)")
+          .withSeed(
+              "INSERT INTO item SELECT i, 'seed' FROM generate_series(1, 100) i; INSERT INTO rate VALUES (1, 0)");
 
   @Test
   @Order(1)
@@ -116,6 +120,37 @@ class MembershipIT {
     assertThat(cluster.queryString("depot-1", "SELECT name FROM item WHERE id = 52"))
         .isEqualTo("seed");
     cluster.runCommand("wait").assertSuccess();
+  }
+
+  @Test
+  @Order(6)
+  void takesBackTokenAboveEditsThatAreInTransit() throws Exception {
+    cluster.execute("depot-2", "CALL rowship.acquire_token('rate', '{\"id\": 1}', '2 min')");
+    long epoch = cluster.queryLong("depot-2", "SELECT _token_epoch FROM rate");
+    cluster.cutLink("hub-2");
+    cluster.execute(
+        "depot-2",
+        "UPDATE rate SET price = 1; UPDATE rate SET price = 2; UPDATE rate SET price = 3");
+    cluster.waitUntilValue("hub-2", "SELECT price FROM rate", 3);
+    assertThat(
+            cluster
+                .runCommand("office", "retire", "depot-2", "--json")
+                .assertSuccess()
+                .parseJson()
+                .path("token_count")
+                .asInt())
+        .isEqualTo(1);
+    Waits.waitUntilAsserted(() -> cluster.execute("head", "UPDATE rate SET price = 10"));
+    assertThat(cluster.queryLong("head", "SELECT _token_epoch FROM rate"))
+        .as("above a release in transit")
+        .isGreaterThan(epoch + 1);
+    cluster.healLink("hub-2");
+    for (String office : List.of("head", "hub-1", "hub-2")) {
+      cluster.waitUntilValue(
+          office,
+          "SELECT concat(losing_row ->> 'price', ' ', winning_row ->> 'price') FROM rowship.conflict WHERE table_name LIKE '%rate'",
+          "3 10");
+    }
   }
 
   private static void waitUntilRelayedBy(String office, int parentId, int key) {
