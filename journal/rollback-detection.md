@@ -35,5 +35,6 @@ IDs look known. Taking a new copy and adopting the undelivered rows reuses two t
 ## Test
 
 No memory snapshot is available to the tests. They pin `rowship.get_origin()` and restore a file copy, which gives the
-agent the same state. The two clones run one after the other for the same reason. The check's first catch was
+agent the same state. The test's two clones run one after the other. Two that ran at once, from a base backup, were tried
+once outside the suite: the older halted, and after `office recover` the edits of both were there. The check's first catch was
 `BadInputIT`, whose mock depot stated an invented origin and thereby halted the real one.

@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "join",
     description = {
-      "Adds or rebuilds an office. Its tables must exist and be empty.",
+      "Adds or rebuilds an office. Its tables must exist, and be empty unless you pass --adopt.",
       "An office joins by invitation. The head office is rebuilt from the backup of its 'ca'."
     },
     footer = {
@@ -71,8 +71,22 @@ final class JoinCommand implements Callable<Integer> {
           "Replaces the head office's lost authority. All other offices must enrol again.")
   private boolean createsAuthority;
 
+  @Option(
+      names = "--adopt",
+      description = "Sets the rows in the tables aside, for 'rowship office adopt' to publish.")
+  private boolean adoptsRows;
+
+  @Option(
+      names = "--wait",
+      description = "Fetches the first copy of the rows, with a progress bar.")
+  private boolean waitsForCopy;
+
   @Override
-  public Integer call() throws IOException, SQLException, GeneralSecurityException {
+  public Integer call()
+      throws IOException, SQLException, GeneralSecurityException, InterruptedException {
+    if (adoptsRows && keepsDatabase) {
+      throw new IllegalArgumentException("pass only one of --adopt and --keep-database");
+    }
     OfficeDirectory office;
     if (invitationFile != null
         && configFile == null
@@ -89,9 +103,16 @@ final class JoinCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "pass either --invitation, or --config and --office with one of --ca and --new-ca");
     }
+    if (waitsForCopy) {
+      new FirstCopyProgress(office, System.err).waitForFirstCopy();
+    }
     System.out.printf(
         "%s the office %s. Start its agent: rowship run --directory %s%n",
         keepsDatabase ? "Enrolled" : "Created", office.getSettings().name(), office.getPath());
+    if (adoptsRows) {
+      System.out.println(
+          "Its rows are set aside. Compare them with the network's: rowship office adopt --dry-run");
+    }
     return 0;
   }
 
@@ -148,6 +169,6 @@ final class JoinCommand implements Callable<Integer> {
     SettingChecks.requireNoErrors(new Database(settings.databaseUrl()));
     return keepsDatabase
         ? OfficeSetup.reenrol(setup.getDirectory(), settings, network, credentials)
-        : OfficeSetup.join(setup.getDirectory(), settings, network, credentials);
+        : OfficeSetup.join(setup.getDirectory(), settings, network, credentials, adoptsRows);
   }
 }

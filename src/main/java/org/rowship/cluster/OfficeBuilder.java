@@ -77,7 +77,8 @@ final class OfficeBuilder {
         office.getDirectory(),
         office.createSettings(),
         network,
-        CertificateAuthority.open(layout.getAuthorityDirectory())::issue);
+        CertificateAuthority.open(layout.getAuthorityDirectory())::issue,
+        false);
   }
 
   private boolean isHead() {

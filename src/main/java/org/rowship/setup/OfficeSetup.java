@@ -52,13 +52,21 @@ public final class OfficeSetup {
     return OfficeDirectory.write(directory, settings.withDatabaseUrl(login.getUrl()), network);
   }
 
-  /** Adds or rebuilds an office with empty tables. Its agent then fetches the rows. */
+  /**
+   * Adds or rebuilds an office, whose tables must be empty unless {@code adoptsRows}. Its agent
+   * then fetches the rows.
+   */
   public static OfficeDirectory join(
-      Path directory, OfficeSettings settings, NetworkConfig network, CredentialSource credentials)
+      Path directory,
+      OfficeSettings settings,
+      NetworkConfig network,
+      CredentialSource credentials,
+      boolean adoptsRows)
       throws IOException, SQLException {
     checkDirectory(directory, settings.name());
     Database login =
-        Installer.join(new Database(settings.databaseUrl()), settings.id(), network.tables());
+        Installer.join(
+            new Database(settings.databaseUrl()), settings.id(), network.tables(), adoptsRows);
     credentials.issue(settings.id(), OfficeDirectory.getTlsDirectory(directory));
     return OfficeDirectory.write(directory, settings.withDatabaseUrl(login.getUrl()), network);
   }
