@@ -6,6 +6,7 @@ from dataclasses import dataclass
 WEIGHTS = {"kill": 4, "pause": 2, "cut": 3, "one_way_cut": 2, "slow": 1, "restore": 2, "wipe": 1, "move": 1}
 MIN_DURATION_SECONDS = 2
 MAX_DURATION_SECONDS = 20
+CORRELATED_LOSS_PROBABILITY = 0.75
 
 
 @dataclass(frozen=True)
@@ -22,7 +23,7 @@ class PlannedFault:
 def plan_faults(
     parents: dict[str, str | None], kinds: list[str], seed: int, duration_seconds: float, mean_gap_seconds: float
 ) -> list[PlannedFault]:
-    """Draws kinds without replacement, so that a short run has each. One office has one fault at a time."""
+    """Starts with one fault of each kind, so that a short run has all. One office has one fault at a time."""
     if not set(kinds) <= set(WEIGHTS):
         raise ValueError(f"the fault kinds are {kinds}, expected some of {', '.join(WEIGHTS)}")
     generator = random.Random(seed)
@@ -30,7 +31,7 @@ def plan_faults(
     hubs = [office for office, parent in parents.items() if parent == "head"]
     busy_until = dict.fromkeys(parents, 0.0)
     faults: list[PlannedFault] = []
-    remaining_kinds: list[str] = []
+    remaining_kinds = generator.sample(kinds, len(kinds))
     offset = 1.0
     while kinds and offset < duration_seconds - MIN_DURATION_SECONDS:
         if not remaining_kinds:
@@ -45,8 +46,12 @@ def plan_faults(
             duration = min(generator.uniform(MIN_DURATION_SECONDS, MAX_DURATION_SECONDS), duration_seconds - offset)
             if kind == "move":
                 parents[office], duration = option, 0
-            busy_until[office] = offset + duration + MIN_DURATION_SECONDS
-            faults.append(PlannedFault(offset, duration, office, kind, option))
+            drawn = [PlannedFault(offset, duration, office, kind, option)]
+            idle_children = [child for child in parents if parents[child] == office and busy_until[child] < offset]
+            if kind in ("restore", "wipe") and idle_children and generator.random() < CORRELATED_LOSS_PROBABILITY:
+                drawn.append(PlannedFault(offset, duration, generator.choice(idle_children), kind, "connected"))
+            busy_until.update((fault.office, offset + duration + MIN_DURATION_SECONDS) for fault in drawn)
+            faults += drawn
         offset += generator.expovariate(1 / mean_gap_seconds)
     return faults
 

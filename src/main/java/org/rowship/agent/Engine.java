@@ -158,6 +158,7 @@ final class Engine implements Replication {
           topology.refresh(claimConnection);
           local.catalogs().refresh(claimConnection);
           gapCloser.run(claimConnection);
+          peers.refreshResumption(claimConnection);
           keyCounter.raiseIfNeeded(claimConnection, local.catalogs().get(), local.applied().get());
           confirmations.update(
               claimConnection, topology.get(), peers.getParentKnowledge(), local.applied().get());

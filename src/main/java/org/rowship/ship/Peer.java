@@ -18,7 +18,7 @@ final class Peer {
   volatile @Nullable String lastError;
   volatile Duration backlogAge = Duration.ZERO;
 
-  /** What the peer had logged when it first stated that it has rows. */
+  /** What the peer had logged when it first stated that it has rows and is caught up. */
   volatile @Nullable Knowledge firstKnowledge;
 
   /** What the peer has applied, by its last report. */

@@ -47,6 +47,7 @@ final class PeerSession implements LinkListener {
   private final Link link;
   private final Peer peer;
   private final BooleanSupplier isChild;
+  private final BooleanSupplier isCaughtUp;
   private final Consumer<Message.Routed> router;
   private final FrameWriter frames;
   private final Signal signal = new Signal();
@@ -58,6 +59,7 @@ final class PeerSession implements LinkListener {
 
   private @Nullable Shipper shipper;
   private boolean peerHasRows;
+  private boolean isPeerCaughtUp;
   private long receivedFrameCount;
   private @Nullable Checkpoint checkpoint;
   private long checkpointAtNanos = System.nanoTime();
@@ -68,11 +70,13 @@ final class PeerSession implements LinkListener {
       Link link,
       Peer peer,
       BooleanSupplier isChild,
+      BooleanSupplier isCaughtUp,
       Consumer<Message.Routed> router) {
     this.local = local;
     this.link = link;
     this.peer = peer;
     this.isChild = isChild;
+    this.isCaughtUp = isCaughtUp;
     this.router = router;
     frames = new FrameWriter(link, peer);
   }
@@ -220,7 +224,7 @@ final class PeerSession implements LinkListener {
       started.withhold(local.applied().get());
     }
     peer.applied = Knowledge.EMPTY;
-    recordHasRows(hello.hasRows(), started);
+    peerHasRows = hello.hasRows();
     return started;
   }
 
@@ -239,7 +243,8 @@ final class PeerSession implements LinkListener {
     } else if (message instanceof Message.Progress progress) {
       shipper.recordStated(progress.logged());
       peer.applied = peer.applied.union(progress.applied());
-      recordHasRows(progress.hasRows(), shipper);
+      peerHasRows = progress.hasRows();
+      recordCaughtUp(peerHasRows && progress.isCaughtUp(), shipper);
     } else if (message instanceof Message.StateOffer offer) {
       if (local.stateReceiver().acceptOffer(link.getPeerId(), offer.withheld())) {
         frames.write(new Message.StateRequest(local.applied().get()));
@@ -256,14 +261,14 @@ final class PeerSession implements LinkListener {
     }
   }
 
-  private void recordHasRows(boolean hasRows, Shipper shipper) {
-    if (hasRows && !peerHasRows) {
+  private void recordCaughtUp(boolean isStated, Shipper shipper) {
+    if (isStated && !isPeerCaughtUp) {
       // A peer that was restored meanwhile can no longer deliver all that it first stated.
       Knowledge stated = shipper.getMark().knowledge();
       Knowledge first = peer.firstKnowledge;
       peer.firstKnowledge = first == null ? stated : first.subtract(first.subtract(stated));
     }
-    peerHasRows = hasRows;
+    isPeerCaughtUp = isStated;
   }
 
   private void report(Shipper shipper, ProgressReporter reporter) {
@@ -274,7 +279,8 @@ final class PeerSession implements LinkListener {
     reportAtNanos =
         System.nanoTime()
             + Math.max(REPORT_INTERVAL.toNanos(), frames.getWindow().getLastRoundTripNanos());
-    Message.Progress progress = reporter.createReport(isChild.getAsBoolean());
+    Message.Progress progress =
+        reporter.createReport(isChild.getAsBoolean(), isCaughtUp.getAsBoolean());
     if (progress != null) {
       frames.write(progress);
     }

@@ -36,6 +36,7 @@ public final class Peers implements LinkAcceptor {
   private final TaskGroup tasks;
   private final TreeRouter router;
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private volatile boolean areTokensResumed;
 
   public Peers(
       LocalOffice local,
@@ -62,7 +63,12 @@ public final class Peers implements LinkAcceptor {
     AtomicReference<@Nullable PeerSession> previous = new AtomicReference<>(peer.session);
     PeerSession session =
         new PeerSession(
-            local, link, peer, () -> topology.get().getParentId(peerId) == officeId, router::route);
+            local,
+            link,
+            peer,
+            () -> topology.get().getParentId(peerId) == officeId,
+            () -> isCaughtUpFor(peerId),
+            router::route);
     peer.session = session;
     tasks.start("peer-" + peerId, () -> session.run(previous.getAndSet(null)));
     return session;
@@ -83,6 +89,22 @@ public final class Peers implements LinkAcceptor {
   /** Returns what the parent has applied, by its last report. */
   public Knowledge getParentKnowledge() {
     return getPeer(topology.get().getParentId(officeId)).applied;
+  }
+
+  /** Reads whether this incarnation has caught up before, or an operator has vouched for it. */
+  public void refreshResumption(Connection connection) throws SQLException {
+    if (!areTokensResumed) {
+      areTokensResumed =
+          Sql.queryOne(connection, "SELECT rowship.are_tokens_resumed()", row -> row.getBoolean(1));
+    }
+  }
+
+  /**
+   * Returns whether the peer may resume its tokens on this office's knowledge. Both may have old
+   * disks, so this office first merges its other neighbors.
+   */
+  private boolean isCaughtUpFor(int peerId) {
+    return areTokensResumed || getUnmergedNeighborIds().stream().allMatch(id -> id == peerId);
   }
 
   /** Returns the neighbors whose first stated knowledge is not yet applied here. */

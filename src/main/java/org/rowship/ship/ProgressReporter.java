@@ -8,6 +8,7 @@ import org.rowship.core.shipping.Message;
 final class ProgressReporter {
   private final LocalOffice local;
   private boolean reportedHasRows;
+  private boolean reportedCaughtUp;
   private Knowledge reportedLogged;
   private Knowledge reportedApplied = Knowledge.EMPTY;
 
@@ -18,17 +19,24 @@ final class ProgressReporter {
   }
 
   /** Only a child needs the applied knowledge, to confirm version numbers. */
-  Message.@Nullable Progress createReport(boolean includesApplied) {
+  Message.@Nullable Progress createReport(boolean includesApplied, boolean isCaughtUp) {
     boolean hasRows = local.applied().hasRows();
     Knowledge logged = local.log().getLogged();
     Knowledge applied = includesApplied ? local.applied().get() : reportedApplied;
     Message.Progress report =
         new Message.Progress(
-            hasRows, logged.subtract(reportedLogged), applied.subtract(reportedApplied));
-    if (hasRows == reportedHasRows && report.logged().isEmpty() && report.applied().isEmpty()) {
+            hasRows,
+            isCaughtUp,
+            logged.subtract(reportedLogged),
+            applied.subtract(reportedApplied));
+    if (hasRows == reportedHasRows
+        && isCaughtUp == reportedCaughtUp
+        && report.logged().isEmpty()
+        && report.applied().isEmpty()) {
       return null;
     }
     reportedHasRows = hasRows;
+    reportedCaughtUp = isCaughtUp;
     reportedLogged = logged;
     reportedApplied = applied;
     return report;

@@ -38,7 +38,8 @@ class TortureIT {
                 + " --token-rate 30 --processes 2 --rowship",
             rowshipCommand,
             directory.resolve("run").toString());
-    assertThat(report).contains("\"restore\":", "\"wipe\":", "\"granted\":", "\"concurrent_edit\":");
+    assertThat(report)
+        .contains("\"restore\":", "\"wipe\":", "\"granted\":", "\"concurrent_edit\":");
   }
 
   /** Returns the output of a module that exits with 0. */

@@ -65,7 +65,7 @@ final class LinkEnd {
       return;
     }
     Message.Progress progress =
-        new Message.Progress(local.disk.hasRows, local.disk.logged, Knowledge.EMPTY);
+        new Message.Progress(local.disk.hasRows, true, local.disk.logged, Knowledge.EMPTY);
     if (!progress.equals(reported)) {
       reported = progress;
       sendMessage(progress);

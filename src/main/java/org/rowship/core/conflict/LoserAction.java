@@ -30,12 +30,12 @@ public enum LoserAction {
       if (newLosers.remove(id) == null) {
         consumer.accept(
             loser.isReported() && !id.equals(winnerId) ? SUPERSEDE : DELETE, loser.change());
-      } else if (merged.isComplete() && !loser.isReported()) {
+      } else if (merged.isConflict(loser.change()) && !loser.isReported()) {
         consumer.accept(REPORT, loser.change());
       }
     }
     for (Change loser : newLosers.values()) {
-      consumer.accept(merged.isComplete() ? INSERT_REPORTED : INSERT_UNREPORTED, loser);
+      consumer.accept(merged.isConflict(loser) ? INSERT_REPORTED : INSERT_UNREPORTED, loser);
     }
   }
 }

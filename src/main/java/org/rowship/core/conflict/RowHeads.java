@@ -100,10 +100,11 @@ public final class RowHeads {
   }
 
   /**
-   * Returns whether the losers are conflicts. A missing base could still link them to the winner.
+   * Returns whether {@code loser} is a conflict. A missing base with a higher version could still
+   * link it to another head. Others do not count, because a base that was destroyed never arrives.
    */
-  public boolean isComplete() {
-    return missingBases.isEmpty();
+  public boolean isConflict(Change loser) {
+    return missingBases.values().stream().allMatch(version -> version <= loser.stamp().version());
   }
 
   private boolean hasHead(ChangeId id) {

@@ -43,8 +43,14 @@ public sealed interface Message {
   /** The sender has durably handled the first {@code frameCount} frames, the last in this time. */
   record Acknowledgement(long frameCount, int handlingMicros) implements Message {}
 
-  /** The sender's knowledge of the origins that changed since its last such message. */
-  record Progress(boolean hasRows, Knowledge logged, Knowledge applied) implements Message {}
+  /**
+   * The sender's knowledge of the origins that changed since its last such message.
+   *
+   * @param isCaughtUp whether the sender has all that an old disk could lack from its side of the
+   *     link
+   */
+  record Progress(boolean hasRows, boolean isCaughtUp, Knowledge logged, Knowledge applied)
+      implements Message {}
 
   /** A segment. The parts of its parcel precede it. */
   record SegmentData(Segment segment) implements Message {}

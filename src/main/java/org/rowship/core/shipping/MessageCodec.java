@@ -48,6 +48,7 @@ public final class MessageCodec {
       output
           .writeUnsigned(PROGRESS)
           .writeBoolean(progress.hasRows())
+          .writeBoolean(progress.isCaughtUp())
           .writeKnowledge(progress.logged())
           .writeKnowledge(progress.applied());
     } else if (message instanceof SegmentData data) {
@@ -97,7 +98,11 @@ public final class MessageCodec {
               input.readLong("a frame count", Long.MAX_VALUE),
               input.readInt("a handling time", Integer.MAX_VALUE));
       case PROGRESS ->
-          new Progress(input.readBoolean(), input.readKnowledge(), input.readKnowledge());
+          new Progress(
+              input.readBoolean(),
+              input.readBoolean(),
+              input.readKnowledge(),
+              input.readKnowledge());
       case SEGMENT -> decodeSegment(input);
       case PART ->
           new Part(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -74,6 +75,38 @@ class RowHeadsTest {
       heads.applyChange(new Change(KEY, 1, null, stamp, ChangeId.NONE), id -> false);
       assertThat(heads.getWinner().stamp()).isEqualTo(stamp);
     }
+  }
+
+  @Test
+  void destroyedBaseHidesOnlyLosersThatMayBeItsAncestors() {
+    Change ancestor = createChange(1, 0, 1);
+    Change sibling = createChange(3, 0, 1);
+    Change laterLoser = createChange(5, 4, 4);
+    // Change 2 follows change 1 and never arrives.
+    RowHeads heads =
+        applyAll(
+            List.of(
+                ancestor,
+                sibling,
+                createChange(7, 3, 2),
+                createChange(4, 2, 3),
+                laterLoser,
+                createChange(6, 4, 4)));
+    Map<Long, LoserAction> actions = new HashMap<>();
+    LoserAction.computeActions(
+        List.of(), heads, (action, loser) -> actions.put(loser.id().counter(), action));
+    assertThat(actions)
+        .isEqualTo(
+            Map.of(
+                1L, LoserAction.INSERT_UNREPORTED,
+                7L, LoserAction.INSERT_REPORTED,
+                5L, LoserAction.INSERT_REPORTED));
+  }
+
+  private static Change createChange(long counter, long baseCounter, long version) {
+    Stamp stamp = new Stamp(new ChangeId(1, counter), version, 0, 0, 0);
+    return new Change(
+        KEY, 1, null, stamp, baseCounter == 0 ? ChangeId.NONE : new ChangeId(1, baseCounter));
   }
 
   /** Change n has the counter n. About one in {@code forkInterval} does not follow the last one. */

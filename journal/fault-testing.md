@@ -1,0 +1,56 @@
+# Fault testing
+
+## Design
+
+The tool in `torture/` was written from the brief and the docs, without the engine's logic. Three choices shaped it:
+
+- A connection is a stream that ends at its first failure, and each transaction advances the stream's row. The final
+  rows then decide every unknown outcome, and a snapshot is a small vector instead of a table dump.
+- Each edit of a contended row returns the edit that it replaced. The checker builds the edit tree from those answers
+  and never reads the engine's bases. The hot keys move every 5 seconds: once a row has forked, nearly every edit is
+  concurrent with something, and the check for false conflicts shows little.
+- Only `event` has an `ENABLE ALWAYS` trigger, and 2% of the transactions write it. A batch with such a change is applied
+  in order, so the parallel path gets only the batches without one.
+
+## Findings
+
+| Finding | Found by | Fix | Test |
+|---|---|---|---|
+| Two writers on a protected row. A hub and its depot were both restored behind a cut. The depot "caught up" with the equally old hub and resumed a token that the head office was using | Reading the suspension rule against the fault model, then a test | An office states that it is caught up only when it has merged its other neighbors, or has resumed its own tokens. A peer waits for that statement | `AdjacentRestoresIT`, which fails without the fix |
+| A base that was destroyed with two disks stayed missing, and hid every later conflict of its row for good | Reading | A loser is reported unless a missing base has a higher version, as only then can it be an ancestor | `RowHeadsTest` |
+| A unique collision rewrote all tables of its batch at each level of the bisection: 7,470 failed statements for 109 open collisions at 5 offices | Seed 0 | Bisecting only the constrained tables gave 940 for 34, at twice the machine load. It was dropped for commit b94bb66, which evicts in sets | `ConstraintIT` |
+
+The first fix costs availability. If a hub and a depot both restart while another neighbor of the hub is offline, the
+tokens that rest at the depot stay suspended too, until that neighbor returns or `office vouch` is run. Waiting only
+for the path to the head office was rejected: a release or an edit may survive only at a sibling.
+
+## Open
+
+- The second fix is partial. A concurrent loser with a lower version than a destroyed base is stored, but not shown.
+  Showing it needs proof that no office has the base.
+- By reading: a collision whose frontier names destroyed changes blocks its lane for 5 minutes
+  (`FrontierWaits.STALL_TIMEOUT`), which is beyond the 2-minute promise. It also needs two lost disks.
+- At 2,700 edits/s on 5 offices without faults, the lag grew to 15 s within 20 s, and 77% of the token requests timed
+  out after 1 s behind it. The load average was 76 on 32 cores, so this needs a run on idle machines.
+
+## Runs
+
+One 32-core machine under other load (load average 35 to 150), PostgreSQL 15. A restore or a wipe also counts one or two
+kills, and a cut if it happens offline. "Lost" counts transactions whose only known disks were destroyed. Seeds 0 to 5
+used the fault plan of commit 34bc365, which has no correlated disk losses.
+
+| Seed | Offices | Seconds | Kill, pause, cut, one-way, slow | Restore, wipe, move | Edits | Token requests | Snapshots | Open conflicts | Lost | Convergence | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0 | 5 | 21 | 0, 0, 0, 0, 0 | 0, 0, 0 | 56,874 | 2,037 | 187 | 1,596 | 0 | 8.3 s | 0 |
+| 1 | 7 | 66 | 6, 2, 3, 1, 1 | 2, 0, 1 | 56,787 | 1,962 | 693 | 910 | 900 | 10.3 s | 0 |
+| 2 | 7 | 100 | 16, 4, 7, 4, 2 | 3, 2, 1 | 60,592 | 4,688 | 1,076 | 477 | 737 | 2.4 s | 0 |
+| 3 | 9 | 101 | 20, 4, 10, 5, 2 | 5, 2, 1 | 58,245 | 4,379 | 1,355 | 608 | 743 | 1.3 s | 0 |
+| 4 | 7 | 121 | 46, 0, 26, 0, 0 | 10, 5, 2 | 70,620 | 4,683 | 1,213 | 866 | 878 | 1.2 s | 0 |
+| 5 | 13 | 120 | 36, 9, 20, 8, 4 | 8, 4, 2 | 65,779 | 4,117 | 2,177 | 1,057 | 864 | 0.2 s | 0 |
+| 6, before the fixes | 7 | 121 | 55, 0, 12, 0, 0 | 23, 9, 0 | 50,521 | 7,117 | 931 | 196 | 4,262 | 2.0 s | 7 `single_writer`, 7 `no_missing_increment`, 55 `no_false_conflict` |
+| 6 | 7 | 119 | 55, 0, 12, 0, 0 | 23, 9, 0 | 57,306 | 7,651 | 1,083 | 234 | 3,888 | 1.3 s | 0 |
+| 7 | 9 | 120 | 40, 8, 17, 9, 4 | 10, 5, 3 | 62,888 | 4,061 | 1,423 | 684 | 1,480 | 0.2 s | 0 |
+
+Seeds 1 to 5 missed the second writer, because adjacent offices rarely lost their disks together behind a cut. With
+correlated losses, seed 6 (`--faults restore,wipe --fault-gap 6`) found it. In both of its runs the overloaded fault
+driver finished about 4 minutes after the workload, so most of those faults met no traffic.
