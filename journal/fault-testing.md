@@ -32,6 +32,7 @@ for the path to the head office was rejected: a release or an edit may survive o
   (`FrontierWaits.STALL_TIMEOUT`), which is beyond the 2-minute promise. It also needs two lost disks.
 - At 2,700 edits/s on 5 offices without faults, the lag grew to 15 s within 20 s, and 77% of the token requests timed
   out after 1 s behind it. The load average was 76 on 32 cores, so this needs a run on idle machines.
+  Seed 8, with the later apply code and a 200,000-row backlog, had a median lag of 0.3 to 1.6 s, and 29% timeouts.
 
 ## Runs
 
@@ -50,7 +51,13 @@ used the fault plan of commit 34bc365, which has no correlated disk losses.
 | 6, before the fixes | 7 | 121 | 55, 0, 12, 0, 0 | 23, 9, 0 | 50,521 | 7,117 | 931 | 196 | 4,262 | 2.0 s | 7 `single_writer`, 7 `no_missing_increment`, 55 `no_false_conflict` |
 | 6 | 7 | 119 | 55, 0, 12, 0, 0 | 23, 9, 0 | 57,306 | 7,651 | 1,083 | 234 | 3,888 | 1.3 s | 0 |
 | 7 | 9 | 120 | 40, 8, 17, 9, 4 | 10, 5, 3 | 62,888 | 4,061 | 1,423 | 684 | 1,480 | 0.2 s | 0 |
+| 8 | 5 | 20 | 0, 0, 0, 0, 0 | 0, 0, 0 | 262,828 | 3,778 | 194 | 1,050 | 0 | 0.4 s | 0 |
+| 9 | 9 | 100 | 20, 4, 7, 5, 3 | 5, 3, 2 | 93,051 | 6,274 | 1,364 | 1,301 | 313 | 8.4 s | 0 |
+| 10 | 7 | 100 | 27, 0, 7, 0, 0 | 10, 7, 3 | 60,006 | 9,808 | 981 | 518 | 996 | 3.8 s | 0 |
 
 Seeds 1 to 5 missed the second writer, because adjacent offices rarely lost their disks together behind a cut. With
 correlated losses, seed 6 (`--faults restore,wipe --fault-gap 6`) found it. In both of its runs the overloaded fault
 driver finished about 4 minutes after the workload, so most of those faults met no traffic.
+
+In seed 8 the clients used 21.6 s of CPU time in 20 s, for 3,000 edits/s, the backlog and 188 token requests a second.
+No run has used separate hosts, power loss, clock skew or more than 13 offices.
