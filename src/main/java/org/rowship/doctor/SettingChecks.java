@@ -102,7 +102,7 @@ public final class SettingChecks {
                 "role " + row.getString(1),
                 row.getBoolean(2),
                 "REPLICATION and BYPASSRLS",
-                row.getBoolean(2) ? "both" : "not both",
+                row.getBoolean(2) ? "REPLICATION and BYPASSRLS" : "lacks at least one",
                 "ALTER ROLE " + row.getString(1) + " REPLICATION BYPASSRLS"));
   }
 

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLSocket;
@@ -48,7 +49,13 @@ public final class EnrolmentClient {
       input.readFully(payload);
     } catch (IOException e) {
       throw new IOException(
-          "cannot enrol at the parent's address " + address + ": " + Connection.describeFailure(e),
+          "cannot enrol at the parent's address %s: %s%s"
+              .formatted(
+                  address,
+                  Connection.describeFailure(e),
+                  e instanceof ConnectException
+                      ? "; start the parent's agent, and run join again"
+                      : ""),
           e);
     }
     if (type != Frames.DATA) {
