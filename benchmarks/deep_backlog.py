@@ -65,6 +65,8 @@ def main() -> None:
 {UPDATE} WHERE id = ANY (ARRAY(SELECT 1 + :client_id::int + (:first::bigint + i * 7919) % {arguments.rows // 8} * 8 FROM generate_series(0, 99) i));"""
             run_pgbench(urls["head"] + "?options=-csynchronous_commit%3Doff", script, "-t", arguments.changes // 800)
             marker = systems[0].write_marker()
+            while run_sql(urls["head"], "SELECT max(row_total) FROM rowship.segment")[0][0] < arguments.changes // 800 * 800:
+                time.sleep(0.5)
             for system in systems:
                 print(json.dumps(measure_catch_up(directory, system, marker, arguments.rows)), flush=True)
             for command in ("wait", "verify"):
