@@ -43,8 +43,8 @@ def measure_catch_up(directory: Path, system: System, marker: str, row_count: in
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rows", type=int, default=1_000_000)
-    parser.add_argument("--changes", type=int, default=6_700_000)
+    parser.add_argument("--rows", type=int, default=2_400_000)
+    parser.add_argument("--changes", type=int, default=16_000_000)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         work_directory, directory = Path(name), Path(name) / "cluster"

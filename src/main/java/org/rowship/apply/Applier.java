@@ -45,7 +45,7 @@ public final class Applier {
   private static final int MAX_LIVE_BATCH_COUNT = 2;
   private static final int MAX_BACKLOG_BATCH_COUNT =
       Math.min(8, Runtime.getRuntime().availableProcessors() + 1);
-  private static final int BATCH_ROW_COUNT = 2000;
+  private static final int BATCH_ROW_COUNT = 1000;
   private static final int BACKLOG_ROW_COUNT = 1000;
   private static final Duration RETRY_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(500);

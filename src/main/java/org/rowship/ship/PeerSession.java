@@ -30,14 +30,18 @@ import org.rowship.task.Signal;
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 final class PeerSession implements LinkListener {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
+  /** Receiving and sending take turns, or a backlog in one direction would starve the other. */
+  private static final Duration TIME_SLICE = Duration.ofMillis(2);
+
   private static final Duration MARK_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_INBOX_BYTES = 48 << 20;
   private static final int MAX_ROUTED_EXTRA_BYTES = 4 << 20;
 
   /** A state transfer handles a row about this many times more slowly than replay does a change. */
-  private static final int STATE_COST_FACTOR = 4;
+  private static final int STATE_COST_FACTOR = 5;
 
-  private static final long MIN_DEEP_BACKLOG_ROWS = 5_000_000;
+  /** Replay handles fewer in about two minutes, and unlike a state transfer it blocks no writer. */
+  private static final long MIN_DEEP_BACKLOG_ROWS = 15_000_000;
 
   private record Frame(byte[] bytes, long arrivedAtNanos) {}
 
@@ -147,19 +151,21 @@ final class PeerSession implements LinkListener {
     ProgressReporter reporter = new ProgressReporter(local, hello);
     try {
       while (!isClosed) {
-        for (Frame frame = inbox.poll(); frame != null; frame = inbox.poll()) {
-          handleFrame(frame, receiver);
+        long sliceEndNanos = System.nanoTime() + TIME_SLICE.toNanos();
+        while (!inbox.isEmpty() && System.nanoTime() - sliceEndNanos < 0) {
+          handleFrame(inbox.remove(), receiver);
         }
+        boolean hasMoreWork = !inbox.isEmpty();
         for (Runnable action = actions.poll(); action != null; action = actions.poll()) {
           action.run();
         }
         if (shipper != null) {
           report(shipper, reporter);
-          shipper.ship(peerHasRows);
+          hasMoreWork |= shipper.ship(peerHasRows, System.nanoTime() + TIME_SLICE.toNanos());
           updateMark(shipper);
         }
         frames.flush();
-        signal.await(REPORT_INTERVAL);
+        signal.await(hasMoreWork ? Duration.ZERO : REPORT_INTERVAL);
       }
     } finally {
       receiver.close();

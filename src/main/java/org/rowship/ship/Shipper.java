@@ -94,8 +94,12 @@ final class Shipper {
     return new Mark(positions, peerKnowledge.toKnowledge());
   }
 
-  /** Sends what the window allows. Without {@code replays}, that is only a state transfer. */
-  void ship(boolean replays) throws SQLException {
+  /**
+   * Sends what the window allows. Without {@code replays}, that is only a state transfer.
+   *
+   * @return whether it stopped because {@code deadlineNanos} passed
+   */
+  boolean ship(boolean replays, long deadlineNanos) throws SQLException {
     List<LaneCursor> backlogs = new ArrayList<>();
     if (replays) {
       log.getLaneEnds()
@@ -116,10 +120,13 @@ final class Shipper {
       }
     }
     frames.flush();
-    while (frames.getWindow().hasRoomForBacklog() && (state != null || !backlogs.isEmpty())) {
+    boolean isLate = false;
+    while (!isLate && frames.getWindow().hasRoomForBacklog() && (state != null || !backlogs.isEmpty())) {
       takeTurn(backlogs);
+      isLate = System.nanoTime() - deadlineNanos > 0;
     }
     frames.flush();
+    return isLate;
   }
 
   private void takeTurn(List<LaneCursor> backlogs) throws SQLException {

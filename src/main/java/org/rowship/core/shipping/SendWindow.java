@@ -18,7 +18,7 @@ public final class SendWindow {
   private static final long QUEUE_NANOS = 30_000_000L;
 
   /** A slower peer gets less in flight, since live changes would wait behind it there. */
-  private static final long MAX_HANDLING_NANOS = 80_000_000L;
+  private static final long MAX_HANDLING_NANOS = 40_000_000L;
 
   /** The minimum round trip expires after this many of itself, in case the path has slowed. */
   private static final long PROBE_ROUND_TRIPS = 50;
