@@ -30,6 +30,7 @@ import org.rowship.task.Signal;
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 final class PeerSession implements LinkListener {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
+
   /** Receiving and sending take turns, or a backlog in one direction would starve the other. */
   private static final Duration TIME_SLICE = Duration.ofMillis(2);
 

@@ -121,7 +121,9 @@ final class Shipper {
     }
     frames.flush();
     boolean isLate = false;
-    while (!isLate && frames.getWindow().hasRoomForBacklog() && (state != null || !backlogs.isEmpty())) {
+    while (!isLate
+        && frames.getWindow().hasRoomForBacklog()
+        && (state != null || !backlogs.isEmpty())) {
       takeTurn(backlogs);
       isLate = System.nanoTime() - deadlineNanos > 0;
     }
