@@ -35,6 +35,11 @@ public record Column(
         : wireType != WireType.FLOAT4 && wireType != WireType.FLOAT8;
   }
 
+  /** Returns whether the type is known to be neither an array nor a composite type. */
+  public boolean isScalar() {
+    return wireType != WireType.TEXT || FIXED_FORMAT_TYPES.contains(baseType);
+  }
+
   /** Returns the type of {@link #toWire}. */
   public WireType getImageType() {
     return wireType == WireType.TEXT ? WireType.BYTEA : wireType;

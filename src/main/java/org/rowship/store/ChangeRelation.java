@@ -21,6 +21,13 @@ public final class ChangeRelation {
   public static final String STAMP =
       "origin, counter, version, edited_at, token_epoch, token_holder";
 
+  /**
+   * Matches a side table {@code t} in an UPDATE or DELETE. With a plain equality on the index's
+   * first column, a table that was last analyzed while empty is scanned as the outer relation, and
+   * {@code u} once for each of its rows. {@code ANY} leaves the planner only the index probe.
+   */
+  static final String KEY_MATCH = " WHERE t.table_id = ANY (ARRAY[u.table_id]) AND t.key = u.key";
+
   private final List<Change> changes;
   private final List<String> names = new ArrayList<>();
   private final List<Object> parameters = new ArrayList<>();
@@ -86,6 +93,12 @@ public final class ChangeRelation {
   /** Returns the relation for a FROM clause. In a select list, unnest streams its rows. */
   public String toSql() {
     return "(SELECT unnest(?) AS " + String.join(", unnest(?) AS ", names) + ") u";
+  }
+
+  /** Returns a FROM clause that probes {@code sideTable}, as {@code t}, once for each row key. */
+  String toLookupSql(String sideTable, String condition) {
+    return "%s, LATERAL (SELECT * FROM %s t WHERE t.table_id = u.table_id AND t.key = u.key AND %s OFFSET 0) t"
+        .formatted(toSql(), sideTable, condition);
   }
 
   public Object[] getParameters() {

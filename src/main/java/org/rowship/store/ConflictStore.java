@@ -21,9 +21,8 @@ import org.rowship.database.WireType;
  * change of which only the key, the ID and the version are set.
  */
 public final class ConflictStore {
-  private static final String KEY_MATCH = " WHERE t.table_id = u.table_id AND t.key = u.key";
   private static final String ID_MATCH =
-      KEY_MATCH + " AND t.origin = u.origin AND t.counter = u.counter";
+      ChangeRelation.KEY_MATCH + " AND t.origin = u.origin AND t.counter = u.counter";
 
   private final Connection connection;
 
@@ -43,10 +42,7 @@ public final class ConflictStore {
         "SELECT "
             + StoredChanges.LOSER_RECORD
             + ", t.is_reported FROM "
-            + relation.toSql()
-            + ", rowship.conflict_entry t"
-            + KEY_MATCH
-            + " AND t.is_head",
+            + relation.toLookupSql("rowship.conflict_entry", "t.is_head"),
         row -> new Loser(StoredChanges.readChange(row), row.getBoolean(2)),
         relation.getParameters());
   }
@@ -56,9 +52,7 @@ public final class ConflictStore {
     return Sql.query(
         connection,
         "SELECT u.n, t.origin, t.counter, t.version FROM "
-            + relation.toSql()
-            + ", rowship.missing_base t"
-            + KEY_MATCH,
+            + relation.toLookupSql("rowship.missing_base", "true"),
         row -> {
           Change change = changes.get(row.getInt(1));
           return createMissingBase(

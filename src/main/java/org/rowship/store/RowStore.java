@@ -33,8 +33,11 @@ public final class RowStore {
     this.shape = shape;
     List<String> comparisons = new ArrayList<>();
     for (Column column : shape.keyColumns()) {
-      comparisons.add(
-          "t." + column.getQuotedName() + " = " + column.fromWire("u.k" + comparisons.size()));
+      String value = column.fromWire("u.k" + comparisons.size());
+      // ANY forces an index probe for each change, as in ChangeRelation.KEY_MATCH.
+      String operand =
+          comparisons.isEmpty() && column.isScalar() ? "ANY (ARRAY[" + value + "])" : value;
+      comparisons.add("t." + column.getQuotedName() + " = " + operand);
     }
     keyMatch = String.join(" AND ", comparisons);
   }

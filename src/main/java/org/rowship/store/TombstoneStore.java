@@ -9,8 +9,6 @@ import org.rowship.database.Sql;
 
 /** Set-based statements on {@code rowship.tombstone}, for the keys of changes of one table. */
 public final class TombstoneStore {
-  private static final String KEY_MATCH = " WHERE t.table_id = u.table_id AND t.key = u.key";
-
   private final Connection connection;
   private final Shape shape;
 
@@ -29,10 +27,7 @@ public final class TombstoneStore {
         "SELECT "
             + StoredChanges.getTombstoneRecord(shape)
             + " FROM "
-            + relation.toSql()
-            + ", rowship.tombstone t"
-            + KEY_MATCH
-            + " AND t.placeholder_counter IS NULL",
+            + relation.toLookupSql("rowship.tombstone", "t.placeholder_counter IS NULL"),
         StoredChanges::readChange,
         relation.getParameters());
   }
@@ -69,7 +64,9 @@ public final class TombstoneStore {
   public void deleteTombstones(List<Change> changes) throws SQLException {
     ChangeRelation relation = new ChangeRelation(changes).withRowKey();
     update(
-        changes, relation, "DELETE FROM rowship.tombstone t USING " + relation.toSql() + KEY_MATCH);
+        changes,
+        relation,
+        "DELETE FROM rowship.tombstone t USING " + relation.toSql() + ChangeRelation.KEY_MATCH);
   }
 
   private void update(List<Change> changes, ChangeRelation relation, String sql)
