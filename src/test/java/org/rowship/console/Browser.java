@@ -42,7 +42,7 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
   }
 
   Browser(Path profileDirectory) throws Exception {
-    process =
+    ProcessBuilder builder =
         new ProcessBuilder(
                 findExecutable().orElseThrow().toString(),
                 "--headless",
@@ -54,8 +54,10 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
                 "--remote-debugging-port=0",
                 "--user-data-dir=" + profileDirectory,
                 "about:blank")
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start();
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+    // A killed Chromium leaves the directory of its socket behind.
+    builder.environment().put("TMPDIR", profileDirectory.toString());
+    process = builder.start();
     String address =
         process
             .errorReader(StandardCharsets.UTF_8)

@@ -139,7 +139,11 @@ class BadInputIT {
     try (Connection connection =
         new Database(cluster.getOffice("head").getServer().getAdminUrl()).connect()) {
       shape =
-          CatalogReader.readCatalog(connection).getTable(Shape.computeId("public.item")).shape();
+          CatalogReader.readCatalog(connection).getTables().stream()
+              .filter(table -> table.name().equals("public.item"))
+              .findFirst()
+              .orElseThrow()
+              .shape();
     }
     ChangeId id = new ChangeId(99L << 48, 1);
     Change change =
