@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
     name = "wait",
     description = {
       "Waits until every office has applied what was saved anywhere before the call.",
-      "On timeout, it names the offices that are behind and exits with 1."
+      "Meanwhile it names the offices that are behind. On timeout, it exits with 1."
     },
     footer = "  rowship wait --timeout 5m")
 final class WaitCommand implements Callable<Integer> {
@@ -30,7 +30,11 @@ final class WaitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Convergence.Result result = Convergence.tryAwait(new AdminClient(office.open()), timeout);
+    Convergence.Result result =
+        Convergence.tryAwait(
+            new AdminClient(office.open()),
+            timeout,
+            delayed -> System.err.println(delayed.formatDelays("still waiting")));
     if (result.converged() || json.isEnabled()) {
       json.print(result, result::formatText);
     }

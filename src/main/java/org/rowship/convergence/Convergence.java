@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.admin.AdminClient;
@@ -47,11 +48,14 @@ public final class Convergence {
   public record Result(boolean converged, double elapsedSeconds, List<Delay> behind) {
     public String formatText() {
       String elapsed = Units.formatSeconds(elapsedSeconds);
-      return converged
-          ? "Converged after " + elapsed + "."
-          : behind.stream()
-              .map(delay -> TextTable.escapeControls("  " + delay.office() + ": " + delay.cause()))
-              .collect(Collectors.joining("\n", "not converged after " + elapsed + ":\n", ""));
+      return converged ? "Converged after " + elapsed + "." : formatDelays("not converged");
+    }
+
+    public String formatDelays(String heading) {
+      String prefix = heading + " after " + Units.formatSeconds(elapsedSeconds) + ":\n";
+      return behind.stream()
+          .map(delay -> TextTable.escapeControls("  " + delay.office() + ": " + delay.cause()))
+          .collect(Collectors.joining("\n", prefix, ""));
     }
   }
 
@@ -74,10 +78,17 @@ public final class Convergence {
   /** Throws {@link AdminException} if the agent is unavailable when the timeout expires. */
   public static Result tryAwait(AdminClient client, Duration timeout)
       throws IOException, InterruptedException {
-    return new Convergence(client).runProbes(timeout);
+    return tryAwait(client, timeout, result -> {});
   }
 
-  private Result runProbes(Duration timeout) throws IOException, InterruptedException {
+  /** Also passes the offices that are behind to {@code onDelay}, after each incomplete probe. */
+  public static Result tryAwait(AdminClient client, Duration timeout, Consumer<Result> onDelay)
+      throws IOException, InterruptedException {
+    return new Convergence(client).runProbes(timeout, onDelay);
+  }
+
+  private Result runProbes(Duration timeout, Consumer<Result> onDelay)
+      throws IOException, InterruptedException {
     Duration probeTimeout = FIRST_PROBE_TIMEOUT;
     while (true) {
       boolean wasSealed = isSealed();
@@ -90,6 +101,13 @@ public final class Convergence {
         continue;
       } else if (stopwatch.elapsed().compareTo(timeout) >= 0) {
         return new Result(false, elapsedSeconds, explainDelays());
+      }
+      try {
+        onDelay.accept(new Result(false, elapsedSeconds, explainDelays()));
+      } catch (AdminException e) {
+        if (!e.isUnavailable()) {
+          throw e;
+        }
       }
       probeTimeout = Comparators.min(probeTimeout.multipliedBy(2), MAX_PROBE_TIMEOUT);
       Thread.sleep(RETRY_DELAY_MILLIS);

@@ -74,6 +74,9 @@ public final class ProblemFinder {
       text.append(", last contact ")
           .append(formatSeconds(link.lastContactSeconds()))
           .append(" ago");
+    } else if (office.reportAgeSeconds() == null) {
+      text.append(
+          ", and it has sent no status; if it was only invited, run 'rowship join' there or 'rowship office retire' at the head office");
     }
     if (link.lastError() != null) {
       text.append(" (").append(link.lastError()).append(')');
