@@ -100,6 +100,9 @@ DECLARE
   cause text;
 BEGIN
   SELECT * INTO STRICT request FROM rowship.token_request r WHERE r.request_id = id AND r.pid = pg_backend_pid();
+  IF NOT request.table_ids <@ ARRAY(SELECT t.table_id FROM rowship.replicated_table t) THEN
+    RAISE invalid_parameter_value USING MESSAGE = 'a table of this token request is not replicated any more: "rowship table remove" has removed it';
+  END IF;
   IF NOT request.is_granted AND (is_last OR NOT has_agent
     OR (request.waiting_for IS NULL AND request.requested_at < clock_timestamp() - interval '1 second')) THEN
     WHILE cause IS NULL AND key_index <= cardinality(request.row_keys) LOOP

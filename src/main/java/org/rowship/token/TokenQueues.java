@@ -2,6 +2,7 @@ package org.rowship.token;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -62,8 +63,12 @@ public record TokenQueues(List<RowQueue> queues, int totalCount) {
                     request -> session.getRpc().call(managerId, GET, request, TIMEOUT)));
   }
 
-  private static TokenQueues describe(Session session, Map<RowKey, List<Integer>> queues)
+  private static TokenQueues describe(Session session, Map<RowKey, List<Integer>> allQueues)
       throws SQLException {
+    Map<Integer, Table> tables = Maps.uniqueIndex(session.getCatalog().getTables(), Table::id);
+    // The queues of a removed table remain until their requests have ended.
+    Map<RowKey, List<Integer>> queues =
+        Maps.filterKeys(allQueues, key -> tables.containsKey(key.tableId()));
     List<RowKey> longest =
         queues.entrySet().stream()
             .sorted((first, second) -> second.getValue().size() - first.getValue().size())
@@ -75,7 +80,7 @@ public record TokenQueues(List<RowQueue> queues, int totalCount) {
     try (Connection connection = session.getDatabase().connect()) {
       for (Map.Entry<Integer, List<RowKey>> group :
           Multimaps.asMap(Multimaps.index(longest, RowKey::tableId)).entrySet()) {
-        Table table = session.getCatalog().getTable(group.getKey());
+        Table table = requireNonNull(tables.get(group.getKey()));
         TokenTable tokenTable = new TokenTable(connection, table.shape());
         List<RowKey> keys = group.getValue();
         List<String> texts = tokenTable.formatKeys(keys);

@@ -2,6 +2,7 @@ package org.rowship.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.MethodOrderer;
@@ -20,14 +22,17 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rowship.admin.AdminClient;
 import org.rowship.catalog.TableConfig;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Parallel;
+import org.rowship.config.Json;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
+import org.rowship.token.TokenQueues;
 
 /** Each test changes its own table. The last ones replay all of those migrations. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -199,6 +204,39 @@ final class MigrationIT {
     issueChange(new SchemaChange("remove", "", null, List.of(), List.of("tariff")));
     waitUntilEqual("tariff");
     cluster.execute("hub-1", "UPDATE tariff SET price = 0");
+  }
+
+  @Test
+  void endsATokenRequestWhoseTableIsRemoved() throws Exception {
+    issueScript("CREATE TABLE quota (id int PRIMARY KEY)");
+    cluster.execute("head", "INSERT INTO quota VALUES (1)");
+    cluster.runCommand("table", "add", "quota", "--token").assertSuccess();
+    waitUntilEqual("quota");
+    String acquire = "CALL rowship.acquire_token('quota', '{\"id\": 1}'::jsonb, '2 minutes')";
+    cluster.execute("depot-1", acquire);
+    cluster.cutLink("depot-1");
+    String sessionQuery =
+        "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND mode = 'ExclusiveLock' AND classid = 'rowship.local_state'::regclass AND objid = 0";
+    long headPid = cluster.queryLong("head", sessionQuery);
+    long hubPid = cluster.queryLong("hub-1", sessionQuery);
+    FutureTask<Throwable> request =
+        new FutureTask<>(() -> catchThrowable(() -> cluster.execute("hub-1", acquire)));
+    new Thread(request).start();
+    AdminClient head =
+        new AdminClient(OfficeDirectory.open(cluster.getOffice("head").getDirectory()));
+    Waits.waitUntilAsserted(
+        () -> assertThat(head.call(TokenQueues.GET, new Json.Empty()).queues()).hasSize(1));
+    // The request outlives its table at the head office, because hub-1 does not get the migration.
+    cluster.cutLink("hub-1");
+    issueChange(new SchemaChange("remove", "", null, List.of(), List.of("quota")));
+    Waits.waitUntilAsserted(
+        () -> assertThat(head.call(TokenQueues.GET, new Json.Empty()).queues()).isEmpty());
+    cluster.healLink("hub-1");
+    assertThat(request.get()).hasMessageContaining("is not replicated any more");
+    cluster.healLink("depot-1");
+    waitUntilEqual("quota");
+    assertThat(cluster.queryLong("head", sessionQuery)).isEqualTo(headPid);
+    assertThat(cluster.queryLong("hub-1", sessionQuery)).isEqualTo(hubPid);
   }
 
   @Test
