@@ -30,6 +30,17 @@ CREATE TABLE rowship.adopted_row (
   row_values bytea
 );
 
+-- The values that migrations dropped from rows in adopted_row, until they can be published in discarded_entry.
+-- No column is named table_id, so that the entries survive the removal of their table.
+CREATE TABLE rowship.adopted_value (
+  version int NOT NULL,
+  source_table_id int NOT NULL,
+  table_name text NOT NULL,
+  row_key jsonb NOT NULL,
+  row_values jsonb NOT NULL,
+  edited_at timestamptz NOT NULL
+);
+
 -- The origins in adopted_row that "rowship office adopt" has approved for publication.
 CREATE TABLE rowship.approved_adoption (origin bigint PRIMARY KEY);
 

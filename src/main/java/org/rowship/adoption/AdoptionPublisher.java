@@ -36,6 +36,7 @@ public final class AdoptionPublisher {
   /** {@code headId} is the first holder of each protected row that the network lacks. */
   public void publishApprovedRows(Catalog catalog, int headId)
       throws SQLException, InterruptedException, ExecutionException {
+    DroppedValues.publishValues(connection);
     List<Long> origins =
         Sql.query(
             connection,

@@ -52,6 +52,10 @@ final class StagedRows {
 
   /** Returns the next rows, which have one origin and ascending counters. */
   List<Change> readPage(long afterCounter) throws SQLException {
+    return readPage(connection, afterCounter);
+  }
+
+  static List<Change> readPage(Connection connection, long afterCounter) throws SQLException {
     return Sql.query(
         connection, PAGE, StoredChanges::readChange, afterCounter, BlockCodec.TARGET_BYTES);
   }

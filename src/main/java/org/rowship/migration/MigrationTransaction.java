@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.rowship.adoption.DroppedValues;
 import org.rowship.adoption.RowStaging;
 import org.rowship.catalog.CaptureTriggers;
 import org.rowship.catalog.Catalog;
@@ -116,6 +117,7 @@ final class MigrationTransaction {
       if (planner.changesShape() || table.name().equals(VERSION_TABLE)) {
         table = renewShape(table, migrationId);
         ShapeStep step = planner.planStep(table.shape());
+        DroppedValues.saveValues(connection, catalog, step, version);
         ShapeHistory.recordStep(connection, step);
         StoredShapes.convertStoredState(connection, step, version);
         steps.add(step);

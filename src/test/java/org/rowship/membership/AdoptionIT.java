@@ -22,7 +22,8 @@ import org.rowship.testing.Waits;
 class AdoptionIT {
   private static final String SCHEMA =
       LiveTraffic.SCHEMA
-          + "; CREATE TABLE rate (id int PRIMARY KEY, item_id bigint REFERENCES item ON DELETE CASCADE)";
+          + "; CREATE TABLE rate (id int PRIMARY KEY, item_id bigint REFERENCES item ON DELETE CASCADE, remark text)"
+          + "; CREATE TABLE memo (id int PRIMARY KEY, body text, author text)";
   private static final String CHECKSUM =
       "SELECT (SELECT md5(string_agg(id || name, ',' ORDER BY id)) FROM item) || (SELECT count(*) FROM rowship.conflict)";
 
@@ -30,7 +31,7 @@ class AdoptionIT {
   static final TestCluster cluster =
       new TestCluster(
               "head: {id: 1}\nhub-1: {id: 2, parent: head}",
-              LiveTraffic.TABLES + "\nrate: {token: true}",
+              LiveTraffic.TABLES + "\nrate: {token: true}\nmemo: {}",
               SCHEMA)
           .withSeed("INSERT INTO item SELECT i, 'seed' FROM generate_series(1, 5000) i");
 
@@ -41,9 +42,11 @@ class AdoptionIT {
     cluster.execute("head", "DELETE FROM item WHERE id = 2");
     Path migration =
         Files.writeString(
-            cluster.getDirectory().resolve("migration.sql"), "ALTER TABLE item ADD note text");
+            cluster.getDirectory().resolve("migration.sql"),
+            "ALTER TABLE item ADD note text; ALTER TABLE rate DROP remark; ALTER TABLE memo DROP author");
     cluster.runCommand("schema", "apply", migration.toString()).assertSuccess();
-    cluster.waitUntilConverged();
+    cluster.runCommand("table", "remove", "memo").assertSuccess();
+    cluster.runCommand("wait").assertSuccess();
     cluster.executeAsAdmin("hub-1", "CREATE DATABASE added");
     String url =
         cluster
@@ -58,8 +61,13 @@ class AdoptionIT {
           SCHEMA
               + """
           ; INSERT INTO item SELECT i, CASE WHEN i <= 4000 THEN 'seed' ELSE md5(i::text) END FROM generate_series(1, 25000) i WHERE i NOT BETWEEN 4001 AND 5000;
-          UPDATE item SET name = 'ours' WHERE id = 1; INSERT INTO rate VALUES (7, 25000)""");
+          UPDATE item SET name = 'ours' WHERE id = 1; INSERT INTO rate VALUES (7, 25000, 'urgent');
+          INSERT INTO memo VALUES (1, 'first', 'clerk'), (2, 'second', NULL)""");
       joinNetwork(url);
+      assertThat(
+              Sql.query(depot, "SELECT memo::text FROM memo ORDER BY id", row -> row.getString(1)))
+          .as("the rows of a removed table are put back")
+          .containsExactly("(1,first)", "(2,second)");
       CommandResult dryRun =
           runRowship("office", "adopt", "--dry-run", "--json", "--directory", directory.toString())
               .assertSuccess();
@@ -88,6 +96,10 @@ class AdoptionIT {
               .start();
       try {
         cluster.waitUntilValue("head", "SELECT count(*) FROM rate", 1);
+        cluster.waitUntilValue(
+            "head",
+            "SELECT string_agg(concat_ws(' ', office, table_name, row_key, row_values), ', ' ORDER BY table_name) FROM rowship.discarded_value",
+            "depot-9 public.memo {\"id\": 1} {\"author\": \"clerk\"}, depot-9 public.rate {\"id\": 7} {\"remark\": \"urgent\"}");
         traffic.assertDelivered();
         Waits.waitUntilAsserted(
             () ->
@@ -118,6 +130,9 @@ class AdoptionIT {
                 .runCommand("office", "invite", "depot-9", "--id", "9", "--parent", "hub-1")
                 .assertSuccess()
                 .stdout());
+    assertThat(
+            cluster.runCommand("wait", "--timeout", "12s").assertFailure("not converged").stderr())
+        .containsSubsequence("still waiting", "depot-9", "rowship join", "not converged");
     String[] options = {
       "join",
       "--invitation=" + invitation,
