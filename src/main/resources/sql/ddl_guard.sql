@@ -16,12 +16,15 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_iden
 DECLARE
   tree oid[];
   types oid[];
+  row_functions oid[];
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) THEN
     RETURN '{}';
   END IF;
   tree := ARRAY(SELECT rowship.get_table_tree(relation));
   types := ARRAY(SELECT rowship.get_used_types(relation));
+  -- These are specific to the table, so a trigger that uses one elsewhere is part of its definition.
+  row_functions := ARRAY(SELECT tgfoid FROM pg_trigger WHERE tgrelid = relation AND tgname IN ('~rowship_stamp', '!rowship_capture'));
   RETURN jsonb_build_object(
     'name', relation::text,
     'columns', ARRAY(SELECT concat_ws(' ', attname, format_type(atttypid, atttypmod), attgenerated, attidentity)
@@ -30,7 +33,7 @@ BEGIN
     'replication triggers', ARRAY(
       SELECT concat_ws(' ', tgrelid::regclass, tgname, tgfoid::regproc, tgenabled, tgtype, tgattr, tgqual IS NULL)
       FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
-      WHERE tgrelid = ANY (tree) AND p.pronamespace = 'rowship'::regnamespace ORDER BY 1),
+      WHERE (tgrelid = ANY (tree) OR tgfoid = ANY (row_functions)) AND p.pronamespace = 'rowship'::regnamespace ORDER BY 1),
     'unique or exclusion constraints', ARRAY(
       SELECT DISTINCT concat_ws(' ', indrelid::regclass, indisprimary, indisunique, indexprs IS NULL, indpred IS NULL,
         ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey) ORDER BY 1))

@@ -4,18 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.rowship.catalog.Table;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowEdit;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.knowledge.CounterSet;
 import org.rowship.core.knowledge.Knowledge;
-import org.rowship.store.RowStore;
 
 /** Applies changes that the office does not have yet, inside an open transaction. */
 final class ChangeApplier {
@@ -53,29 +50,11 @@ final class ChangeApplier {
       if (isObserved(transaction, changes.get(index))) {
         applyGroup(transaction, changes.subList(start, index));
         applyGroup(transaction, changes.subList(index, index + 1));
-        checkUnmodified(transaction, changes.get(index));
+        TriggerCheck.checkUnmodified(transaction, List.of(changes.get(index)));
         start = index + 1;
       }
     }
     applyGroup(transaction, changes.subList(start, changes.size()));
-  }
-
-  /** A BEFORE trigger that fires for applied changes can store other values than the origin has. */
-  private static void checkUnmodified(ApplyTransaction transaction, Change change)
-      throws SQLException {
-    Table table = transaction.getCatalog().getTable(change.key().tableId());
-    if (change.isDelete()) {
-      return;
-    }
-    for (Change stored :
-        new RowStore(transaction.getConnection(), table.shape()).readRows(List.of(change), false)) {
-      if (stored.id().equals(change.id()) && !Arrays.equals(stored.values(), change.values())) {
-        throw new SQLException(
-            "an ENABLE ALWAYS or ENABLE REPLICA trigger modified a row of "
-                + table.name()
-                + " while it was applied; make it an ordinary trigger");
-      }
-    }
   }
 
   static boolean isObserved(ApplyTransaction transaction, Change change) throws SQLException {

@@ -69,6 +69,26 @@ public final class CaptureTriggers {
     variables.putAll(TokenSql.install(connection, table, officeId, variables));
     Sql.execute(connection, SqlTemplate.render("capture.sql", variables));
     DdlGuard.installStatementTriggers(connection, table.name());
+    grantFunctionsToPartitionOwner(connection, table);
+  }
+
+  /**
+   * A new partition clones the row triggers, and fails without this privilege before the DDL guard
+   * can name the cause. The guard also refuses triggers with these functions on other tables.
+   */
+  private static void grantFunctionsToPartitionOwner(Connection connection, Table table)
+      throws SQLException {
+    for (String owner :
+        Sql.query(
+            connection,
+            "SELECT relowner::regrole::text FROM pg_class WHERE oid = ?::regclass AND relkind = 'p'",
+            row -> row.getString(1),
+            table.name())) {
+      Sql.execute(
+          connection,
+          "GRANT EXECUTE ON FUNCTION rowship.stamp_%1$d, rowship.capture_%1$d TO %2$s"
+              .formatted(table.id(), owner));
+    }
   }
 
   private static boolean hasColumnAfterStamp(Connection connection, Table table)

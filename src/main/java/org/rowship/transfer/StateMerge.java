@@ -14,6 +14,7 @@ import org.rowship.apply.ApplyJob;
 import org.rowship.apply.ApplyTransaction;
 import org.rowship.apply.FastPath;
 import org.rowship.apply.SlowPath;
+import org.rowship.apply.TriggerCheck;
 import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
@@ -139,10 +140,20 @@ final class StateMerge implements ApplyJob {
     Predicate<ChangeId> isApplied = transaction.getKnownChanges();
     List<Change> singleHeads = new ArrayList<>();
     List<Change> merges = new ArrayList<>();
+    List<Change> observed = new ArrayList<>();
     for (List<Change> row : part) {
       Change head = row.get(0);
+      // The slow path detects a trigger that skips a row.
+      boolean isObserved =
+          transaction.getCatalog().getTable(head.key().tableId()).observesEachChange();
+      if (isObserved) {
+        row.stream()
+            .filter(change -> StateRole.of(change) == StateRole.HEAD && !change.isDelete())
+            .forEach(observed::add);
+      }
       boolean isSingleHead =
           row.size() == 1
+              && !isObserved
               && !head.isDelete()
               && !isApplied.test(head.id())
               && !forkedKeys.mightContain(head.key());
@@ -158,6 +169,7 @@ final class StateMerge implements ApplyJob {
         (key, heads, isKnown) ->
             heads.mergeState(
                 toHeads(requireNonNull(rows.get(key))), header.covered()::contains, isKnown));
+    TriggerCheck.checkUnmodified(transaction, observed);
   }
 
   private static RowHeads toHeads(List<Change> row) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Commands;
 import org.rowship.database.Database;
 import org.rowship.database.Sql;
@@ -69,7 +70,7 @@ final class GuardIT {
           CREATE OR REPLACE TRIGGER "~rowship_stamp" BEFORE INSERT OR UPDATE ON item FOR EACH ROW EXECUTE FUNCTION keep_row() | rowship schema apply
           ALTER TABLE event DETACH PARTITION event_low | rowship schema apply
           DROP TABLE event_low | rowship schema apply
-          CREATE TABLE event_high PARTITION OF event FOR VALUES FROM (100) TO (200) | permission denied for function
+          CREATE TABLE event_high PARTITION OF event FOR VALUES FROM (100) TO (200) | would change the partitions of the replicated table public.event
           CREATE TABLE note (item_id bigint REFERENCES item ON DELETE CASCADE) | rowship schema apply
           CREATE TRIGGER "~z" BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION keep_row() | after rows are stamped
           CREATE TRIGGER " a" AFTER DELETE ON event_low FOR EACH ROW EXECUTE FUNCTION keep_row() | before rows are captured
@@ -211,6 +212,45 @@ final class GuardIT {
         () -> assertThat(cluster.readAgentLog("head")).contains("make it an ordinary trigger"));
     cluster.execute("head", "DROP TRIGGER add_event ON item");
     cluster.waitUntilConverged();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TABLE, stamp", "TABLE, capture", "TEMP TABLE, stamp", "TEMP TABLE, capture"})
+  void refusesTriggerFunctionOfPartitionedTableOnAnotherTable(String kind, String prefix)
+      throws SQLException {
+    long tableId =
+        cluster.queryLong(
+            "depot",
+            "SELECT table_id FROM rowship.replicated_table WHERE relation = 'event'::regclass");
+    String script =
+        "CREATE %s other (LIKE event); CREATE TRIGGER own AFTER INSERT ON other FOR EACH ROW EXECUTE FUNCTION rowship.%s_%d()"
+            .formatted(kind, prefix, tableId);
+    assertThatThrownBy(() -> cluster.execute("depot", script))
+        .hasMessageContaining("would change the replication triggers");
+  }
+
+  @Test
+  void holdsBackAStateTransferThatAReplicaTriggerModifies() throws Exception {
+    cluster.execute("head", "INSERT INTO ticket (note) VALUES ('quiet')");
+    cluster.waitUntilConverged();
+    cluster.deleteDisk("depot");
+    cluster.start("depot", ProcessKind.DATABASE);
+    cluster.execute(
+        "depot",
+        """
+        CREATE FUNCTION capitalize_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note := upper(NEW.note); RETURN NEW; END';
+        CREATE TRIGGER capitalize BEFORE INSERT ON ticket FOR EACH ROW EXECUTE FUNCTION capitalize_note();
+        ALTER TABLE ticket ENABLE REPLICA TRIGGER capitalize
+        """);
+    cluster.start("depot", ProcessKind.AGENT);
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.readAgentLog("depot"))
+                .contains("trigger modified a row of public.ticket"));
+    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM ticket")).isZero();
+    cluster.execute("depot", "ALTER TABLE ticket ENABLE TRIGGER capitalize");
+    cluster.waitUntilConverged();
+    cluster.execute("depot", "DROP TRIGGER capitalize ON ticket");
   }
 
   @Test
