@@ -8,10 +8,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Base64;
 import org.rowship.config.PrivateFiles;
+import org.rowship.config.Secrets;
 
 /** The bearer tokens of one agent process. */
 public final class Credentials {
@@ -20,10 +19,8 @@ public final class Credentials {
   private static final String METRICS_TOKEN_FILE = "metrics.token";
   private static final Duration CONSOLE_IDLE_TIMEOUT = Duration.ofHours(12);
   private static final int MAX_CACHED_TOKENS = 1000;
-  private static final int TOKEN_BYTES = 18;
-  private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final String adminToken = generateToken();
+  private final String adminToken = Secrets.generateSecret();
   private final String metricsToken;
   private final Cache<String, Boolean> loginCodes =
       CacheBuilder.newBuilder()
@@ -44,14 +41,14 @@ public final class Credentials {
     PrivateFiles.writeText(directory.resolve(ADMIN_TOKEN_FILE), adminToken + "\n");
     Path metricsFile = directory.resolve(METRICS_TOKEN_FILE);
     if (!Files.exists(metricsFile) || Files.readString(metricsFile).isBlank()) {
-      PrivateFiles.writeText(metricsFile, generateToken() + "\n");
+      PrivateFiles.writeText(metricsFile, Secrets.generateSecret() + "\n");
     }
     metricsToken = Files.readString(metricsFile).strip();
   }
 
   /** Returns a code that {@link #redeemLoginCode} accepts once. */
   public String createLoginCode() {
-    String code = generateToken();
+    String code = Secrets.generateSecret();
     loginCodes.put(code, true);
     return code;
   }
@@ -63,7 +60,7 @@ public final class Credentials {
           HttpURLConnection.HTTP_UNAUTHORIZED,
           "the login code is unknown, used or expired; run 'rowship console' for a new one");
     }
-    String token = generateToken();
+    String token = Secrets.generateSecret();
     consoleTokens.put(token, true);
     return token;
   }
@@ -85,11 +82,5 @@ public final class Credentials {
   private static boolean isEqual(String actual, String expected) {
     return MessageDigest.isEqual(
         actual.getBytes(StandardCharsets.UTF_8), expected.getBytes(StandardCharsets.UTF_8));
-  }
-
-  private static String generateToken() {
-    byte[] bytes = new byte[TOKEN_BYTES];
-    RANDOM.nextBytes(bytes);
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }
 }

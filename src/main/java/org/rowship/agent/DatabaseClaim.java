@@ -6,10 +6,10 @@ import java.util.List;
 import org.rowship.catalog.Installer;
 import org.rowship.database.Database;
 import org.rowship.database.Sql;
+import org.rowship.database.SqlStates;
 
 /** Makes this agent the only one on its database. */
 final class DatabaseClaim {
-  private static final String LOCK_NOT_AVAILABLE = "55P03";
 
   private DatabaseClaim() {}
 
@@ -21,10 +21,10 @@ final class DatabaseClaim {
           connection,
           "SET lock_timeout = '3s'; SELECT pg_advisory_lock('rowship.local_state'::regclass::int, 0); SET lock_timeout = 0");
     } catch (SQLException e) {
-      throw LOCK_NOT_AVAILABLE.equals(e.getSQLState())
+      throw SqlStates.isLockNotAvailable(e)
           ? new SQLException(
               "another agent is already running on this database; stop it first",
-              LOCK_NOT_AVAILABLE,
+              e.getSQLState(),
               e)
           : e;
     }
@@ -41,15 +41,12 @@ final class DatabaseClaim {
   }
 
   static boolean isRefusal(Throwable failure) {
-    return failure instanceof SQLException sql && LOCK_NOT_AVAILABLE.equals(sql.getSQLState());
+    return SqlStates.isLockNotAvailable(failure);
   }
 
   private static void checkInstallation(Connection connection, int officeId) throws SQLException {
     List<int[]> states =
-        Sql.queryOne(
-                connection,
-                "SELECT to_regclass('rowship.local_state') IS NULL",
-                row -> row.getBoolean(1))
+        Sql.queryBoolean(connection, "SELECT to_regclass('rowship.local_state') IS NULL")
             ? List.of()
             : Sql.query(
                 connection,

@@ -19,6 +19,7 @@ import org.rowship.capture.CaptureMaintenance;
 import org.rowship.capture.GapCloser;
 import org.rowship.capture.Sealer;
 import org.rowship.catalog.CatalogCache;
+import org.rowship.catalog.LocalState;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.config.OfficeSettings;
 import org.rowship.conflict.ConflictRetention;
@@ -89,9 +90,7 @@ final class Engine implements Replication {
     Marks marks = new Marks(connection);
     AppliedKnowledge applied =
         new AppliedKnowledge(
-            KnowledgeStore.APPLIED.read(connection),
-            Sql.queryOne(
-                connection, "SELECT has_rows FROM rowship.local_state", row -> row.getBoolean(1)));
+            KnowledgeStore.APPLIED.read(connection), LocalState.hasRows(connection));
     SegmentLog log =
         new SegmentLog(
             new SegmentStore(database.connect(tasks)),
@@ -135,10 +134,9 @@ final class Engine implements Replication {
    * A restored office must know all that its disk holds before a neighbor sends the same changes.
    */
   private void sealEarlierIncarnations(Connection connection) throws Exception {
-    if (Sql.queryOne(
+    if (Sql.queryBoolean(
         connection,
         "SELECT started_origin IS DISTINCT FROM ? FROM rowship.local_state",
-        row -> row.getBoolean(1),
         local.origin())) {
       sealer.writeMarker(connection).get();
       Sql.update(connection, "UPDATE rowship.local_state SET started_origin = ?", local.origin());

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.database.Sql;
+import org.rowship.database.SqlStates;
 import org.rowship.log.SegmentLog;
 
 /**
@@ -16,7 +17,6 @@ public final class CaptureMaintenance {
   private static final int OUTBOX_COUNT = 3;
   private static final long ROTATION_BYTES = 1 << 20;
   private static final long MAX_RETAINED_WAL_BYTES = 8 << 20;
-  private static final String LOCK_NOT_AVAILABLE = "55P03";
 
   private final SegmentLog log;
   private final Sealer sealer;
@@ -33,10 +33,9 @@ public final class CaptureMaintenance {
     Sql.execute(
         connection,
         "SELECT set_config('enable_seqscan', 'off', true); DELETE FROM rowship.tombstone WHERE ctid = ANY (ARRAY(SELECT ctid FROM rowship.tombstone WHERE placeholder_counter IS NOT NULL LIMIT 200000 FOR UPDATE SKIP LOCKED))");
-    if (Sql.queryOne(
+    if (Sql.queryBoolean(
         connection,
         "SELECT pg_current_wal_lsn() - confirmed_flush_lsn > ? FROM pg_replication_slots WHERE slot_name = ?",
-        row -> row.getBoolean(1),
         MAX_RETAINED_WAL_BYTES,
         ReplicationSlot.getName(connection))) {
       sealer.writeMarker(connection);
@@ -80,7 +79,7 @@ public final class CaptureMaintenance {
       connection.commit();
       return true;
     } catch (SQLException e) {
-      if (!LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
+      if (!SqlStates.isLockNotAvailable(e)) {
         throw e;
       }
       return false;
@@ -95,10 +94,9 @@ public final class CaptureMaintenance {
    * get a change in its table, but neither in the outbox nor in the log.
    */
   private static boolean isDumpRunning(Connection connection) throws SQLException {
-    return Sql.queryOne(
+    return Sql.queryBoolean(
         connection,
-        "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'pg_dump' AND datname = current_database())",
-        row -> row.getBoolean(1));
+        "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'pg_dump' AND datname = current_database())");
   }
 
   private boolean isSealed(Connection connection, String table) throws SQLException {
@@ -109,12 +107,11 @@ public final class CaptureMaintenance {
             "SELECT DISTINCT origin FROM " + table + " WHERE table_id <> 0",
             row -> row.getLong(1));
     for (long origin : origins) {
-      if (Sql.queryOne(
+      if (Sql.queryBoolean(
           connection,
           "SELECT EXISTS (SELECT FROM "
               + table
               + " WHERE origin = ? AND NOT counter <@ (SELECT ?::int8multirange))",
-          row -> row.getBoolean(1),
           origin,
           logged.getCounters(origin).toString())) {
         return false;

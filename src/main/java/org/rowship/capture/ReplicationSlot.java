@@ -38,10 +38,9 @@ public final class ReplicationSlot {
 
   /** Returns whether the slot will deliver each outbox row that is not sealed. */
   static boolean isIntact(Connection connection) throws SQLException {
-    return Sql.queryOne(
+    return Sql.queryBoolean(
         connection,
         "SELECT EXISTS (SELECT FROM pg_replication_slots JOIN rowship.local_state l ON l.slot_name = pg_replication_slots.slot_name WHERE l.slot_name = ? AND wal_status <> 'lost')",
-        row -> row.getBoolean(1),
         getName(connection));
   }
 }

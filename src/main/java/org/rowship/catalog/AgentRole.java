@@ -1,12 +1,11 @@
 package org.rowship.catalog;
 
-import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.postgresql.PGConnection;
+import org.rowship.config.Secrets;
 import org.rowship.database.Database;
 import org.rowship.database.Sql;
 import org.rowship.database.SqlTemplate;
@@ -17,9 +16,6 @@ import org.rowship.database.SqlTemplate;
  */
 public final class AgentRole {
   private static final int MAX_NAME_SUFFIX_LENGTH = 40;
-  private static final int PASSWORD_BYTES = 24;
-
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   private AgentRole() {}
 
@@ -29,10 +25,9 @@ public final class AgentRole {
     boolean hasOrdinaryOwner = false;
     for (TableConfig table : tables) {
       String name = TableInstaller.resolveName(connection, table.name());
-      if (Sql.queryOne(
+      if (Sql.queryBoolean(
           connection,
           "SELECT rolsuper FROM pg_class c JOIN pg_roles r ON r.oid = relowner WHERE c.oid = ?::regclass",
-          row -> row.getBoolean(1),
           name)) {
         superuserTable = name;
       } else {
@@ -60,9 +55,7 @@ public final class AgentRole {
         connection,
         "ALTER ROLE %1$s LOGIN REPLICATION BYPASSRLS; GRANT CONNECT, TEMPORARY ON DATABASE %2$s TO %1$s"
             .formatted(Sql.quoteIdentifier(agent), Sql.quoteIdentifier(connection.getCatalog())));
-    byte[] secret = new byte[PASSWORD_BYTES];
-    RANDOM.nextBytes(secret);
-    String password = HexFormat.of().formatHex(secret);
+    String password = Secrets.generateSecret();
     connection.unwrap(PGConnection.class).alterUserPassword(agent, password.toCharArray(), null);
     Database login = database.withLogin(agent, password);
     try {
@@ -81,10 +74,9 @@ public final class AgentRole {
   public static Database renewLogin(Database database) throws SQLException {
     try (Connection connection = database.connect()) {
       boolean isOwnedByAgent =
-          Sql.queryOne(
+          Sql.queryBoolean(
               connection,
               "SELECT pg_get_userbyid(relowner) = ? FROM pg_class WHERE oid = 'rowship.local_state'::regclass",
-              row -> row.getBoolean(1),
               getName(connection, "agent"));
       return isOwnedByAgent && isSuperuser(connection)
           ? createLogin(database, connection)
@@ -107,8 +99,7 @@ public final class AgentRole {
   }
 
   static boolean isSuperuser(Connection connection) throws SQLException {
-    return Sql.queryOne(
-        connection, "SELECT current_setting('is_superuser')::bool", row -> row.getBoolean(1));
+    return Sql.queryBoolean(connection, "SELECT current_setting('is_superuser')::bool");
   }
 
   /** Roles belong to the server, which may hold several offices. */

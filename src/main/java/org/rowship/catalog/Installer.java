@@ -128,10 +128,7 @@ public final class Installer {
             RowStaging.moveAllRows(connection);
           }
           for (Table table : CatalogReader.readCatalog(connection).getTables()) {
-            if (Sql.queryOne(
-                connection,
-                "SELECT EXISTS (TABLE " + table.name() + ")",
-                row -> row.getBoolean(1))) {
+            if (Sql.queryBoolean(connection, "SELECT EXISTS (TABLE " + table.name() + ")")) {
               throw new IllegalArgumentException(
                   "table " + table.name() + " is not empty; pass --adopt to keep its rows");
             }
@@ -235,10 +232,7 @@ public final class Installer {
   }
 
   private static void removeIncompleteInstallation(Connection connection) throws SQLException {
-    if (Sql.queryOne(
-        connection,
-        "SELECT to_regclass('rowship.local_state') IS NULL",
-        row -> row.getBoolean(1))) {
+    if (Sql.queryBoolean(connection, "SELECT to_regclass('rowship.local_state') IS NULL")) {
       return;
     }
     List<Integer> officeIds =

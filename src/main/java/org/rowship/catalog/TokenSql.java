@@ -151,8 +151,7 @@ public final class TokenSql {
   }
 
   public static boolean areTokensResumed(Connection connection) throws SQLException {
-    return Sql.queryOne(
-        connection, "SELECT rowship.are_tokens_resumed()", row -> row.getBoolean(1));
+    return Sql.queryBoolean(connection, "SELECT rowship.are_tokens_resumed()");
   }
 
   /** Stores that the current incarnation's tokens are usable. */

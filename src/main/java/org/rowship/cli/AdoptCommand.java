@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.rowship.adoption.AdoptionPublisher;
 import org.rowship.adoption.AdoptionSummary;
+import org.rowship.catalog.LocalState;
 import org.rowship.database.Database;
 import org.rowship.database.Sql;
 import picocli.CommandLine.Command;
@@ -30,7 +31,7 @@ final class AdoptCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     try (Connection connection = office.open().getDatabase().connect()) {
-      if (!queryBoolean(connection, "SELECT has_rows FROM rowship.local_state")) {
+      if (!LocalState.hasRows(connection)) {
         throw new IllegalStateException(
             "this office does not have its first copy of the rows; start its agent, and see 'rowship status'");
       }
@@ -48,20 +49,15 @@ final class AdoptCommand implements Callable<Integer> {
   private static String publishRows(Connection connection)
       throws SQLException, InterruptedException {
     AdoptionPublisher.approveRows(connection);
-    while (queryBoolean(connection, "SELECT EXISTS (TABLE rowship.approved_adoption)")) {
-      if (!Sql.queryOne(
+    while (Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.approved_adoption)")) {
+      if (!Sql.queryBoolean(
           connection,
           "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = ? AND datname = current_database())",
-          row -> row.getBoolean(1),
           Database.AGENT_APPLICATION_NAME)) {
         return "The agent is not running. It publishes the rows when it starts.";
       }
       Thread.sleep(POLL_INTERVAL.toMillis());
     }
     return "The rows are published.";
-  }
-
-  private static boolean queryBoolean(Connection connection, String sql) throws SQLException {
-    return Sql.queryOne(connection, sql, row -> row.getBoolean(1));
   }
 }

@@ -7,9 +7,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.rowship.catalog.LocalState;
 import org.rowship.catalog.TokenSql;
 import org.rowship.config.OfficeDirectory;
-import org.rowship.database.Sql;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,8 +53,7 @@ final class VouchCommand implements Callable<Integer> {
     String name = directory.getSettings().name();
     try (Connection connection = directory.getDatabase().connect()) {
       checkState(
-          Sql.queryOne(
-              connection, "SELECT has_rows FROM rowship.local_state", row -> row.getBoolean(1)),
+          LocalState.hasRows(connection),
           "%s does not have its first copy of the rows, so its disk is not current",
           name);
       boolean wasSuspended = !TokenSql.areTokensResumed(connection);

@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.rowship.catalog.LocalState;
 import org.rowship.cluster.postgres.DataTemplate;
 import org.rowship.cluster.postgres.PostgresInstallation;
 import org.rowship.cluster.postgres.PostgresServer;
@@ -21,7 +22,6 @@ import org.rowship.cluster.process.Commands;
 import org.rowship.cluster.process.ManagedProcess;
 import org.rowship.config.OfficeSettings;
 import org.rowship.database.Database;
-import org.rowship.database.Sql;
 
 /** One office of a local cluster: a directory, a PostgreSQL server and an agent. */
 public final class LocalOffice {
@@ -151,8 +151,7 @@ public final class LocalOffice {
   /** Returns whether the office has its first copy of the rows. */
   public boolean hasRows() throws IOException {
     try (Connection connection = connectAsAdmin()) {
-      return Sql.queryOne(
-          connection, "SELECT has_rows FROM rowship.local_state", row -> row.getBoolean(1));
+      return LocalState.hasRows(connection);
     } catch (SQLException e) {
       throw new IOException(getName() + ": " + e.getMessage(), e);
     }

@@ -66,6 +66,12 @@ public final class Sql {
     return rows.get(0);
   }
 
+  /** Runs a query that returns exactly one boolean. */
+  public static boolean queryBoolean(
+      Connection connection, String sql, @Nullable Object... parameters) throws SQLException {
+    return queryOne(connection, sql, row -> row.getBoolean(1), parameters);
+  }
+
   /** Streams a query's rows. Inside a transaction, they are fetched in batches. */
   public static void forEachRow(
       Connection connection, String sql, RowConsumer consumer, @Nullable Object... parameters)

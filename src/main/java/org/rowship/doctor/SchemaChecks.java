@@ -26,10 +26,7 @@ final class SchemaChecks {
 
   private static Check checkInstallation(Connection connection, int officeId) throws SQLException {
     boolean hasSchema =
-        Sql.queryOne(
-            connection,
-            "SELECT to_regclass('rowship.local_state') IS NOT NULL",
-            row -> row.getBoolean(1));
+        Sql.queryBoolean(connection, "SELECT to_regclass('rowship.local_state') IS NOT NULL");
     List<Integer> officeIds =
         hasSchema
             ? Sql.query(

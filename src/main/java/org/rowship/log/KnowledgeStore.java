@@ -32,11 +32,8 @@ public enum KnowledgeStore {
 
   /** Replaces the rows by their union, inside the caller's transaction. */
   public void compact(Connection connection) throws SQLException {
-    if (Sql.queryOne(
-        connection,
-        "SELECT count(*) > 16 FROM rowship.knowledge WHERE kind = ?",
-        row -> row.getBoolean(1),
-        getKind())) {
+    if (Sql.queryBoolean(
+        connection, "SELECT count(*) > 16 FROM rowship.knowledge WHERE kind = ?", getKind())) {
       append(
           connection,
           readUnion(connection, "DELETE FROM rowship.knowledge WHERE kind = ? RETURNING encoded"));

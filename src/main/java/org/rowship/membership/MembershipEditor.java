@@ -38,11 +38,8 @@ public final class MembershipEditor {
                 () ->
                     new IllegalStateException(
                         "this office does not have its first copy of the rows; try again later"));
-    if (Sql.queryOne(
-        connection,
-        "SELECT rowship.get_office_id() <> ?",
-        row -> row.getBoolean(1),
-        topology.getHead().id())) {
+    if (Sql.queryBoolean(
+        connection, "SELECT rowship.get_office_id() <> ?", topology.getHead().id())) {
       throw new IllegalArgumentException(
           "run this command at the head office, " + topology.getHead().name());
     }

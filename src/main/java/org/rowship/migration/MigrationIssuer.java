@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rowship.catalog.DdlGuard;
+import org.rowship.catalog.LocalState;
 import org.rowship.catalog.ShapeStep;
 import org.rowship.catalog.TableInstaller;
 import org.rowship.config.OfficeDirectory;
@@ -91,8 +92,7 @@ public final class MigrationIssuer {
   }
 
   private void checkHeadOffice(Connection connection) throws SQLException {
-    if (!Sql.queryOne(
-        connection, "SELECT has_rows FROM rowship.local_state", row -> row.getBoolean(1))) {
+    if (!LocalState.hasRows(connection)) {
       throw new IllegalStateException(
           "this office does not have its first copy of the rows; try again later");
     }

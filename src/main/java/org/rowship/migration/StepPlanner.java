@@ -77,10 +77,9 @@ final class StepPlanner {
   /** Refuses an attached partition with rows, which no other office would get. */
   void checkNewPartitions(List<Long> earlierOids) throws SQLException {
     for (String member : DdlGuard.getTableTree(connection, after.table().name())) {
-      if (Sql.queryOne(
+      if (Sql.queryBoolean(
           connection,
           "SELECT ?::regclass::int8 <> ALL (?) AND EXISTS (TABLE ONLY " + member + ")",
-          row -> row.getBoolean(1),
           member,
           earlierOids.stream().mapToLong(Long::longValue).toArray())) {
         throw createRefusal(

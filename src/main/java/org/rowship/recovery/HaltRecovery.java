@@ -46,11 +46,7 @@ public final class HaltRecovery {
         Halt.read(connection)
             .orElseThrow(() -> new IllegalStateException("this office is not halted"));
     if (!isDryRun
-        && Sql.queryOne(
-            connection,
-            "SELECT rowship.get_origin() = ?",
-            row -> row.getBoolean(1),
-            halt.origin())) {
+        && Sql.queryBoolean(connection, "SELECT rowship.get_origin() = ?", halt.origin())) {
       throw new IllegalStateException(
           "restart this office's PostgreSQL server first, so that its changes get a new origin");
     }

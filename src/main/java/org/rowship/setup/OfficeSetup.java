@@ -77,10 +77,7 @@ public final class OfficeSetup {
       throws IOException, SQLException {
     checkDirectory(directory, settings.name());
     try (Connection connection = new Database(settings.databaseUrl()).connect()) {
-      if (Sql.queryOne(
-              connection,
-              "SELECT to_regclass('rowship.local_state') IS NULL",
-              row -> row.getBoolean(1))
+      if (Sql.queryBoolean(connection, "SELECT to_regclass('rowship.local_state') IS NULL")
           || Sql.query(
                   connection,
                   "SELECT FROM rowship.local_state WHERE office_id = ?",

@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rowship.catalog.TokenSql;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.LanePosition;
@@ -94,8 +95,7 @@ public final class Peers implements LinkAcceptor {
   /** Reads whether this incarnation has caught up before, or an operator has vouched for it. */
   public void refreshResumption(Connection connection) throws SQLException {
     if (!areTokensResumed) {
-      areTokensResumed =
-          Sql.queryOne(connection, "SELECT rowship.are_tokens_resumed()", row -> row.getBoolean(1));
+      areTokensResumed = TokenSql.areTokensResumed(connection);
     }
   }
 

@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.rowship.agent.Session;
 import org.rowship.catalog.Catalog;
 import org.rowship.catalog.CatalogReader;
@@ -18,6 +17,7 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Token;
 import org.rowship.core.token.Transfer;
 import org.rowship.database.Sql;
+import org.rowship.database.SqlStates;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,9 +29,8 @@ final class TokenStore {
   private static final Logger LOG = LoggerFactory.getLogger(TokenStore.class);
 
   /** Lock timeout and deadlock. */
-  private static final Set<String> LOCK_FAILURES = Set.of("55P03", "40P01");
-
   private final Session session;
+
   private final Connection connection;
   private String lastFailure = "";
 
@@ -126,8 +125,7 @@ final class TokenStore {
       throw failure;
     }
     String cause = String.valueOf(failure.getMessage());
-    if (!LOCK_FAILURES.contains(String.valueOf(failure.getSQLState()))
-        && !cause.equals(lastFailure)) {
+    if (!SqlStates.isLockFailure(failure) && !cause.equals(lastFailure)) {
       LOG.warn("the tokens of {} cannot move, and will be retried: {}", table.name(), cause);
       lastFailure = cause;
     }

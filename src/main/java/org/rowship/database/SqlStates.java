@@ -1,0 +1,26 @@
+package org.rowship.database;
+
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies failures by their SQLSTATE. */
+public final class SqlStates {
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
+  private static final String DEADLOCK_DETECTED = "40P01";
+
+  private SqlStates() {}
+
+  /** Returns whether {@code failure} is a lock timeout or a refused {@code NOWAIT}. */
+  public static boolean isLockNotAvailable(@Nullable Throwable failure) {
+    return hasState(failure, LOCK_NOT_AVAILABLE);
+  }
+
+  /** Returns whether {@code failure} is an unavailable lock or a deadlock. */
+  public static boolean isLockFailure(@Nullable Throwable failure) {
+    return isLockNotAvailable(failure) || hasState(failure, DEADLOCK_DETECTED);
+  }
+
+  private static boolean hasState(@Nullable Throwable failure, String state) {
+    return failure instanceof SQLException sql && state.equals(sql.getSQLState());
+  }
+}
