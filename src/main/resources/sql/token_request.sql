@@ -134,6 +134,23 @@ BEGIN
     || (SELECT t.relation::text FROM rowship.replicated_table t WHERE t.table_id = request.table_ids[key_index]) || ': ' || cause;
 END $$;
 
+-- The agent holds an advisory lock for each request that it has read and not yet granted. Waits up
+-- to 250 ms for that lock, and returns false at once if it is free. The lock only wakes the caller.
+CREATE FUNCTION rowship.await_token_answer(id bigint) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '250ms' AS $$
+DECLARE
+  lock_class int := 'rowship.token_request'::regclass::int;
+  lock_key int := id % 2147483648;
+BEGIN
+  IF pg_try_advisory_xact_lock_shared(lock_class, lock_key) THEN
+    RETURN false;
+  END IF;
+  PERFORM pg_advisory_xact_lock_shared(lock_class, lock_key);
+  RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+  RETURN true;
+END $$;
+
 -- Returns the server's message, in its language, for a COMMIT where transaction control is refused.
 CREATE FUNCTION rowship.get_atomic_commit_error() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
@@ -148,6 +165,7 @@ DECLARE
   started_at timestamptz := pg_catalog.clock_timestamp();
   elapsed interval;
   request_id bigint;
+  has_waited boolean := false;
   cause text;
 BEGIN
   IF timeout IS NULL OR timeout < '0' OR pg_catalog.jsonb_typeof(keys) IS DISTINCT FROM 'object' THEN
@@ -172,7 +190,9 @@ BEGIN
   WHILE request_id IS NOT NULL LOOP
     COMMIT AND CHAIN;
     elapsed := pg_catalog.clock_timestamp() - started_at;
-    PERFORM pg_catalog.pg_sleep_for(least(greatest(elapsed / 8, '2 ms'), '25 ms'));
+    -- The sleep gives the agent time to take its lock, and paces the loop if there is no agent.
+    PERFORM pg_catalog.pg_sleep_for(least(greatest(elapsed * 2, '3 ms'), '25 ms')) WHERE NOT has_waited;
+    has_waited := CASE WHEN timeout - elapsed > '275 ms' THEN rowship.await_token_answer(request_id) ELSE false END;
     cause := rowship.poll_token_request(request_id, elapsed >= timeout);
     EXIT WHEN cause IS NULL;
     IF elapsed >= timeout THEN

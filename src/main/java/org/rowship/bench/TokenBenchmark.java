@@ -3,6 +3,7 @@ package org.rowship.bench;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,11 +19,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -37,6 +38,8 @@ import org.rowship.database.Sql;
  */
 public final class TokenBenchmark {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final String ACQUIRE = "CALL rowship.acquire_token('rate', ?::jsonb, '5 min')";
+  private static final int SPREAD_KEYS_PER_CALL = 100;
 
   private final LocalCluster cluster;
   private final FreightNetwork network;
@@ -45,6 +48,8 @@ public final class TokenBenchmark {
   private final LongAdder refusedCount = new LongAdder();
 
   private record Increment(int id, int revision) {}
+
+  private record EpochSample(long epochSum, double seconds) {}
 
   /**
    * The size of a run.
@@ -121,19 +126,14 @@ public final class TokenBenchmark {
           FreightNetwork.RATE_COUNT + 1,
           options.keyCount());
       waitUntilConverged();
-      runLoad(); // Warms up the agents, and spreads the tokens.
-      long startEpochs = queryLong(head, "SELECT sum(_token_epoch) FROM rate");
-      long startNanos = System.nanoTime();
-      Histogram loaded = runLoad();
-      double seconds = (System.nanoTime() - startNanos) / 1e9;
-      // A handoff between two offices is a release and a grant.
-      double handoffCount =
-          (queryLong(head, "SELECT sum(_token_epoch) FROM rate") - startEpochs) / 2.0;
+      spreadTokens();
+      Histogram loaded = new ConcurrentHistogram(3);
+      double handoffsPerSecond = runLoad(head, loaded);
       waitUntilConverged();
       Histogram uncontended = runUncontended();
       checkIncrements();
       return new Result(
-          handoffCount / seconds,
+          handoffsPerSecond,
           new Latency(loaded),
           new Latency(uncontended),
           increments.size(),
@@ -141,32 +141,95 @@ public final class TokenBenchmark {
     }
   }
 
-  private Histogram runLoad() throws InterruptedException, ExecutionException {
-    Histogram micros = new ConcurrentHistogram(3);
-    long endNanos = System.nanoTime() + options.duration().toNanos();
-    IntSupplier keys =
-        () ->
-            1
-                + (int)
-                    (Math.pow(ThreadLocalRandom.current().nextDouble(), options.skew())
-                        * options.keyCount());
-    List<Callable<Boolean>> clients = new ArrayList<>();
-    for (LocalOffice office : cluster.getOffices()) {
-      for (int index = 0; index < options.clientCount(); index++) {
-        clients.add(
+  /** Returns the handoffs/s. The clients connect, warm up and are measured without a pause. */
+  private double runLoad(Connection head, Histogram micros) throws Exception {
+    List<Connection> connections = new ArrayList<>();
+    try {
+      for (LocalOffice office : cluster.getOffices()) {
+        for (int index = 0; index < options.clientCount(); index++) {
+          connections.add(office.connect());
+        }
+      }
+      long startNanos = System.nanoTime() + options.duration().toNanos();
+      long endNanos = startNanos + options.duration().toNanos();
+      List<Callable<Boolean>> tasks = new ArrayList<>();
+      for (Connection connection : connections) {
+        tasks.add(
             () -> {
-              try (Connection connection = office.connect()) {
-                while (System.nanoTime() < endNanos) {
-                  incrementRows(
-                      connection,
-                      IntStream.generate(keys).limit(options.keysPerCall()).toArray(),
-                      micros);
+              for (long now = System.nanoTime(); now < endNanos; now = System.nanoTime()) {
+                long elapsedMicros = incrementRows(connection, drawIds());
+                if (now >= startNanos) {
+                  micros.recordValue(elapsedMicros);
                 }
               }
               return true;
             });
       }
+      FutureTask<Double> rate =
+          new FutureTask<>(() -> measureHandoffRate(head, startNanos, endNanos));
+      tasks.add(0, Executors.callable(rate, true));
+      runClients(tasks);
+      return rate.get();
+    } finally {
+      for (Connection connection : connections) {
+        connection.close();
+      }
     }
+  }
+
+  private int[] drawIds() {
+    return ThreadLocalRandom.current()
+        .doubles(options.keysPerCall())
+        .mapToInt(uniform -> 1 + (int) (Math.pow(uniform, options.skew()) * options.keyCount()))
+        .toArray();
+  }
+
+  /** A handoff between two offices is a release and a grant, and each raises the epoch by one. */
+  private static double measureHandoffRate(Connection head, long startNanos, long endNanos)
+      throws InterruptedException, SQLException {
+    EpochSample first = sampleEpochs(head, startNanos);
+    EpochSample last = sampleEpochs(head, endNanos);
+    return (last.epochSum() - first.epochSum()) / 2.0 / (last.seconds() - first.seconds());
+  }
+
+  private static EpochSample sampleEpochs(Connection head, long atNanos)
+      throws InterruptedException, SQLException {
+    TimeUnit.NANOSECONDS.sleep(atNanos - System.nanoTime());
+    return Sql.queryOne(
+        head,
+        "SELECT sum(_token_epoch), extract(epoch FROM now()) FROM rate",
+        row -> new EpochSample(row.getLong(1), row.getDouble(2)));
+  }
+
+  /** Gives each office an equal share of the tokens, so that most calls need a whole handoff. */
+  private void spreadTokens() throws InterruptedException, ExecutionException {
+    List<LocalOffice> offices = cluster.getOffices();
+    List<Callable<Boolean>> clients = new ArrayList<>();
+    for (LocalOffice office : offices) {
+      List<String> keys =
+          IntStream.iterate(
+                  clients.size() + 1, id -> id <= options.keyCount(), id -> id + offices.size())
+              .mapToObj(TokenBenchmark::formatKey)
+              .toList();
+      clients.add(
+          () -> {
+            try (Connection connection = office.connect()) {
+              for (List<String> part : Lists.partition(keys, SPREAD_KEYS_PER_CALL)) {
+                Sql.update(connection, ACQUIRE, part.toString());
+              }
+            }
+            return true;
+          });
+    }
+    runClients(clients);
+  }
+
+  private static String formatKey(int id) {
+    return "{\"id\": " + id + "}";
+  }
+
+  private static void runClients(List<Callable<Boolean>> clients)
+      throws InterruptedException, ExecutionException {
     ExecutorService executor = Executors.newCachedThreadPool();
     try {
       for (Future<Boolean> client : executor.invokeAll(clients)) {
@@ -175,7 +238,6 @@ public final class TokenBenchmark {
     } finally {
       executor.shutdownNow();
     }
-    return micros;
   }
 
   /** Two depots below different hubs take one row in turn, so each call is a whole handoff. */
@@ -185,19 +247,19 @@ public final class TokenBenchmark {
     try (Connection first = cluster.getOffice(network.getProbeSourceName()).connect();
         Connection second = cluster.getOffice(network.getProbeTargetName()).connect()) {
       while (System.nanoTime() < endNanos) {
-        incrementRows(first, new int[] {1}, micros);
-        incrementRows(second, new int[] {1}, micros);
+        micros.recordValue(incrementRows(first, new int[] {1}));
+        micros.recordValue(incrementRows(second, new int[] {1}));
       }
     }
     return micros;
   }
 
-  private void incrementRows(Connection connection, int[] ids, Histogram micros)
-      throws SQLException {
-    String keys = Arrays.stream(ids).mapToObj(id -> "{\"id\": " + id + "}").toList().toString();
+  /** Returns the microseconds that acquiring the tokens took. */
+  private long incrementRows(Connection connection, int[] ids) throws SQLException {
+    String keys = Arrays.stream(ids).mapToObj(TokenBenchmark::formatKey).toList().toString();
     long startNanos = System.nanoTime();
-    Sql.update(connection, "CALL rowship.acquire_token('rate', ?::jsonb, '5 min')", keys);
-    micros.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
+    Sql.update(connection, ACQUIRE, keys);
+    long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos);
     try {
       for (Increment increment :
           Sql.query(
@@ -216,6 +278,7 @@ public final class TokenBenchmark {
       }
       refusedCount.increment();
     }
+    return elapsedMicros;
   }
 
   private void checkIncrements()

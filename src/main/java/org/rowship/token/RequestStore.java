@@ -1,12 +1,15 @@
 package org.rowship.token;
 
+import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Answer;
 import org.rowship.core.topology.Topology;
@@ -19,8 +22,15 @@ final class RequestStore {
   /** The stored index and text of what each request waits for. */
   private final Map<Long, String> storedWaits = new HashMap<>();
 
-  RequestStore(Connection connection) {
+  /** The requests whose advisory lock this connection holds. Their callers wait for it. */
+  private final Set<Long> lockedIds = new HashSet<>();
+
+  RequestStore(Connection connection) throws SQLException {
     this.connection = connection;
+    // A plain index scan skips the many dead rows of the request table after their first visit.
+    Sql.execute(
+        connection,
+        "SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off");
   }
 
   /** Returns the keys of each request whose caller is waiting. */
@@ -73,6 +83,39 @@ final class RequestStore {
           indexes.toArray(Integer[]::new),
           causes.toArray(String[]::new));
     }
+    updateLocks(answers);
+  }
+
+  /**
+   * Locks the waiting requests, and unlocks the others to wake their callers. It must follow the
+   * commit of the answers. A lock that a caller is probing is taken by the next step.
+   */
+  private void updateLocks(List<Answer> answers) throws SQLException {
+    Set<Long> waitingIds = new HashSet<>();
+    for (Answer answer : answers) {
+      if (answer.cause() != null) {
+        waitingIds.add(answer.requestId());
+      }
+    }
+    if (waitingIds.equals(lockedIds)) {
+      return;
+    }
+    Sql.forEachRow(
+        connection,
+        """
+        SELECT id, is_waiting FROM unnest(?::int8[]) id, LATERAL (SELECT id = ANY (?::int8[])) w (is_waiting),
+          LATERAL (SELECT 'rowship.token_request'::regclass::int, (id % 2147483648)::int) l (class, key)
+        WHERE CASE WHEN is_waiting THEN pg_try_advisory_lock(class, key) ELSE pg_advisory_unlock(class, key) END
+        """,
+        row -> {
+          if (row.getBoolean(2)) {
+            lockedIds.add(row.getLong(1));
+          } else {
+            lockedIds.remove(row.getLong(1));
+          }
+        },
+        Sets.symmetricDifference(waitingIds, lockedIds).toArray(Long[]::new),
+        waitingIds.toArray(Long[]::new));
   }
 
   /** Deletes what cancelled calls have left. */

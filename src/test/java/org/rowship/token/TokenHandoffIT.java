@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.token.TokenClient.createCall;
 import static org.rowship.token.TokenClient.formatKeys;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ class TokenHandoffIT {
               """
               CREATE TABLE rate (id bigint PRIMARY KEY, value int NOT NULL DEFAULT 0);
               CREATE TABLE note (id bigint PRIMARY KEY, body text);
+              CREATE TABLE tariff (id int PRIMARY KEY, value int NOT NULL DEFAULT 0);
               """)
           .withSeed("INSERT INTO rate SELECT generate_series(1, 100)");
 
@@ -140,6 +143,75 @@ class TokenHandoffIT {
     increment(second, 11);
     increment(second, 10);
     assertThat(cluster.queryLong("depot-2", "SELECT value FROM rate WHERE id = 10")).isEqualTo(6);
+  }
+
+  @Test
+  void grantFollowsTheHeadOfficesBacklog() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.slowLink("depot-1", 5, 0.05);
+    head.execute(
+        """
+        INSERT INTO note SELECT -n, md5(n::text) FROM generate_series(1, 50000) n;
+        UPDATE rate SET value = 5 WHERE id = 16
+        """);
+    CompletableFuture<Void> waiting =
+        first.executeAsync(createCall("rate", formatKeys(16), "2 min"));
+    cluster.waitUntilValue("head", "SELECT _token_holder FROM rate WHERE id = 16", 3);
+    increment(second, 17);
+    assertThat(waiting).isNotDone();
+    first.assertRefused("UPDATE rate SET value = 1 WHERE id = 16", "head holds its token");
+    cluster.healLink("depot-1");
+    waiting.get();
+    assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM note WHERE id < 0"))
+        .isEqualTo(50000);
+    increment(first, 16);
+    assertThat(cluster.queryLong("depot-1", "SELECT value FROM rate WHERE id = 16")).isEqualTo(6);
+  }
+
+  @Test
+  void tokenOfAnAddedTableMovesAfterItsHolderMissedAMigration() throws Exception {
+    head.execute("INSERT INTO tariff VALUES (1)");
+    cluster.runCommand("table", "add", "tariff", "--token").assertSuccess();
+    cluster.waitUntilConverged();
+    String update = "UPDATE tariff SET value = value + 1";
+    first.assertRefused(update, "head holds its token");
+    first.acquire("tariff", formatKeys(1));
+    cluster.cutLink("depot-1");
+    CompletableFuture<Void> waiting =
+        second.executeAsync(createCall("tariff", formatKeys(1), "2 min"));
+    cluster.waitUntilValue("depot-2", "SELECT count(*) FROM rowship.token_wait", 1);
+    Path script =
+        Files.writeString(
+            cluster.getDirectory().resolve("tariff.sql"),
+            "ALTER TABLE tariff ADD zone int NOT NULL DEFAULT 7, ALTER id TYPE bigint");
+    cluster.runCommand("schema", "apply", script.toString()).assertSuccess();
+    cluster.waitUntilValue("depot-2", "SELECT to_jsonb(t) ->> 'zone' FROM tariff t", 7);
+    first.execute(update);
+    second.assertRefused(update, "depot-1 holds its token");
+    cluster.healLink("depot-1");
+    waiting.get();
+    second.execute(update);
+    first.assertRefused(update, "holds its token");
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryString("depot-1", "SELECT value || ' ' || zone FROM tariff"))
+        .isEqualTo("2 7");
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.conflict")).isZero();
+  }
+
+  @Test
+  void callThatWaitsForTheAgentsLockSurvivesItsRestart() throws Exception {
+    cluster.cutLink("depot-1");
+    CompletableFuture<Void> waiting =
+        first.executeAsync(createCall("rate", formatKeys(18), "2 min"));
+    String locks =
+        "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND classid = 'rowship.token_request'::regclass";
+    cluster.waitUntilValue("depot-1", locks + " AND NOT granted", 1);
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.start("depot-1", ProcessKind.AGENT);
+    assertThat(waiting).isNotDone();
+    cluster.healLink("depot-1");
+    waiting.get();
+    cluster.waitUntilValue("depot-1", locks, 0);
   }
 
   @Test
