@@ -57,10 +57,15 @@ final class PeerSession implements LinkListener {
   private final FrameWriter frames;
   private final Signal signal = new Signal();
   private final Queue<Frame> inbox = new ConcurrentLinkedQueue<>();
+
+  /** They pass the inbox, or a backlog that is being received would close the send window. */
+  private final Queue<Frame> acknowledgements = new ConcurrentLinkedQueue<>();
+
   private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
   private final AtomicLong inboxBytes = new AtomicLong();
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean isClosed;
+  private volatile boolean hasReceivedFrame;
 
   private @Nullable Shipper shipper;
   private boolean peerHasRows;
@@ -96,7 +101,9 @@ final class PeerSession implements LinkListener {
       throw new LinkException(
           "the peer has sent more than " + MAX_INBOX_BYTES + " unacknowledged bytes");
     }
-    inbox.add(new Frame(frame, System.nanoTime()));
+    (hasReceivedFrame && MessageCodec.isAcknowledgement(frame) ? acknowledgements : inbox)
+        .add(new Frame(frame, System.nanoTime()));
+    hasReceivedFrame = true;
     signal.notifyWaiter();
   }
 
@@ -155,6 +162,9 @@ final class PeerSession implements LinkListener {
         long sliceEndNanos = System.nanoTime() + TIME_SLICE.toNanos();
         while (!inbox.isEmpty() && System.nanoTime() - sliceEndNanos < 0) {
           handleFrame(inbox.remove(), receiver);
+        }
+        while (shipper != null && !acknowledgements.isEmpty()) {
+          handleFrame(acknowledgements.remove(), receiver);
         }
         boolean hasMoreWork = !inbox.isEmpty();
         for (Runnable action = actions.poll(); action != null; action = actions.poll()) {

@@ -75,6 +75,10 @@ public final class MessageCodec {
     return output;
   }
 
+  public static boolean isAcknowledgement(byte[] frame) {
+    return frame.length > 0 && frame[0] == ACKNOWLEDGEMENT;
+  }
+
   /** Decodes and validates a whole frame, so that a malformed one has no partial effect. */
   public static List<Message> decodeFrame(byte[] frame) {
     Decoder input = new Decoder(frame);
