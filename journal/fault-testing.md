@@ -29,7 +29,7 @@ for the path to the head office was rejected: a release or an edit may survive o
 - The second fix is partial. A concurrent loser with a lower version than a destroyed base is stored, but not shown.
   Showing it needs proof that no office has the base.
 - By reading: a collision whose frontier names destroyed changes blocks its lane for 5 minutes
-  (`FrontierWaits.STALL_TIMEOUT`), which is beyond the 2-minute promise. It also needs two lost disks.
+  (`FrontierWaits.STALL_TIMEOUT`), which is beyond the 2-minute promise. It also needs two lost disks. The timeout is now one minute.
 - At 2,700 edits/s on 5 offices without faults, the lag grew to 15 s within 20 s, and 77% of the token requests timed
   out after 1 s behind it. The load average was 76 on 32 cores, so this needs a run on idle machines.
   Seed 8, with the later apply code and a 200,000-row backlog, had a median lag of 0.3 to 1.6 s, and 29% timeouts.

@@ -16,7 +16,7 @@ public final class FrontierWaits {
   static final Duration CYCLE_TIMEOUT = Duration.ofSeconds(1);
 
   /** The awaited changes may have been destroyed with the only offices that had them. */
-  static final Duration STALL_TIMEOUT = Duration.ofMinutes(5);
+  static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
 
   /** What the lane does about its collision. */
   public enum Decision {
