@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.doctor.SettingChecks;
 import org.rowship.task.TaskGroup;
+import org.rowship.token.TokenService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +68,8 @@ public final class Agent {
   private Throwable runSession(Operations operations) throws InterruptedException {
     try (TaskGroup tasks = new TaskGroup()) {
       requireSafeSettings();
-      operations.attachSession(new Session(directory, operations.getAdmin(), tasks));
+      Session session = new Session(directory, operations.getAdmin(), tasks);
+      operations.attachSession(session, new TokenService(session));
       return tasks.awaitFailure();
     } catch (InterruptedException e) {
       throw e;

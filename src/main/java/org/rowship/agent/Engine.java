@@ -5,24 +5,18 @@ import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
-import org.rowship.adoption.AdoptionPublisher;
-import org.rowship.adoption.DemotedChanges;
 import org.rowship.apply.Applier;
 import org.rowship.apply.LaneStatus;
-import org.rowship.capture.CaptureMaintenance;
-import org.rowship.capture.GapCloser;
 import org.rowship.capture.Sealer;
 import org.rowship.catalog.CatalogCache;
 import org.rowship.catalog.LocalState;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.config.OfficeSettings;
-import org.rowship.conflict.ConflictRetention;
 import org.rowship.constraint.ConstraintMonitor;
 import org.rowship.constraint.Constraints;
 import org.rowship.core.knowledge.Knowledge;
@@ -44,24 +38,16 @@ import org.rowship.recovery.Halt;
 import org.rowship.recovery.HistoryGuard;
 import org.rowship.routing.Router;
 import org.rowship.routing.Rpc;
-import org.rowship.ship.Confirmations;
 import org.rowship.ship.LocalOffice;
 import org.rowship.ship.PeerStatus;
 import org.rowship.ship.Peers;
 import org.rowship.task.TaskGroup;
-import org.rowship.transfer.KeyCounter;
 import org.rowship.transfer.StateReceiver;
 import org.rowship.transfer.StateSender;
 
 /** Loads an office's durable state, and connects capture, log, links and apply. */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 final class Engine implements Replication {
-  private static final Duration REFRESH_INTERVAL = Duration.ofMillis(200);
-  private static final Duration RETENTION_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration CAPTURE_MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
-
-  private static final Duration ADOPTION_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration CONFLICT_RETENTION_INTERVAL = Duration.ofMinutes(10);
 
   private final int officeId;
   private final Database database;
@@ -125,8 +111,8 @@ final class Engine implements Replication {
     sealEarlierIncarnations(connection);
     tasks.start("applier", applier::run);
     tasks.start("constraints", () -> constraintMonitor.run(database.connect(tasks)));
-    startMaintenance(connection);
-    startAdoptionAndCleanup();
+    new Maintenance(officeId, database, tasks, topology, local, sealer, peers)
+        .startTasks(connection);
     links.complete(tasks.register(new LinkManager(getLinkConfig(directory), topology, peers)));
   }
 
@@ -141,59 +127,6 @@ final class Engine implements Replication {
       sealer.writeMarker(connection).get();
       Sql.update(connection, "UPDATE rowship.local_state SET started_origin = ?", local.origin());
     }
-  }
-
-  /** The claim's connection is used all the time, so that losing the claim fails the engine. */
-  private void startMaintenance(Connection claimConnection) throws SQLException {
-    GapCloser gapCloser =
-        new GapCloser(officeId, local.origin(), local.log(), local.writer(), sealer);
-    Confirmations confirmations = new Confirmations(officeId);
-    KeyCounter keyCounter = new KeyCounter(local.origin());
-    tasks.startPeriodic(
-        "refresh",
-        REFRESH_INTERVAL,
-        () -> {
-          topology.refresh(claimConnection);
-          local.catalogs().refresh(claimConnection);
-          gapCloser.run(claimConnection);
-          peers.refreshResumption(claimConnection);
-          keyCounter.raiseIfNeeded(claimConnection, local.catalogs().get(), local.applied().get());
-          confirmations.update(
-              claimConnection, topology.get(), peers.getParentKnowledge(), local.applied().get());
-        });
-    Connection retentionConnection = database.connect(tasks);
-    retentionConnection.setAutoCommit(false);
-    LogRetention retention = new LogRetention(officeId, local.log(), local.marks());
-    tasks.startPeriodic(
-        "retention",
-        RETENTION_INTERVAL,
-        () -> {
-          List<Integer> neighborIds = topology.get().getNeighborIds(officeId);
-          peers.refreshBacklogAges(retentionConnection);
-          local.stateSender().deleteFinishedStates(retentionConnection, local.marks(), neighborIds);
-          retention.run(retentionConnection, neighborIds);
-        });
-    Connection captureConnection = database.connect(tasks);
-    CaptureMaintenance captureMaintenance = new CaptureMaintenance(local.log(), sealer);
-    tasks.startPeriodic(
-        "capture-maintenance",
-        CAPTURE_MAINTENANCE_INTERVAL,
-        () -> captureMaintenance.run(captureConnection));
-  }
-
-  private void startAdoptionAndCleanup() throws SQLException {
-    AdoptionPublisher adoption =
-        new AdoptionPublisher(
-            database.connect(tasks), new DemotedChanges(officeId, local.writer()));
-    tasks.startPeriodic(
-        "adoption",
-        ADOPTION_INTERVAL,
-        () -> adoption.publishApprovedRows(local.catalogs().get(), topology.get().getHead().id()));
-    Connection connection = database.connect(tasks);
-    tasks.startPeriodic(
-        "conflict-retention",
-        CONFLICT_RETENTION_INTERVAL,
-        () -> ConflictRetention.deleteResolvedConflicts(connection));
   }
 
   void startParentFinder(OfficeDirectory directory, Rpc rpc) {

@@ -43,11 +43,10 @@ final class Operations implements AutoCloseable {
   }
 
   /** Starts the services that end with {@code session}. */
-  void attachSession(Session session) throws SQLException {
+  void attachSession(Session session, TokenService tokens) throws SQLException {
     TaskGroup tasks = session.getTasks();
     Replication replication = session.getReplication();
-    StatusService status =
-        new StatusService(replication, session.getRpc(), new TokenService(session)::isSuspended);
+    StatusService status = new StatusService(replication, session.getRpc(), tokens::isSuspended);
     status.start(session.getDatabase(), tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
