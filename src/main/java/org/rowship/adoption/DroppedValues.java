@@ -61,10 +61,9 @@ public final class DroppedValues {
 
   /** Moves the values to the replicated log, once no row is set aside any more. */
   static void publishValues(Connection connection) throws SQLException {
-    if (Sql.queryOne(
+    if (Sql.queryBoolean(
         connection,
-        "SELECT has_rows AND EXISTS (TABLE rowship.adopted_value) AND NOT EXISTS (TABLE rowship.adopted_row) FROM rowship.local_state",
-        row -> row.getBoolean(1))) {
+        "SELECT has_rows AND EXISTS (TABLE rowship.adopted_value) AND NOT EXISTS (TABLE rowship.adopted_row) FROM rowship.local_state")) {
       Sql.update(
           connection,
           """

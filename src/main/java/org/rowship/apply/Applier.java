@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -23,6 +22,7 @@ import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.LanePosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.database.Database;
+import org.rowship.database.SqlStates;
 import org.rowship.log.AppliedKnowledge;
 import org.rowship.log.LaneCursor;
 import org.rowship.log.LogEntry;
@@ -41,7 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Applier {
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
-  private static final Set<String> LOCK_FAILURE_STATES = Set.of("55P03", "40P01");
   private static final int MAX_LIVE_BATCH_COUNT = 2;
   private static final int MAX_BACKLOG_BATCH_COUNT =
       Math.min(8, Runtime.getRuntime().availableProcessors() + 1);
@@ -287,10 +286,8 @@ public final class Applier {
                 return;
               }
               boolean wasBlocked = lane.getBlockedStatus() != null;
-              boolean isLockFailure =
-                  failure instanceof SQLException sql
-                      && LOCK_FAILURE_STATES.contains(String.valueOf(sql.getSQLState()));
-              lane.recordFailure(String.valueOf(failure.getMessage()), isLockFailure);
+              lane.recordFailure(
+                  String.valueOf(failure.getMessage()), SqlStates.isLockFailure(failure));
               if (!wasBlocked && lane.getBlockedStatus() != null) {
                 LOG.warn(
                     "changes of office {} are kept and will be retried: {}",

@@ -93,10 +93,9 @@ public final class CaptureTriggers {
 
   private static boolean hasColumnAfterStamp(Connection connection, Table table)
       throws SQLException {
-    return Sql.queryOne(
+    return Sql.queryBoolean(
         connection,
         "SELECT attname::text <> ALL (?) FROM pg_attribute WHERE attrelid = ?::regclass AND NOT attisdropped ORDER BY attnum DESC LIMIT 1",
-        row -> row.getBoolean(1),
         StampColumns.NAMES.toArray(String[]::new),
         table.name());
   }

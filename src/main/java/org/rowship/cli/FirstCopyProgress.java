@@ -1,5 +1,6 @@
 package org.rowship.cli;
 
+import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -19,7 +20,10 @@ import org.rowship.text.TextTable;
 /** Runs a new office's agent in this process until it has its first copy, with a progress bar. */
 final class FirstCopyProgress {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final int BAR_WIDTH = 24;
+  private static final int BAR_WIDTH = 12;
+
+  /** A line that wraps in 80 columns cannot be overwritten. The log has failures in full. */
+  private static final int MAX_DESCRIPTION_LENGTH = 59;
 
   private final OfficeDirectory office;
   private final PrintStream output;
@@ -95,9 +99,12 @@ final class FirstCopyProgress {
                 "#".repeat(filledWidth),
                 "-".repeat(BAR_WIDTH - filledWidth),
                 (int) (fraction * 100),
-                TextTable.escapeControls(description));
+                Ascii.truncate(
+                    TextTable.escapeControls(description), MAX_DESCRIPTION_LENGTH, "..."));
     if (!line.equals(lastLine)) {
-      output.print("\r" + line + " ".repeat(Math.max(0, lastLine.length() - line.length())));
+      // The agent logs to the same stream. With the cursor at the start, a log line replaces the
+      // bar.
+      output.print(line + " ".repeat(Math.max(0, lastLine.length() - line.length())) + "\r");
       output.flush();
       lastLine = line;
     }

@@ -12,6 +12,7 @@ import org.rowship.catalog.ShapeStep;
 import org.rowship.catalog.TableInstaller;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.database.Sql;
+import org.rowship.database.SqlStates;
 import org.rowship.log.KnowledgeStore;
 
 /** Makes a schema change at the head office. Its agent then passes the migration on. */
@@ -49,7 +50,7 @@ public final class MigrationIssuer {
       try (Connection connection = office.getDatabase().connect()) {
         return tryMigration(connection, change);
       } catch (SQLException e) {
-        if (!MigrationTransaction.isLockFailure(e)) {
+        if (!SqlStates.isLockFailure(e)) {
           throw e;
         } else if (System.nanoTime() - startNanos > LOCK_TIMEOUT.toNanos()) {
           throw new IllegalStateException(

@@ -10,6 +10,7 @@ import org.rowship.catalog.CaptureTriggers;
 import org.rowship.catalog.Catalog;
 import org.rowship.catalog.CatalogReader;
 import org.rowship.catalog.DdlGuard;
+import org.rowship.catalog.LocalState;
 import org.rowship.catalog.SerialColumns;
 import org.rowship.catalog.ShapeHistory;
 import org.rowship.catalog.ShapeStep;
@@ -24,7 +25,6 @@ import org.rowship.transfer.FirstCopyGuard;
 /** Makes one schema change at one office. The caller commits or closes the connection. */
 final class MigrationTransaction {
   private static final String VERSION_TABLE = "rowship.schema_version";
-  private static final List<String> LOCK_FAILURE_STATES = List.of("55P03", "40P01");
 
   /** Below PostgreSQL's default deadlock_timeout, so that an application is not the victim. */
   private static final int LOCK_TIMEOUT_MILLIS = 400;
@@ -44,11 +44,6 @@ final class MigrationTransaction {
         connection,
         "LOCK TABLE rowship.migration_column; SELECT rowship.record_migration_columns()");
     catalog = CatalogReader.readCatalog(connection);
-  }
-
-  static boolean isLockFailure(Exception failure) {
-    return failure instanceof SQLException sql
-        && LOCK_FAILURE_STATES.contains(String.valueOf(sql.getSQLState()));
   }
 
   /** Runs a migration that the head office has committed. */
@@ -71,8 +66,7 @@ final class MigrationTransaction {
       throw new IllegalArgumentException(
           "its effect differs from that at the head office; an office must be installed with the schema that 'rowship init' saw");
     }
-    if (!Sql.queryOne(
-        connection, "SELECT has_rows FROM rowship.local_state", row -> row.getBoolean(1))) {
+    if (!LocalState.hasRows(connection)) {
       FirstCopyGuard.installPolicies(connection);
     }
     MigrationStore.markApplied(connection, migration.version());

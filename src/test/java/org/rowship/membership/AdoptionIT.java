@@ -68,22 +68,8 @@ class AdoptionIT {
               Sql.query(depot, "SELECT memo::text FROM memo ORDER BY id", row -> row.getString(1)))
           .as("the rows of a removed table are put back")
           .containsExactly("(1,first)", "(2,second)");
-      CommandResult dryRun =
-          runRowship("office", "adopt", "--dry-run", "--json", "--directory", directory.toString())
-              .assertSuccess();
-      assertThat(dryRun.parseJson().path("tables").toString())
-          .isEqualTo(
-              "[{\"table\":\"public.item\",\"equal\":3998,\"extra\":20000,\"differing\":2},{\"table\":\"public.rate\",\"equal\":0,\"extra\":1,\"differing\":0}]");
-      assertThat(queryLong(depot, "SELECT count(*) FROM rowship.approved_adoption")).isZero();
-
-      // A crash between logging a page and deleting it makes the agent publish the page again.
-      Sql.execute(
-          depot,
-          """
-          CREATE SEQUENCE attempt;
-          CREATE FUNCTION fail_once() RETURNS trigger LANGUAGE plpgsql AS
-            'BEGIN IF nextval(''public.attempt'') = 1 THEN RAISE ''injected failure''; END IF; RETURN NULL; END';
-          CREATE TRIGGER fail_once BEFORE DELETE ON rowship.adopted_row EXECUTE FUNCTION fail_once()""");
+      checkDryRun(depot);
+      injectPublishFailure(depot);
       assertThat(
               runRowship("office", "adopt", "--directory", directory.toString())
                   .assertSuccess()
@@ -120,6 +106,27 @@ class AdoptionIT {
                 "SELECT concat_ws(' ', losing_office, losing_row ->> 'name', winning_row ->> 'name') FROM rowship.conflict ORDER BY row_key"))
         .isEqualTo(List.of("depot-9 ours seed", "depot-9 seed"));
     cluster.execute("head", "UPDATE rate SET item_id = 1");
+  }
+
+  private void checkDryRun(Connection depot) throws Exception {
+    CommandResult dryRun =
+        runRowship("office", "adopt", "--dry-run", "--json", "--directory", directory.toString())
+            .assertSuccess();
+    assertThat(dryRun.parseJson().path("tables").toString())
+        .isEqualTo(
+            "[{\"table\":\"public.item\",\"equal\":3998,\"extra\":20000,\"differing\":2},{\"table\":\"public.rate\",\"equal\":0,\"extra\":1,\"differing\":0}]");
+    assertThat(queryLong(depot, "SELECT count(*) FROM rowship.approved_adoption")).isZero();
+  }
+
+  /** A crash between logging a page and deleting it makes the agent publish the page again. */
+  private static void injectPublishFailure(Connection depot) throws Exception {
+    Sql.execute(
+        depot,
+        """
+          CREATE SEQUENCE attempt;
+          CREATE FUNCTION fail_once() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN IF nextval(''public.attempt'') = 1 THEN RAISE ''injected failure''; END IF; RETURN NULL; END';
+          CREATE TRIGGER fail_once BEFORE DELETE ON rowship.adopted_row EXECUTE FUNCTION fail_once()""");
   }
 
   private void joinNetwork(String url) throws Exception {
