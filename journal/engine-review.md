@@ -1,6 +1,6 @@
 # Review of the engine
 
-A review of `core`, `capture`, `log`, `ship`, `apply`, `store`, `transfer` and the SQL, independent of their author,
+A review of `core`, `capture`, `log`, `ship`, `apply`, `store`, `transfer` and the SQL,
 with real-process tests, a simulation and a fuzzer (`docs/testing.md`). One fault could lose a change, after
 a restore. The others were in liveness, memory and the effect on applications.
 
@@ -28,8 +28,8 @@ the applier closes the cycle just before the application's check. A short `deadl
 application closes it. Together they leave a window of about a millisecond, plus scheduling delay, and only for an
 application that has already waited a second. `NOWAIT` would close it, but does not exist for inserts.
 
-The setting needs a grant for an agent that is no superuser. The fix and the agent's own role were merged within the
-same minutes, and for four minutes no cluster started: the linters ran after the rebase, and no real-process test did.
+The setting needs a grant for an agent that is no superuser. Without it no cluster starts, which only a real-process
+test shows.
 
 ### Gaps
 
@@ -63,3 +63,4 @@ A transaction that has written a replicated row and keeps running statements sti
   relayed, and blocks its lane. Only a faulty authenticated peer can send one.
 - A frame can hold many highly compressed segments, so its decoding time is bounded only by their number.
 - Resuming a virtual machine from a snapshot with its memory keeps the incarnation, so counters would be reused.
+  Neighbors detect that and halt the office (`rollback-detection.md`).

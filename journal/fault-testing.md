@@ -2,7 +2,7 @@
 
 ## Design
 
-The tool in `torture/` was written from the brief and the docs, without the engine's logic. Three choices shaped it:
+The tool in `torture/` was written from the promises and the docs, without the engine's logic. Three choices shaped it:
 
 - A connection is a stream that ends at its first failure, and each transaction advances the stream's row. The final
   rows then decide every unknown outcome, and a snapshot is a small vector instead of a table dump.

@@ -62,6 +62,8 @@ def run_remote(arguments: argparse.Namespace) -> int:
 
 
 def print_file(arguments: argparse.Namespace) -> int:
+    if arguments.file in ("network", "urls") and not arguments.hosts:
+        raise ValueError(f"print {arguments.file} needs --hosts, such as 'office-{{}}.example.com'")
     if arguments.file == "network":
         print(schema.format_network(arguments.offices, arguments.hosts), end="")
     elif arguments.file == "urls":
@@ -116,10 +118,10 @@ def build_parser() -> argparse.ArgumentParser:
     check.add_argument("faults", type=Path, help="lines of OFFICE KIND START END [BACKUP_TIME]")
     check.set_defaults(run=lambda arguments: check_record(arguments.record, arguments.faults))
 
-    printer = add_command("print", "Print a file for a network on separate hosts.", "network --offices 40")
+    printer = add_command("print", "Print a file for a network on separate hosts.", "schema")
     printer.add_argument("file", choices=("schema", "seed", "network", "urls"))
     printer.add_argument("--offices", type=int, default=40, help="number of offices")
-    printer.add_argument("--hosts", default="node{}", help="host names, where {} is an office's index from 0")
+    printer.add_argument("--hosts", help="host names for network and urls, where {} is an office's index from 0")
     printer.set_defaults(run=print_file)
     return parser
 

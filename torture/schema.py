@@ -53,7 +53,7 @@ def build_parents(office_count: int) -> dict[str, str | None]:
 
 
 def format_network(office_count: int, host_pattern: str | None = None) -> str:
-    """host_pattern, such as node{}, gives each office's host from its zero-based index."""
+    """host_pattern, such as office-{}.example.com, gives each office's host from its zero-based index."""
     lines = ["offices:"]
     for index, (office, parent) in enumerate(build_parents(office_count).items()):
         fields = [f"id: {index + 1}"]
