@@ -16,10 +16,12 @@ class SendWindowTest {
   private static final long SECOND = 1_000_000_000L;
 
   private final SendWindow window = new SendWindow();
-  private final Deque<Long> acknowledgementTimes = new ArrayDeque<>();
+  private final Deque<Acknowledgement> acknowledgements = new ArrayDeque<>();
   private long nowNanos;
   private long linkFreeAtNanos;
   private long handlingNanos;
+
+  private record Acknowledgement(long arrivalNanos, long handlingNanos) {}
 
   private record Result(double utilization, double meanQueueSeconds) {}
 
@@ -66,11 +68,15 @@ class SendWindowTest {
         window.recordSend(FRAME_BYTES, nowNanos);
         queueNanos += Math.max(0, linkFreeAtNanos - nowNanos);
         linkFreeAtNanos = Math.max(linkFreeAtNanos, nowNanos) + frameNanos;
-        acknowledgementTimes.add(linkFreeAtNanos + roundTripMillis * 1_000_000L + handlingNanos);
+        acknowledgements.add(
+            new Acknowledgement(
+                linkFreeAtNanos + roundTripMillis * 1_000_000L + handlingNanos, handlingNanos));
         frameCount++;
       }
-      nowNanos = Math.max(nowNanos, acknowledgementTimes.remove());
-      window.recordAcknowledgement(window.getAcknowledgedFrameCount() + 1, handlingNanos, nowNanos);
+      Acknowledgement acknowledgement = acknowledgements.remove();
+      nowNanos = Math.max(nowNanos, acknowledgement.arrivalNanos());
+      window.recordAcknowledgement(
+          window.getAcknowledgedFrameCount() + 1, acknowledgement.handlingNanos(), nowNanos);
     }
     return new Result(
         (double) frameCount * frameNanos / (seconds * SECOND), queueNanos / frameCount / SECOND);
