@@ -63,8 +63,45 @@ All are single runs on 32 cores that other test clusters shared. No increment wa
 | 40 | 2 | 40 | 2 | 217 | 551 | 175 / 255 ms |
 
 The goal of 2,000 handoffs/s was missed, and these runs cannot separate the product's limit from the machine's.
-Each handoff is three changes that all 40 offices apply, and a waiting call polled 13 to 21 times. Next: measure on an
-idle machine, replace the polling with a lock wait, and read only the keys that changed in each step.
+Each handoff is three changes that all 40 offices apply, and a waiting call polled 13 to 21 times.
 
 The simulation passed 20,000 random schedules, and it fails for each of six defects. It models the SQL guard, which
 only the real-process tests run.
+
+## Handoff rate
+
+CPU time by thread and backend on 7 offices showed the waiting calls as the largest cost: 15 polls for each call, and
+11.6 of 36 ms for each handoff. The JIT compiler took 5.4 ms, and the token steps with their queries 6.8 ms.
+
+**Kept: a caller waits for an advisory lock.** The agent locks each request that it has read, and unlocks it after the
+grant commits. The lock only wakes the caller, and the request's row still decides, so no safety rule depends on it. A
+call now polls about twice. The same change gave the request connection generic plans, since its `UPDATE` was planned
+in each step; the two were not measured apart. Alternating runs with the command in `docs/tokens.md`, on the shared
+machine, whose load fell during the last pair:
+
+| Version | Handoffs/s | Uncontended p50 | Uncontended p99 | Load average |
+|---|---|---|---|---|
+| Polling | 914, 948, 1,061 | 49, 48, 49 ms | 90, 143, 63 ms | 85, 74, 59 |
+| Lock wait | 1,286, 1,572, 1,819 | 42, 42, 40 ms | 56, 69, 64 ms | 67, 71, 40 |
+
+**Dropped: pacing.** Four clusters of 7 offices ran at once, each on 6 shared cores, with 16 `pgbench` clients at each
+office. These are single runs at a load average of 120, and they include the clients' connecting.
+
+| Version | Handoffs/s | CPU for each handoff | Of that, clients' backends |
+|---|---|---|---|
+| Polling | 151 | 39.9 ms | 18.8 ms |
+| Lock wait | 238 | 24.8 ms | 7.1 ms |
+| Lock wait, and a `Pacer` between token steps | 208 | 25.9 ms | 7.5 ms |
+| The same, with the longest pause of every `Pacer` at 40 ms instead of 8 | 183 | 23.3 ms | 7.6 ms |
+
+Pacing saved no clear CPU time and added latency, which a closed loop turns into a lower rate.
+
+**Not built: reading only changed keys.** A step read 9 keys at a depot and 26 at the head office, in 0.25 and 0.5 ms.
+So its cost is mostly fixed, and a cache of tokens would put safety at risk for little gain. Creating a request takes
+0.13 ms in a loop but 1.5 ms under load, so wake-ups and cold caches cost more than its SQL.
+
+**The benchmark understated the rate**, so the first table is not comparable with these. Most tokens still rested at
+the head office, where a call counts as half a handoff, and the clients connected inside the measured time. It now
+spreads the tokens first, and keeps its clients running from the warm-up on. With 8 clients at each of 7 offices and
+55 ms a call, the closed loop alone also limited it to about 1,000 calls/s. The hold time is no bound, since a turn
+ends with the write. The hottest of 100,000 keys gets 0.3% of the calls, and one turn serves all calls of an office.
