@@ -30,7 +30,7 @@ INSERT = f"""INSERT INTO shipment ({COLUMNS})
 SELECT n, random() * 500000, 'PF' || upper(left(md5(n::text), 12)), n % 40, random() * 39, 'booked', random() * 900,
   random() * 3000, 'dock ' || n % 97, timestamptz '2026-01-01 UTC' - random() * interval '90 days' FROM """
 UPDATE = "UPDATE shipment SET status = 'in_transit', note = 'scan ' || (random() * 1e6)::int, updated_at = now()"
-WIDE_NOTE = "(SELECT string_agg(md5(random()::text || id), ' ') FROM generate_series(1, 30))"
+WIDE_NOTE = "(SELECT string_agg(md5(random()::text || id + part), ' ') FROM generate_series(1, 30) part)"
 SERVER_SETTINGS = ["shared_buffers=2GB", "max_wal_size=8GB", "checkpoint_timeout=30min", "wal_buffers=64MB", "jit=off",
                    "wal_retrieve_retry_interval=200ms", "maintenance_work_mem=1GB"]
 # Each statement changes the five rows :ids. {offset} differs between runs.
