@@ -18,8 +18,7 @@ BEGIN
         HINT = 'Run "rowship status" to see the progress of the copy.';
     END IF;
     ${position_guard}
-    SELECT * INTO tombstone FROM rowship.tombstone t
-    WHERE t.table_id = ${table_id} AND t.key = ${new_key} AND t.placeholder_counter IS NULL;
+    tombstone := rowship.find_tombstone(${table_id}, ${new_key});
     ${token_insert_stamp}
     NEW._version := coalesce(tombstone.version, 0) + 1;
     NEW._token_holder := coalesce(tombstone.token_holder, 0);

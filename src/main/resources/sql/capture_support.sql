@@ -1,5 +1,17 @@
 -- The parts of capture that are the same for every table. Only the triggers call them.
 
+-- Returns the tombstone of a key, or a row of nulls. The table is often empty when the plan is cached,
+-- and each insert adds a placeholder, so a sequential scan would make a series of inserts quadratic.
+CREATE FUNCTION rowship.find_tombstone(row_table_id int, key_image bytea) RETURNS rowship.tombstone
+LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  tombstone rowship.tombstone;
+BEGIN
+  SELECT * INTO tombstone FROM rowship.tombstone t
+  WHERE t.table_id = row_table_id AND t.key = key_image AND t.placeholder_counter IS NULL;
+  RETURN tombstone;
+END $$;
+
 -- Writes the tombstone and the outbox row of a delete. The arguments describe the deleted row.
 CREATE FUNCTION rowship.capture_delete(
   deleted_table_id int, deleted_shape_id int, key_image bytea, relation regclass,
@@ -49,4 +61,4 @@ BEGIN
   END IF;
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.capture_delete, rowship.is_own_uncommitted_row, rowship.restamp_row FROM PUBLIC;
+REVOKE ALL ON FUNCTION rowship.find_tombstone, rowship.capture_delete, rowship.is_own_uncommitted_row, rowship.restamp_row FROM PUBLIC;
