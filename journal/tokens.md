@@ -76,8 +76,9 @@ CPU time by thread and backend on 7 offices showed the waiting calls as the larg
 **Kept: a caller waits for an advisory lock.** The agent locks each request that it has read, and unlocks it after the
 grant commits. The lock only wakes the caller, and the request's row still decides, so no safety rule depends on it. A
 call now polls about twice. The same change gave the request connection generic plans, since its `UPDATE` was planned
-in each step; the two were not measured apart. Alternating runs with the command in `docs/tokens.md`, on the shared
-machine, whose load fell during the last pair:
+in each step; the two were not measured apart. Alternating runs of `token bench --offices 7 --clients 32 --keys 20000
+--duration 6s --agent-java-option=-XX:TieredStopAtLevel=1` on the shared machine, whose load fell during the last pair.
+An earlier run with the lock wait gave 950 handoffs/s and a p99 of 108 ms at a load average of 77.
 
 | Version | Handoffs/s | Uncontended p50 | Uncontended p99 | Load average |
 |---|---|---|---|---|
@@ -105,3 +106,9 @@ the head office, where a call counts as half a handoff, and the clients connecte
 spreads the tokens first, and keeps its clients running from the warm-up on. With 8 clients at each of 7 offices and
 55 ms a call, the closed loop alone also limited it to about 1,000 calls/s. The hold time is no bound, since a turn
 ends with the write. The hottest of 100,000 keys gets 0.3% of the calls, and one turn serves all calls of an office.
+
+**40 offices on an idle machine.** `docs/tokens.md` has the runs. 1,721 handoffs/s on 32 busy cores is 18 ms of CPU
+time for each handoff, across all offices and clients. A run with the default JIT compilers met the script's timeout of
+115 s during its load; opening 1,280 connections one at a time took about 30 s of that. Ten keys for each call gave a
+p99 of 12.5 s. The likely cause, not confirmed, is that calls pin hot keys while they wait for others, and then stall.
+Next: offices on several machines, a long run with the default compilers, and that tail.
