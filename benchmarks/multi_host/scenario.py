@@ -5,7 +5,7 @@ The hosts are the head office, the hubs and then the depots. The last depot is t
   network  prints the network file;  schema and seed  print SQL
   backlog  writes both sides' backlogs, while you keep the last depot cut off
   record   runs live traffic and records delays, while you heal the link or inject a fault
-  report   summarizes a record, given the Unix time of that event
+  report   summarizes a record, given the Unix time of that event;  plot  draws it, with matplotlib
 """
 import argparse
 import bisect
@@ -31,7 +31,7 @@ def get_url(host: str) -> str:
     return f"postgresql://postgres@{host}:5432/postgres"
 
 
-def connect(host: str):
+def connect(host: str) -> psycopg2.extensions.cursor:
     connection = psycopg2.connect(get_url(host))
     connection.autocommit = True
     return connection.cursor()
@@ -128,13 +128,33 @@ def summarize_delays(delays: list[tuple[float, float]], start_time: float, end_t
             for name, share in [("p50_ms", 0.5), ("p99_ms", 0.99), ("max_ms", 1)] if values}
 
 
-def report(arguments: argparse.Namespace) -> None:
+def read_record(arguments: argparse.Namespace) -> tuple[dict, list[tuple[float, float]], list[float]]:
+    """Returns the record, each probe's commit time and delay, and each office's catch-up seconds."""
     data, event_time = json.loads(arguments.file.read_text()), arguments.event_time
     values, times = zip(*data["observations"], (float("inf"), float("inf")))
     delays = [(commit_time, times[bisect.bisect_left(values, value)] - commit_time) for value, commit_time in data["commits"]]
     seconds = [next((at for at, oldest in samples if oldest >= event_time), float("inf")) - event_time for samples in data["markers"]]
+    return data, delays, seconds
+
+
+def plot(arguments: argparse.Namespace) -> None:
+    from matplotlib import pyplot
+
+    _, delays, seconds = read_record(arguments)
+    figure, (top, bottom) = pyplot.subplots(2, sharex=True, figsize=(8, 4.5), layout="constrained")
+    top.step([-20, *sorted(seconds)], range(len(seconds) + 1), where="post")
+    top.set_ylabel("Offices caught up")
+    bottom.plot([commit_time - arguments.event_time for commit_time, _ in delays], [1000 * delay for _, delay in delays], linewidth=0.6)
+    bottom.set(xlabel="Seconds after the link heals", ylabel="Live delay, ms", ylim=(0, None))
+    figure.savefig(arguments.file.with_suffix(".png"))
+
+
+def report(arguments: argparse.Namespace) -> None:
+    data, delays, seconds = read_record(arguments)
+    event_time = arguments.event_time
     end_time = event_time + max(seconds)
-    print(json.dumps({"catch_up_s": round(max(seconds), 1), "returning_depot_s": round(seconds[-1], 1), "head_s": round(seconds[0], 1),
+    print(json.dumps({"catch_up_s": round(max(seconds), 1), "median_office_s": round(sorted(seconds)[len(seconds) // 2], 1),
+                      "returning_depot_s": round(seconds[-1], 1), "head_s": round(seconds[0], 1),
                       "edits_per_s": round(data["rate"]), "before": summarize_delays(delays, delays[0][0] + 3, event_time),
                       "during": summarize_delays(delays, event_time, end_time), "after": summarize_delays(delays, end_time + 2, float("inf")),
                       "max_ms_by_second": [summarize_delays(delays, event_time + second, event_time + second + 1).get("max_ms")
@@ -143,7 +163,7 @@ def report(arguments: argparse.Namespace) -> None:
 
 def main() -> None:
     actions = {
-        "network": print_network, "backlog": write_backlogs, "record": record, "report": report,
+        "network": print_network, "backlog": write_backlogs, "record": record, "report": report, "plot": plot,
         "schema": lambda _: print(SCHEMA, "CREATE TABLE marker (office_index int PRIMARY KEY, written_at float8 NOT NULL);"),
         "seed": lambda arguments: print(f"DROP INDEX shipment_customer_id_idx; {INSERT} generate_series(0, {arguments.rows}) n;",
                                         "CREATE INDEX ON shipment (customer_id); VACUUM ANALYZE shipment;",
