@@ -8,6 +8,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.rowship.catalog.Table;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowEdit;
 import org.rowship.core.change.RowKey;
@@ -39,6 +42,15 @@ final class ChangeApplier {
             requireNonNull(editsByKey.get(key))
                 .getChanges()
                 .forEach(change -> heads.applyChange(change, isKnown)));
+  }
+
+  /** Returns the tables whose changes need {@link #applyInOrder}. */
+  static Set<Integer> findOrderedTableIds(ApplyTransaction transaction) {
+    return transaction.getCatalog().getTables().stream()
+        .filter(
+            table -> table.observesEachChange() || transaction.getChecks().isOrdered(table.id()))
+        .map(Table::id)
+        .collect(Collectors.toSet());
   }
 
   /**

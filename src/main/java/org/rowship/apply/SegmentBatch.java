@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowEdit;
 import org.rowship.core.change.RowKey;
@@ -118,22 +119,24 @@ final class SegmentBatch implements ApplyJob {
     keys.complete(edits.keySet());
     List<SegmentBatch> blockers = new ArrayList<>();
     Map<RowKey, RowEdit> dependent = findDependentEdits(edits, blockers);
-    if (transaction.getChecks().isOrdered()
-        || (transaction.getCatalog().observesEachChange()
-            && containsObserved(transaction, changes))) {
-      awaitPredecessors(blockers);
-      ChangeApplier.applyInOrder(transaction, changes);
-      return;
-    }
-    ChangeApplier.applyEdits(
-        transaction,
-        dependent.isEmpty()
-            ? edits.values()
-            : edits.values().stream()
-                .filter(edit -> !dependent.containsKey(edit.getKey()))
-                .toList());
+    Set<Integer> orderedTableIds = ChangeApplier.findOrderedTableIds(transaction);
+    Map<Boolean, List<RowEdit>> unordered =
+        edits.values().stream()
+            .filter(edit -> !orderedTableIds.contains(edit.getKey().tableId()))
+            .collect(Collectors.partitioningBy(edit -> dependent.containsKey(edit.getKey())));
+    ChangeApplier.applyEdits(transaction, requireNonNull(unordered.get(false)));
     awaitPredecessors(blockers);
-    ChangeApplier.applyEdits(transaction, dependent.values());
+    ChangeApplier.applyEdits(transaction, requireNonNull(unordered.get(true)));
+    // Observed changes go last, so that they do not split the others into many small groups.
+    List<Change> ordered = new ArrayList<>();
+    List<Change> observed = new ArrayList<>();
+    for (Change change : changes) {
+      if (orderedTableIds.contains(change.key().tableId())) {
+        (ChangeApplier.isObserved(transaction, change) ? observed : ordered).add(change);
+      }
+    }
+    ordered.addAll(observed);
+    ChangeApplier.applyInOrder(transaction, ordered);
   }
 
   /** Returns the edits whose keys a predecessor has, and adds the batches to wait for. */
@@ -171,16 +174,6 @@ final class SegmentBatch implements ApplyJob {
 
   private boolean sharesLane(SegmentBatch other) {
     return laneEnds.keySet().stream().anyMatch(other.laneEnds::containsKey);
-  }
-
-  private static boolean containsObserved(ApplyTransaction transaction, List<Change> changes)
-      throws SQLException {
-    for (Change change : changes) {
-      if (ChangeApplier.isObserved(transaction, change)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private List<Change> readChanges() throws SQLException {

@@ -68,9 +68,11 @@ public final class TransactionChecks {
     isOrdered = !Collections.disjoint(lanes, constraints.getCollidingLanes());
   }
 
-  /** Returns whether the lane's last batch met a collision, so that this one must be in order. */
-  public boolean isOrdered() {
-    return isOrdered;
+  /**
+   * Returns whether the table's changes must be in order, as the lane's last batch met a collision.
+   */
+  public boolean isOrdered(int tableId) {
+    return isOrdered && constraints.isConstrained(tableId);
   }
 
   /** Returns whether each winner must pass {@link #evictCollisions} before it is written. */

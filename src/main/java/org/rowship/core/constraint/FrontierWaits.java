@@ -18,6 +18,12 @@ public final class FrontierWaits {
   /** The awaited changes may have been destroyed with the only offices that had them. */
   static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
 
+  /** A frontier that is further ahead than this many counters belongs to a backlog. */
+  static final long BACKLOG_COUNT = 500;
+
+  /** How long after its last collision a lane still counts as part of an interleaved backlog. */
+  static final Duration INTERLEAVED_LIFETIME = Duration.ofSeconds(10);
+
   /** What the lane does about its collision. */
   public enum Decision {
     WAIT,
@@ -26,14 +32,15 @@ public final class FrontierWaits {
     EVICT
   }
 
-  private record Wait(Frontier frontier, long missingCount, long progressNanos) {}
+  private record Wait(Frontier frontier, long missingCount, long startNanos, long progressNanos) {}
 
   private final Map<Integer, Wait> waitsByLane = new HashMap<>();
+  private final Map<Integer, Long> interleavedAtNanosByLane = new HashMap<>();
 
   /** Returns the decision for a batch of {@code lane} alone. */
   public Decision decide(int lane, Frontier frontier, Knowledge applied, long nowNanos) {
-    long missingCount =
-        frontier.getMissingCounts(applied).values().stream().mapToLong(Long::longValue).sum();
+    Map<Integer, Long> missingCounts = frontier.getMissingCounts(applied);
+    long missingCount = missingCounts.values().stream().mapToLong(Long::longValue).sum();
     if (missingCount == 0) {
       return Decision.EVICT;
     }
@@ -42,7 +49,16 @@ public final class FrontierWaits {
         previous != null && previous.missingCount() == missingCount
             ? previous.progressNanos()
             : nowNanos;
-    waitsByLane.put(lane, new Wait(frontier, missingCount, progressNanos));
+    long startNanos = previous == null ? nowNanos : previous.startNanos();
+    waitsByLane.put(lane, new Wait(frontier, missingCount, startNanos, progressNanos));
+    // Backlogs that depend on each other would meet a new cycle at almost every collision.
+    if (missingCount > BACKLOG_COUNT
+        && (missingCounts.keySet().stream().anyMatch(awaited -> isInterleaved(awaited, nowNanos))
+            || (nowNanos - startNanos >= CYCLE_TIMEOUT.toNanos()
+                && findAwaitedLanes(lane, applied).contains(lane)))) {
+      interleavedAtNanosByLane.put(lane, nowNanos);
+      return Decision.EVICT_UNREPORTED;
+    }
     if (nowNanos - progressNanos >= STALL_TIMEOUT.toNanos()) {
       return Decision.EVICT;
     }
@@ -55,21 +71,33 @@ public final class FrontierWaits {
     waitsByLane.remove(lane);
   }
 
+  private boolean isInterleaved(int lane, long nowNanos) {
+    Long interleavedAtNanos = interleavedAtNanosByLane.get(lane);
+    return interleavedAtNanos != null
+        && nowNanos - interleavedAtNanos < INTERLEAVED_LIFETIME.toNanos();
+  }
+
   /** Returns whether {@code lane} waits for itself, and for no lane that can still progress. */
   private boolean isInCycle(int lane, Knowledge applied) {
+    Set<Integer> awaited = findAwaitedLanes(lane, applied);
+    return awaited.contains(lane)
+        && awaited.stream().noneMatch(other -> getMissingLanes(other, applied).isEmpty());
+  }
+
+  /** Returns the lanes for which {@code lane} waits, directly or through others. */
+  private Set<Integer> findAwaitedLanes(int lane, Knowledge applied) {
     Set<Integer> awaited = new HashSet<>();
     Deque<Integer> unvisited = new ArrayDeque<>(Set.of(lane));
     while (!unvisited.isEmpty()) {
-      Wait wait = waitsByLane.get(unvisited.remove());
-      if (wait == null || wait.frontier().isCoveredBy(applied)) {
-        return false;
-      }
-      for (int next : wait.frontier().getMissingCounts(applied).keySet()) {
-        if (awaited.add(next)) {
-          unvisited.add(next);
-        }
-      }
+      getMissingLanes(unvisited.remove(), applied).stream()
+          .filter(awaited::add)
+          .forEach(unvisited::add);
     }
-    return awaited.contains(lane);
+    return awaited;
+  }
+
+  private Set<Integer> getMissingLanes(int lane, Knowledge applied) {
+    Wait wait = waitsByLane.get(lane);
+    return wait == null ? Set.of() : wait.frontier().getMissingCounts(applied).keySet();
   }
 }

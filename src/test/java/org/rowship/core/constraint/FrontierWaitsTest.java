@@ -2,6 +2,7 @@ package org.rowship.core.constraint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.constraint.FrontierWaits.Decision;
@@ -47,6 +48,26 @@ class FrontierWaitsTest {
     assertThat(waits.decide(1, frontier, Knowledge.EMPTY, STALL_NANOS - 1))
         .isEqualTo(Decision.WAIT);
     assertThat(waits.decide(1, frontier, Knowledge.EMPTY, STALL_NANOS)).isEqualTo(Decision.EVICT);
+  }
+
+  @Test
+  void stopsWaitingWhileBacklogsDependOnEachOther() {
+    long[] backlog = LongStream.rangeClosed(1, 2 * FrontierWaits.BACKLOG_COUNT).toArray();
+    Frontier alsoAwaitsARunningLane = createFrontier(2, backlog).union(createFrontier(4, 1));
+    assertThat(waits.decide(1, alsoAwaitsARunningLane, Knowledge.EMPTY, 0))
+        .isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(2, createFrontier(1, backlog), Knowledge.EMPTY, 0))
+        .isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(1, alsoAwaitsARunningLane, createKnowledge(2, 1), CYCLE_NANOS))
+        .isEqualTo(Decision.EVICT_UNREPORTED);
+    waits.recordCommit(1);
+    assertThat(waits.decide(3, createFrontier(1, backlog), Knowledge.EMPTY, CYCLE_NANOS))
+        .isEqualTo(Decision.EVICT_UNREPORTED);
+    assertThat(waits.decide(5, createFrontier(1, 1), Knowledge.EMPTY, CYCLE_NANOS))
+        .isEqualTo(Decision.WAIT);
+    long laterNanos = CYCLE_NANOS + FrontierWaits.INTERLEAVED_LIFETIME.toNanos();
+    assertThat(waits.decide(6, createFrontier(1, backlog), Knowledge.EMPTY, laterNanos))
+        .isEqualTo(Decision.WAIT);
   }
 
   @Test
