@@ -60,4 +60,20 @@ correlated losses, seed 6 (`--faults restore,wipe --fault-gap 6`) found it. In b
 driver finished about 4 minutes after the workload, so most of those faults met no traffic.
 
 In seed 8 the clients used 21.6 s of CPU time in 20 s, for 3,000 edits/s, the backlog and 188 token requests a second.
-No run has used separate hosts, power loss, clock skew or more than 13 offices.
+## On 40 hosts
+
+Three runs used the same workload and fault schedule, which `docs/fault-testing.md` lists.
+
+1. **The first broke the 2-minute promise.** Nine offices were still up to 3 million rows behind after 2 minutes, and
+   `hub-6` applied about 2,000 rows/s. Its 39 lanes each had a backlog with unique collisions, and each collision waited
+   for the other lanes' frontiers. Concatenated segments make those waits cyclic, the cycle rule needed every awaited lane
+   to be stalled for a second, and each retry repeated a whole segment. With 13 offices this had never shown.
+   Now a cycle among backlogs switches them to evicting without a report, and only constrained and observed tables are
+   applied in order. The two changes were not measured apart. With both, the stuck offices drained in about 20 s.
+   The price is that a row can be absent for a while when it collides only because one backlog overtook another.
+2. The second was up to date within seconds of the last edit, but a host was lost before its final rows were read, so
+   it could not be checked.
+3. The third, on the final code, had no violation.
+
+A first version of the fix also moved observed changes to the end of a streamed transaction. `ApplyIT` depends on their
+order there and hung, so streams keep it.

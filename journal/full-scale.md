@@ -41,7 +41,7 @@ take a fifth of the agent's time.
 
 | Change | Before | After |
 |---|---|---|
-| Six children share one build of the same state | 130 s for six builds on 4 cores | under 90 s, with sending |
+| Six children share one build of the same state | 130 s for six builds on 4 cores | one build; not timed |
 | A first copy inserts without `ON CONFLICT` and tombstone probes | 218 s for 12 million rows (one hub) | 140 to 195 s (eight offices) |
 | A single head overwrites a known row without reading it | not measured | 23 s for a million rows |
 
