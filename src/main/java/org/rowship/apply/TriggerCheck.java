@@ -1,38 +1,73 @@
 package org.rowship.apply;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.store.RowStore;
+import org.rowship.store.TombstoneStore;
 
-/** A BEFORE trigger that fires for applied changes can store other values than the origin has. */
+/** A BEFORE trigger that fires for applied changes can store another row than the origin has. */
 public final class TriggerCheck {
   private TriggerCheck() {}
 
-  /** Fails if a table holds one of {@code changes} with other values. */
+  /** Fails if a table holds one of the applied {@code changes} with other values or another key. */
   public static void checkUnmodified(ApplyTransaction transaction, List<Change> changes)
       throws SQLException {
     for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(changes).entrySet()) {
-      Map<ChangeId, Change> changesById = new HashMap<>();
-      group.getValue().forEach(change -> changesById.put(change.id(), change));
-      for (Change stored :
-          new RowStore(transaction.getConnection(), group.getKey())
-              .readRows(group.getValue(), false)) {
-        Change change = changesById.get(stored.id());
-        if (change != null
-            && change.key().equals(stored.key())
-            && !Arrays.equals(stored.values(), change.values())) {
-          throw new SQLException(
-              "an ENABLE ALWAYS or ENABLE REPLICA trigger modified a row of "
-                  + group.getKey().tableName()
-                  + " while it was applied; make it an ordinary trigger");
+      Shape shape = group.getKey();
+      List<Change> rows =
+          new RowStore(transaction.getConnection(), shape).readRows(group.getValue(), false);
+      checkRows(shape, group.getValue(), rows);
+      // Whichever change wins, its key has a row or a tombstone, unless a trigger moved the row.
+      List<Change> absent = FastPath.excludeKeys(group.getValue(), rows);
+      List<Change> moved =
+          FastPath.excludeKeys(
+              absent,
+              new TombstoneStore(transaction.getConnection(), shape).readTombstones(absent));
+      if (!moved.isEmpty()) {
+        throw createKeyException(shape, moved.get(0).key());
+      }
+    }
+  }
+
+  private static void checkRows(Shape shape, List<Change> changes, List<Change> rows)
+      throws SQLException {
+    ListMultimap<RowKey, Change> changesByKey = ArrayListMultimap.create();
+    Set<ChangeId> ids = new HashSet<>();
+    for (Change change : changes) {
+      changesByKey.put(change.key(), change);
+      ids.add(change.id());
+    }
+    for (Change stored : rows) {
+      if (ids.contains(stored.id())) {
+        Change change =
+            changesByKey.get(stored.key()).stream()
+                .filter(candidate -> candidate.id().equals(stored.id()))
+                .findFirst()
+                .orElseThrow(() -> createKeyException(shape, stored.key()));
+        if (!Arrays.equals(stored.values(), change.values())) {
+          throw createException("a row", shape);
         }
       }
     }
+  }
+
+  private static SQLException createKeyException(Shape shape, RowKey key) {
+    return createException("the primary key of row " + key, shape);
+  }
+
+  private static SQLException createException(String subject, Shape shape) {
+    return new SQLException(
+        "an ENABLE ALWAYS or ENABLE REPLICA trigger modified %s of %s while it was applied; make it an ordinary trigger"
+            .formatted(subject, shape.tableName()));
   }
 }

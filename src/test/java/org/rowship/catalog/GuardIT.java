@@ -269,6 +269,28 @@ final class GuardIT {
     cluster.waitUntilConverged();
   }
 
+  @ParameterizedTest
+  @CsvSource({"INSERT, 7001", "UPDATE, 7002"})
+  void holdsBackAChangeWhoseKeyAReplicaTriggerModifies(String event, int id) throws SQLException {
+    cluster.execute(
+        "head",
+        """
+        CREATE OR REPLACE FUNCTION negate_id() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := -NEW.id; RETURN NEW; END';
+        CREATE TRIGGER negate_id BEFORE %s ON item FOR EACH ROW EXECUTE FUNCTION negate_id();
+        ALTER TABLE item ENABLE REPLICA TRIGGER negate_id
+        """
+            .formatted(event));
+    cluster.execute("depot", "INSERT INTO item (id, name) VALUES (" + id + ", 'inserted')");
+    cluster.execute("depot", "UPDATE item SET name = 'updated' WHERE id = " + id);
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.readAgentLog("head"))
+                .containsPattern("trigger modified the primary key.*" + "%016x".formatted(id)));
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM item WHERE id = ?", -id)).isZero();
+    cluster.execute("head", "DROP TRIGGER negate_id ON item");
+    cluster.waitUntilConverged();
+  }
+
   @Test
   void restoresADumpWithTheGuardIntact() throws Exception {
     Database copy = createDatabase("");
