@@ -17,7 +17,7 @@ The tool in `torture/` was written from the promises and the docs, without the e
 | Finding | Found by | Fix | Test |
 |---|---|---|---|
 | Two writers on a protected row. A hub and its depot were both restored behind a cut. The depot "caught up" with the equally old hub and resumed a token that the head office was using | Reading the suspension rule against the fault model, then a test | An office states that it is caught up only when it has merged its other neighbors, or has resumed its own tokens. A peer waits for that statement | `AdjacentRestoresIT`, which fails without the fix |
-| A base that was destroyed with two disks stayed missing, and hid every later conflict of its row for good | Reading | A loser is reported unless a missing base has a higher version, as only then can it be an ancestor | `RowHeadsTest` |
+| A base that was destroyed with two disks stayed missing, and hid every later conflict of its row for good | Reading | A loser is reported unless a missing base has a higher version, as only then can it be an ancestor. [Destroyed changes](destroyed-changes.md) has the rest of the fix | `RowHeadsTest` |
 | A unique collision rewrote all tables of its batch at each level of the bisection: 7,470 failed statements for 109 open collisions at 5 offices | Seed 0 | Bisecting only the constrained tables gave 940 for 34, at twice the machine load. It was dropped for commit b94bb66, which evicts in sets | `ConstraintIT` |
 
 The first fix costs availability. If a hub and a depot both restart while another neighbor of the hub is offline, the
@@ -26,8 +26,6 @@ for the path to the head office was rejected: a release or an edit may survive o
 
 ## Open
 
-- The second fix is partial. A concurrent loser with a lower version than a destroyed base is stored, but not shown.
-  Showing it needs proof that no office has the base.
 - By reading: a collision whose frontier names destroyed changes blocks its lane for 5 minutes
   (`FrontierWaits.STALL_TIMEOUT`), which is beyond the 2-minute promise. It also needs two lost disks. The timeout is now one minute.
 - At 2,700 edits/s on 5 offices without faults, the lag grew to 15 s within 20 s, and 77% of the token requests timed

@@ -84,6 +84,8 @@ CREATE TABLE rowship.missing_base (
   version bigint NOT NULL,
   table_id int NOT NULL,
   key bytea NOT NULL,
+  -- Tells the bases that were missing before a probe from later ones.
+  sequence_number bigint GENERATED ALWAYS AS IDENTITY,
   PRIMARY KEY (table_id, key, origin, counter)
 );
 
@@ -117,6 +119,7 @@ CREATE TABLE rowship.conflict_entry (
 -- With table_id, a lookup by ID needs no second index, even before the table has statistics.
 CREATE INDEX ON rowship.conflict_entry (conflict_id, table_id) INCLUDE (is_head, is_reported);
 CREATE INDEX ON rowship.conflict_entry (table_id, key) WHERE is_head;
+CREATE INDEX ON rowship.conflict_entry (detected_at) WHERE NOT is_reported;
 
 -- The segment log. position re-stamps each segment, and source is the office that it came from.
 CREATE TABLE rowship.segment (

@@ -10,6 +10,7 @@ import org.rowship.console.ConsoleSite;
 import org.rowship.console.LinkEndpoint;
 import org.rowship.console.OverviewEndpoint;
 import org.rowship.console.TokenEndpoints;
+import org.rowship.convergence.LossDetector;
 import org.rowship.convergence.ProbeService;
 import org.rowship.status.MonitoringEndpoints;
 import org.rowship.status.StatusService;
@@ -51,7 +52,12 @@ final class Operations implements AutoCloseable {
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
     tasks.register(monitoring.attachSession(status, replication));
-    tasks.register(new ProbeService(replication, session.getRpc(), tasks).registerEndpoint(admin));
+    LossDetector lossDetector = new LossDetector(replication);
+    ProbeService probes =
+        new ProbeService(replication, session.getRpc(), lossDetector::requestCheck, tasks);
+    tasks.start(
+        "loss-detector", () -> lossDetector.run(session.getDatabase().connect(tasks), probes));
+    tasks.register(probes.registerEndpoint(admin));
     admin.setUnavailableCause(null);
     tasks.<AutoCloseable>register(() -> admin.setUnavailableCause(CONNECTING));
   }

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.rowship.admin.AdminException;
 import org.rowship.admin.AdminServer;
 import org.rowship.agent.Replication;
@@ -24,9 +26,16 @@ public final class ProbeService {
 
   private final Replication replication;
   private final Rpc rpc;
+  private final Supplier<CompletableFuture<Boolean>> lossChecks;
   private volatile boolean closed;
 
-  public ProbeService(Replication replication, Rpc rpc, TaskGroup tasks) {
+  /** {@code lossChecks} is {@link LossDetector#requestCheck}. */
+  public ProbeService(
+      Replication replication,
+      Rpc rpc,
+      Supplier<CompletableFuture<Boolean>> lossChecks,
+      TaskGroup tasks) {
+    this.lossChecks = lossChecks;
     this.replication = replication;
     this.rpc = rpc;
     tasks.<AutoCloseable>register(() -> closed = true);
@@ -38,7 +47,7 @@ public final class ProbeService {
     return admin.register(Probe.ENDPOINT, this::runProbe);
   }
 
-  private Probe.Result runProbe(Probe probe) throws InterruptedException, AdminException {
+  Probe.Result runProbe(Probe probe) throws InterruptedException, AdminException {
     Visit visit = new Visit(probe);
     // Both steps run in each iteration, so that the neighbors work while this office does.
     while (true) {
@@ -63,6 +72,7 @@ public final class ProbeService {
     private final Knowledge.Builder sealed = new Knowledge.Builder();
     private final Set<Integer> activeIds = new HashSet<>();
     private final Set<Integer> doneIds = new HashSet<>();
+    private @Nullable CompletableFuture<Boolean> lossCheck;
 
     private record Call(long startNanos, CompletableFuture<Probe.Result> result) {}
 
@@ -89,11 +99,20 @@ public final class ProbeService {
         // All of it: this office may hold the only copy of a retired or restored office's changes.
         sealed.add(replication.getLoggedKnowledge());
       } else if (!replication.getCheckedKnowledge().containsAll(target)
-          || !replication.getUnmergedNeighborIds().isEmpty()) {
+          || !replication.getUnmergedNeighborIds().isEmpty()
+          || !pollLossCheck()) {
         return false;
       }
       doneIds.add(replication.getOfficeId());
       return true;
+    }
+
+    /** Converged offices show the same conflicts, also those that wait for destroyed changes. */
+    private boolean pollLossCheck() {
+      if (lossCheck == null) {
+        lossCheck = lossChecks.get();
+      }
+      return lossCheck.getNow(false);
     }
 
     boolean pollNeighbors() {

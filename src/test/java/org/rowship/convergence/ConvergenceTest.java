@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,7 +49,8 @@ class ConvergenceTest {
       offices.put(office.id(), replication);
       Rpc rpc = new Rpc(network.createRouter(office.id()), tasks);
       StatusService status = new StatusService(replication, rpc, () -> true);
-      ProbeService probes = new ProbeService(replication, rpc, tasks);
+      ProbeService probes =
+          new ProbeService(replication, rpc, () -> CompletableFuture.completedFuture(true), tasks);
       if (office.id() == 4) {
         probes.registerEndpoint(admin);
         admin.register(StatusService.GET, status::getStatus);

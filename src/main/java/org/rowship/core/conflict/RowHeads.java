@@ -101,7 +101,7 @@ public final class RowHeads {
 
   /**
    * Returns whether {@code loser} is a conflict. A missing base with a higher version could still
-   * link it to another head. Others do not count, because a base that was destroyed never arrives.
+   * link it to another head. If that base was destroyed, the agent reports the loser later.
    */
   public boolean isConflict(Change loser) {
     return missingBases.values().stream().allMatch(version -> version <= loser.stamp().version());

@@ -1,0 +1,81 @@
+package org.rowship.conflict;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.rowship.database.BinaryArray;
+import org.rowship.database.Sql;
+import org.rowship.database.WireType;
+
+/**
+ * The missing bases and the frontiers that kept entries of the conflict log unreported at one
+ * moment. Each of them names changes that were committed before that moment.
+ */
+public final class UnreportedConflicts {
+  /**
+   * Counter 1 is the change ID of the rows that existed at {@code rowship init}. Such a row is an
+   * ancestor of every edit of its key, so it is never a conflict.
+   */
+  private static final String IS_UNREPORTED_LOSER =
+      "e.is_head AND NOT e.is_reported AND e.counter <> 1";
+
+  private static final String EXISTS =
+      """
+      SELECT EXISTS (SELECT FROM rowship.conflict_entry e WHERE %1$s AND e.detected_at <= %2$s)
+        OR EXISTS (SELECT FROM rowship.violation WHERE is_head AND NOT is_reported AND detected_at <= %2$s)
+      """
+          .formatted(IS_UNREPORTED_LOSER, "now() - ? * interval '1 ms'");
+
+  private static final String REPORT_LOSERS =
+      """
+      UPDATE rowship.conflict_entry SET is_reported = true WHERE ctid = ANY (ARRAY(
+        SELECT ctid FROM rowship.conflict_entry e WHERE %s AND NOT EXISTS (
+          SELECT FROM rowship.missing_base m
+          WHERE m.table_id = e.table_id AND m.key = e.key AND m.version > e.version AND m.sequence_number > ?)
+        FOR UPDATE SKIP LOCKED))
+      """
+          .formatted(IS_UNREPORTED_LOSER);
+
+  private static final String REPORT_VIOLATIONS =
+      """
+      UPDATE rowship.violation SET is_reported = true WHERE ctid = ANY (ARRAY(
+        SELECT ctid FROM rowship.violation WHERE is_head AND NOT is_reported AND frontier = ANY (?)
+        FOR UPDATE SKIP LOCKED))
+      """;
+
+  private final Connection connection;
+  private final long lastSequenceNumber;
+  private final List<byte[]> frontiers;
+
+  /** Reads the present moment. {@code connection} is in autocommit mode. */
+  public UnreportedConflicts(Connection connection) throws SQLException {
+    this.connection = connection;
+    lastSequenceNumber =
+        Sql.queryOne(
+            connection,
+            "SELECT max(sequence_number) FROM rowship.missing_base",
+            row -> row.getLong(1));
+    frontiers =
+        Sql.query(
+            connection,
+            "SELECT DISTINCT frontier FROM rowship.violation WHERE is_head AND NOT is_reported",
+            row -> row.getBytes(1));
+  }
+
+  /** Returns whether an unreported entry was logged at least {@code minAge} ago. */
+  public static boolean hasEntries(Connection connection, Duration minAge) throws SQLException {
+    return Sql.queryBoolean(connection, EXISTS, minAge.toMillis(), minAge.toMillis());
+  }
+
+  /**
+   * Reports the entries that wait only for these bases and frontiers, and returns their number. The
+   * office must have applied and checked every surviving change from before the moment.
+   */
+  public int reportEntries() throws SQLException {
+    BinaryArray frontierArray = new BinaryArray(WireType.BYTEA, frontiers.size());
+    frontiers.forEach(frontierArray::addBytes);
+    return Sql.update(connection, REPORT_LOSERS, lastSequenceNumber)
+        + Sql.update(connection, REPORT_VIOLATIONS, frontierArray);
+  }
+}
