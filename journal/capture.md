@@ -7,7 +7,7 @@ That must survive a restored dump or base backup, neither of which contains a re
 
 - Triggers stamp the row and append it to an **outbox**, which is in every backup.
 - The sealer reads the outbox by **logical decoding**, which gives the exact commit order. Without a slot it reads the
-  tables, ordered by each transaction's last write.
+  tables, ordered by commit timestamp (`outbox-recovery.md`).
 - Three outbox tables are **truncated in rotation**, because an old snapshot would stop a vacuum.
 - A **marker** row closes counter gaps: once it is decoded, each transaction that ended before it is sealed or dead.
 

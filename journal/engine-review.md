@@ -54,9 +54,8 @@ A transaction that has written a replicated row and keeps running statements sti
 
 ## Known and not fixed
 
-- Without its slot, an office orders its unsealed transactions by their last write, not by their commit.
-- A dump is recognized by its `application_name`. One that overrides the name and waits more than 5 s between its snapshot
-  and its lock on the outbox can still miss an outbox row.
+- After a restored dump, an office orders its unsealed transactions by their last write, not by their commit. A dump from
+  a standby, or from a snapshot that another session exported, can miss an outbox row (`outbox-recovery.md`).
 - The gaps of an ended incarnation are never closed, so each restart leaves an entry in knowledge.
 - A state merge excludes all other apply, so live changes wait for it.
 - The blocks of a parcel are validated when they are applied, not when they arrive. A corrupt one is acknowledged and

@@ -30,6 +30,7 @@ if [[ ! -e $directory/postgres ]]; then
 listen_addresses = '*'
 unix_socket_directories = ''
 wal_level = logical
+track_commit_timestamp = on
 shared_buffers = $(($(awk '/MemTotal/ { print $2 }' /proc/meminfo) / 4))kB
 max_wal_size = ${MAX_WAL_SIZE:-8GB}
 min_wal_size = ${MAX_WAL_SIZE:-8GB}

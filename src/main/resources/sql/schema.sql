@@ -51,7 +51,9 @@ CREATE TABLE rowship.outbox_0 (
   shape_id int NOT NULL,
   key bytea NOT NULL,
   row_values bytea,
-  transaction_id xid8 NOT NULL DEFAULT pg_current_xact_id()
+  transaction_id xid8 NOT NULL DEFAULT pg_current_xact_id(),
+  -- Orders the writes of one origin. Unlike the counter, it is read after the write's lock waits.
+  write_lsn pg_lsn NOT NULL DEFAULT pg_current_wal_insert_lsn()
 ) WITH (autovacuum_enabled = false);
 ALTER TABLE rowship.outbox_0 ALTER row_values SET STORAGE EXTERNAL;
 CREATE TABLE rowship.outbox_1 (LIKE rowship.outbox_0 INCLUDING ALL) WITH (autovacuum_enabled = false);

@@ -2,6 +2,7 @@ package org.rowship.capture;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.database.Sql;
@@ -14,7 +15,7 @@ import org.rowship.log.SegmentLog;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 public final class CaptureMaintenance {
-  private static final int OUTBOX_COUNT = 3;
+  static final int OUTBOX_COUNT = 3;
   private static final long ROTATION_BYTES = 1 << 20;
   private static final long MAX_RETAINED_WAL_BYTES = 8 << 20;
 
@@ -67,12 +68,28 @@ public final class CaptureMaintenance {
         "rowship.outbox_" + index);
   }
 
+  private static long getTotalSize(Connection connection) throws SQLException {
+    long totalBytes = 0;
+    for (int index = 0; index < OUTBOX_COUNT; index++) {
+      totalBytes += getSize(connection, index);
+    }
+    return totalBytes;
+  }
+
   private boolean truncateIfSealed(Connection connection, int index) throws SQLException {
     String table = "rowship.outbox_" + index;
+    // A snapshot that is taken from here on sees the segments of all changes in logged.
+    Knowledge logged = log.getLogged();
+    long outboxBytes = getTotalSize(connection);
+    List<String> possibleDumps = PossibleDumps.findTransactions(connection, outboxBytes);
     connection.setAutoCommit(false);
     try {
       Sql.execute(connection, "LOCK TABLE " + table + " NOWAIT");
-      if (!isSealed(connection, table) || isDumpRunning(connection)) {
+      // The second sample excludes statements that had merely not taken their first lock yet.
+      if (!isSealed(connection, table, logged)
+          || (!possibleDumps.isEmpty()
+              && !Collections.disjoint(
+                  possibleDumps, PossibleDumps.findTransactions(connection, outboxBytes)))) {
         return false;
       }
       Sql.execute(connection, "TRUNCATE " + table);
@@ -89,18 +106,8 @@ public final class CaptureMaintenance {
     }
   }
 
-  /**
-   * pg_dump takes its snapshot before its locks, and TRUNCATE ignores snapshots. So a dump could
-   * get a change in its table, but neither in the outbox nor in the log.
-   */
-  private static boolean isDumpRunning(Connection connection) throws SQLException {
-    return Sql.queryBoolean(
-        connection,
-        "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'pg_dump' AND datname = current_database())");
-  }
-
-  private boolean isSealed(Connection connection, String table) throws SQLException {
-    Knowledge logged = log.getLogged();
+  private static boolean isSealed(Connection connection, String table, Knowledge logged)
+      throws SQLException {
     List<Long> origins =
         Sql.query(
             connection,

@@ -16,21 +16,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Seals from the outbox tables when the slot is gone, as after a restored dump or base backup. The
- * commit records are gone too, so transactions are ordered by their last write. That keeps each
- * transaction after those whose effects it saw before that write.
+ * Seals from the outbox tables when the slot is gone, as after a restored dump or base backup.
+ * {@link OutboxOrder} recovers the commit order.
  */
 final class OutboxRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(OutboxRecovery.class);
-
-  /** Each value is an outbox row and then the last counter of its transaction. */
-  private static final String ROWS_IN_ORDER =
-      """
-      SELECT image || int8send(last_counter) FROM (
-        SELECT record_send(o) AS image, counter, max(counter) OVER (PARTITION BY origin, transaction_id) AS last_counter
-        FROM rowship.outbox o WHERE table_id <> 0) o
-      ORDER BY last_counter, counter
-      """;
 
   private final Knowledge sealed;
   private final SegmentAssembler assembler;
@@ -69,7 +59,9 @@ final class OutboxRecovery {
   }
 
   private void sealOutbox(Connection connection) throws SQLException, InterruptedException {
-    CopyReader reader = new CopyReader(connection, ROWS_IN_ORDER);
+    // The outbox has no statistics, and a nested loop over it would be quadratic.
+    Sql.execute(connection, "SET LOCAL enable_nestloop = off");
+    CopyReader reader = new CopyReader(connection, OutboxOrder.getRowQuery());
     long previousCounter = 0;
     for (byte[] image = reader.read(); image != null; image = reader.read()) {
       long lastCounter = ByteBuffer.wrap(image).getLong(image.length - Long.BYTES);

@@ -45,6 +45,7 @@ public final class SettingChecks {
     checks.add(checkEquals(connection, "fsync", "on", RELOAD));
     checks.add(checkEquals(connection, "full_page_writes", "on", RELOAD));
     checks.add(checkEquals(connection, "wal_level", "logical", RESTART));
+    checks.add(checkEquals(connection, "track_commit_timestamp", "on", RESTART));
     checks.addAll(checkSessionDefault(connection, "synchronous_commit", "on", FALSE_SPELLINGS));
     checks.add(checkStandbyNames(connection));
     // Triggers do not fire in the replica role, so such a session's edits would not be captured.

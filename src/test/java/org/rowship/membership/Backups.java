@@ -15,15 +15,15 @@ import org.rowship.database.Sql;
 import org.rowship.testing.TestCluster;
 
 /** Backs up and restores one office with PostgreSQL's own tools. */
-record Backups(TestCluster cluster, String office) {
-  Path createDump() throws IOException {
+public record Backups(TestCluster cluster, String office) {
+  public Path createDump() throws IOException {
     Path dump = Files.createTempFile(cluster.getDirectory(), "_dump-", "");
     runTool("pg_dump", "--format=custom", "--file=" + dump);
     return dump;
   }
 
   /** Replaces the database inside the running server. The agent is stopped first. */
-  void restoreDump(Path dump) throws IOException, SQLException {
+  public void restoreDump(Path dump) throws IOException, SQLException {
     cluster.kill(office, ProcessKind.AGENT);
     String url = getServer().getAdminUrl();
     String name = URI.create(url).getPath().substring(1);
@@ -40,14 +40,14 @@ record Backups(TestCluster cluster, String office) {
   }
 
   /** Returns a base backup, which has no replication slots. */
-  Path createBaseBackup() throws IOException {
+  public Path createBaseBackup() throws IOException {
     Path backup = Files.createTempDirectory(cluster.getDirectory(), "_base-");
     runTool("pg_basebackup", "--checkpoint=fast", "--no-sync", "--pgdata=" + backup);
     return backup;
   }
 
   /** Leaves the office down. */
-  void restoreBaseBackup(Path backup) throws IOException {
+  public void restoreBaseBackup(Path backup) throws IOException {
     cluster.kill(office, ProcessKind.BOTH);
     String dataDirectory = getServer().dataDirectory().toString();
     Commands.runCommand("chown", "-R", "--reference=" + dataDirectory, backup.toString());
@@ -59,6 +59,8 @@ record Backups(TestCluster cluster, String office) {
     ProcessBuilder builder =
         new ProcessBuilder(
             getServer().installation().getProgram(name), "--dbname=" + getServer().getAdminUrl());
+    // The product must not recognize a tool by its name.
+    builder.environment().put("PGAPPNAME", "nightly-backup");
     builder.command().addAll(List.of(arguments));
     Commands.runCommand(name, builder, "");
   }

@@ -191,7 +191,7 @@ class CaptureIT {
         "t");
   }
 
-  /** The session stands for a pg_dump that has its snapshot and is still waiting for its locks. */
+  /** The session stands for a pg_dump that has its snapshot and has not read the catalog yet. */
   @Test
   void dumpKeepsTheOutboxRowsThatItsSnapshotHasNotSealed() throws Exception {
     String insert = "INSERT INTO item VALUES (%d, 0, convert_to(repeat('x', 1100000), 'UTF8'))";
@@ -201,8 +201,7 @@ class CaptureIT {
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.execute("hub-1", insert.formatted(80));
     try (Connection dump = cluster.connectAsAdmin("hub-1")) {
-      Sql.execute(
-          dump, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET application_name = pg_dump; SELECT 1");
+      Sql.execute(dump, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
       long firstIndex = cluster.queryLong("hub-1", activeIndex);
       cluster.start("hub-1", ProcessKind.AGENT);
       cluster.waitUntilValue("hub-1", activeIndex + " WHERE last_value = " + firstIndex, null);

@@ -22,6 +22,7 @@ public final class ServerSettings {
     settings.put("listen_addresses", "127.0.0.1");
     settings.put("unix_socket_directories", "");
     settings.put("wal_level", "logical");
+    settings.put("track_commit_timestamp", "on");
     settings.put("fsync", "on");
     settings.put("max_prepared_transactions", "20");
     settings.put("max_connections", "200");
