@@ -32,6 +32,41 @@ refuse every restart, so the older one halts. Recovery is cheap there, because i
 Relabelling the second history in place would need the first history's rows, which a state transfer omits because their
 IDs look known. Taking a new copy and adopting the undelivered rows reuses two tested paths instead.
 
+## A hub that ships before it is caught
+
+The hub's first history reached neighbor A. After the rollback, its second reaches B, which has nothing to object to. Then
+A halts the hub. Recovering only the hub left these faults:
+
+| The hub's new copy comes from | Result |
+|---|---|
+| A | B skips the first history as known, forever. Where the second drew more counters, those changes come back from B and are adopted as well |
+| B | The hub and B never get the first history. Adoption finds the second history's rows equal and publishes nothing, so A never gets those whose counters it knows |
+| Either | B's edits name bases that are other changes on A's side |
+
+| Option | Verdict |
+|---|---|
+| Ship only once every neighbor has checked the history | An offline neighbor would block replication. Without A, the hub cannot tell a rollback from an outage |
+| Publish the ambiguous rows again under new IDs, at each office | Bases stay ambiguous, so the conflict logs would differ |
+| Spread the fork to all offices in the hello | An office on A's side without segments of the hub could not prove that it is sound, and would be rebuilt for nothing |
+| Recover each office that has the second history, hop by hop | Chosen. It reuses the new copy and adoption, and adds no cost per change |
+
+`recover` marks every other neighbor as suspect, and keeps one witness for each discarded segment of the hub. A suspect is
+cleared if it has no change of the hub beyond A's mark, or if its newest witness is not among those. Otherwise it is
+refused, so it cannot supply the new copy, and the next hello halts it. Its own recovery marks its neighbors. The first
+version took the newest witness of any kind and rebuilt a sound office: both histories had closed the same gap.
+
+Still open: an office that is moved or restored with the second history during the recovery is not checked. Only an office's own
+rows are set aside, so a discarded copy loses its undelivered conflict resolutions, and another office's changes that
+exist nowhere else.
+
+## A restart between the rollback and the first link
+
+With a new origin, undrawn counters of the old one look like an ordinary restore, and the newest witnesses are beyond the
+office's log. A few edits between the rollback and the restart were therefore lost, along with the changes whose counters
+they reused. Now a neighbor that has more of an earlier origin than the office states closes the link once, and sends
+witnesses from where the office's log ends. The office seals its earlier origins before its hello, and keeps its old mark
+until the neighbor acknowledges that hello. An ordinary restore pays one reconnection.
+
 ## Test
 
 No memory snapshot is available to the tests. They pin `rowship.get_origin()` and restore a file copy, which gives the

@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
     description = {
       "Ends the halt of an office that was cloned or rolled back. Run it at that office.",
       "First stop any other copy of the office, and restart this one's PostgreSQL server.",
-      "A clone then resumes. An office that was rolled back sets its undelivered edits aside, takes a new copy of the rows, and publishes the edits with 'rowship office adopt'."
+      "A clone then resumes. An office that was rolled back, or has received changes from one, sets its undelivered edits aside, takes a new copy of the rows, and publishes the edits with 'rowship office adopt'."
     },
     footer = "  rowship office recover --dry-run")
 final class RecoverCommand implements Callable<Integer> {

@@ -5,7 +5,9 @@ import java.sql.SQLException;
 import java.util.Optional;
 import org.rowship.agent.FatalAgentException;
 import org.rowship.core.codec.Decoder;
+import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.shipping.History.Fork;
 import org.rowship.database.Sql;
 import org.rowship.log.KnowledgeStore;
 
@@ -14,13 +16,16 @@ import org.rowship.log.KnowledgeStore;
  *
  * @param origin the origin that must not be used again
  * @param delivered what a neighbor had acknowledged before the histories diverged
+ * @param peerId that neighbor
+ * @param fork the rollback, of this office or of one whose changes it has received
  */
-public record Halt(Kind kind, String message, long origin, Knowledge delivered) {
+public record Halt(
+    Kind kind, String message, long origin, Knowledge delivered, int peerId, Fork fork) {
   /** Why the office halted. */
   public enum Kind {
     /** Another copy of the office has connected since. The change IDs of both are valid. */
     CLONE,
-    /** The office has reused change IDs, or is about to. */
+    /** The office has reused change IDs, is about to, or has received such changes. */
     ROLLBACK
   }
 
@@ -36,13 +41,15 @@ public record Halt(Kind kind, String message, long origin, Knowledge delivered) 
     // Of several halts, a rollback needs the more thorough recovery.
     return Sql.query(
             connection,
-            "SELECT kind, message, origin, delivered FROM rowship.halt ORDER BY kind DESC",
+            "SELECT kind, message, origin, delivered, peer_id, forked_office_id, common FROM rowship.halt ORDER BY kind DESC",
             row ->
                 new Halt(
                     Kind.valueOf(row.getString(1)),
                     row.getString(2),
                     row.getLong(3),
-                    new Decoder(row.getBytes(4)).readKnowledge()))
+                    new Decoder(row.getBytes(4)).readKnowledge(),
+                    row.getInt(5),
+                    new Fork(row.getInt(6), new Decoder(row.getBytes(7)).readKnowledge())))
         .stream()
         .findFirst();
   }
@@ -50,11 +57,18 @@ public record Halt(Kind kind, String message, long origin, Knowledge delivered) 
   void write(Connection connection) throws SQLException {
     Sql.update(
         connection,
-        "INSERT INTO rowship.halt VALUES (?, ?, ?, ?)",
+        "INSERT INTO rowship.halt VALUES (?, ?, ?, ?, ?, ?, ?)",
         kind.name(),
         message,
         origin,
-        KnowledgeStore.encode(delivered));
+        KnowledgeStore.encode(delivered),
+        peerId,
+        fork.officeId(),
+        KnowledgeStore.encode(fork.common()));
+  }
+
+  boolean isOwnFork() {
+    return fork.officeId() == ChangeId.getOfficeId(origin);
   }
 
   FatalAgentException toException() {

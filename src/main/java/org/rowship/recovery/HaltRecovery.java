@@ -70,6 +70,7 @@ public final class HaltRecovery {
     long stagedRowCount = RowStaging.copyUndeliveredRows(connection, halt.delivered());
     RowStaging.deleteRows(connection);
     FirstCopyGuard.installPolicies(connection);
+    SuspectPeers.recordPeers(connection, halt);
     for (String table : DISCARDED_TABLES) {
       Sql.execute(connection, "DELETE FROM rowship." + table);
     }

@@ -3,13 +3,16 @@ package org.rowship.recovery;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.CounterSet;
+import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History;
@@ -20,12 +23,21 @@ import org.rowship.ship.LinkException;
 
 /**
  * Compares histories when a link opens, before anything is shipped. It halts an office that went
- * back in time without a new incarnation, and the older of two live copies of one office.
+ * back in time without a new incarnation, one that has received its changes since, and the older of
+ * two live copies of one office.
  */
 public final class HistoryGuard {
   private static final int WITNESS_COUNT = 8;
   private static final int MAX_ORIGIN_COUNT = 16;
 
+  private static final int PAGE_SEGMENT_COUNT = 200;
+
+  /** Witnesses from where the log of a peer that went back in time ends, for {@code peerOrigin}. */
+  private record OlderWitnesses(long peerOrigin, List<History.Witness> witnesses) {
+    static final OlderWitnesses NONE = new OlderWitnesses(0, List.of());
+  }
+
+  private final Map<Integer, OlderWitnesses> olderWitnesses = new HashMap<>();
   private final long origin;
   private final SegmentLog log;
   private final Connection connection;
@@ -43,19 +55,24 @@ public final class HistoryGuard {
     this.sealCommitted = sealCommitted;
   }
 
+  /** Returns once the log has the changes of all earlier incarnations, which a hello must state. */
+  public void sealEarlierOrigins() throws InterruptedException, ExecutionException {
+    if (log.getLogged().getCounters(origin).isEmpty()) {
+      sealCommitted.get().get();
+    }
+  }
+
   /** Returns what this office remembers of {@code peerId}. */
   public synchronized History readHistory(int peerId) throws SQLException {
     List<History.Witness> witnesses = new ArrayList<>();
-    for (Segment segment :
-        Sql.query(
-            connection,
-            "SELECT encoded FROM rowship.segment WHERE lane = ? ORDER BY position DESC LIMIT ?",
-            row -> Segment.decode(new Decoder(row.getBytes(1))),
-            peerId,
-            WITNESS_COUNT)) {
-      witnesses.add(Witnesses.createWitness(log.getStore(), segment));
+    for (Map.Entry<Long, Segment> entry : readSegments(peerId, Long.MAX_VALUE, WITNESS_COUNT)) {
+      witnesses.add(Witnesses.createWitness(log.getStore(), entry.getValue()));
     }
-    return new History(witnesses, readSupersededOrigins(peerId));
+    witnesses.addAll(olderWitnesses.getOrDefault(peerId, OlderWitnesses.NONE).witnesses());
+    return new History(
+        witnesses,
+        readSupersededOrigins(peerId),
+        SuspectPeers.readConfirmedForks(connection, peerId));
   }
 
   /**
@@ -72,8 +89,10 @@ public final class HistoryGuard {
           "another copy of this office's database has connected to office "
               + peerId
               + " since this one did",
+          peerId,
           mark);
     }
+    checkForks(peerId, hello);
     CounterSet stated = hello.logged().getCounters(origin);
     if (!log.getLogged().getCounters(origin).containsAll(stated)) {
       // A state transfer includes rows that are not sealed yet.
@@ -87,9 +106,91 @@ public final class HistoryGuard {
           "office "
               + peerId
               + " has changes of this office that this database does not, under the same counters; it was rolled back or cloned while running, as by a memory snapshot",
+          peerId,
           mark);
     }
     recordOrigin(peerId, hello.origin());
+    prepareOlderWitnesses(peerId, hello);
+  }
+
+  /**
+   * A peer that lacks changes of an earlier incarnation was restored, or rolled back and then
+   * restarted. It cannot check the newest witnesses, so the link is reopened with ones that it can.
+   */
+  private synchronized void prepareOlderWitnesses(int peerId, Message.Hello hello)
+      throws SQLException {
+    if (olderWitnesses.getOrDefault(peerId, OlderWitnesses.NONE).peerOrigin() == hello.origin()) {
+      return;
+    }
+    Knowledge lost = log.getLogged().filterOffice(peerId).subtract(hello.logged());
+    List<Long> superseded = readSupersededOrigins(peerId);
+    Knowledge candidates =
+        hello
+            .logged()
+            .filterOrigins(
+                earlier -> superseded.contains(earlier) && !lost.getCounters(earlier).isEmpty());
+    List<History.Witness> witnesses = findWitnesses(peerId, candidates);
+    olderWitnesses.put(peerId, new OlderWitnesses(hello.origin(), witnesses));
+    if (!witnesses.isEmpty()) {
+      throw new LinkException(
+          "office " + peerId + " went back in time; reconnecting to compare its earlier changes");
+    }
+  }
+
+  private List<History.Witness> findWitnesses(int lane, Knowledge candidates) throws SQLException {
+    List<History.Witness> witnesses = new ArrayList<>();
+    long position = Long.MAX_VALUE;
+    while (!candidates.isEmpty() && witnesses.size() < WITNESS_COUNT) {
+      List<Map.Entry<Long, Segment>> page = readSegments(lane, position, PAGE_SEGMENT_COUNT);
+      if (page.isEmpty()) {
+        break;
+      }
+      for (Map.Entry<Long, Segment> entry : page) {
+        position = entry.getKey();
+        Segment segment = entry.getValue();
+        if (witnesses.size() < WITNESS_COUNT) {
+          Witnesses.findWitness(log.getStore(), segment, candidates.getCounters(segment.origin()))
+              .ifPresent(witnesses::add);
+        }
+      }
+    }
+    return witnesses;
+  }
+
+  /** Returns the segments before {@code endPosition} with their positions, newest first. */
+  private List<Map.Entry<Long, Segment>> readSegments(int lane, long endPosition, int maxCount)
+      throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT position, encoded FROM rowship.segment WHERE lane = ? AND position < ? ORDER BY position DESC LIMIT ?",
+        row -> Map.entry(row.getLong(1), Segment.decode(new Decoder(row.getBytes(2)))),
+        lane,
+        endPosition,
+        maxCount);
+  }
+
+  /** Precedes the check of witnesses, which a discarded history would contradict. */
+  private synchronized void checkForks(int peerId, Message.Hello hello) throws SQLException {
+    for (History.Fork fork : hello.history().forks()) {
+      if (!fork.isExceededBy(log.getLogged())) {
+        continue;
+      }
+      if (!hello.hasRows()) {
+        // Until then, the peer's knowledge does not tell which of this office's edits survive.
+        throw new LinkException(
+            "office " + peerId + " is waiting for its first copy after a rollback");
+      }
+      halt(
+          new Halt(
+              Halt.Kind.ROLLBACK,
+              "this office may have changes that office %d made after a rollback, under counters that it had used before"
+                  .formatted(fork.officeId()),
+              origin,
+              hello.logged(),
+              peerId,
+              fork));
+    }
+    SuspectPeers.checkPeer(connection, peerId, hello);
   }
 
   private synchronized void recordOrigin(int peerId, long peerOrigin) throws SQLException {
@@ -119,8 +220,13 @@ public final class HistoryGuard {
         peerId);
   }
 
-  private synchronized void halt(Halt.Kind kind, String message, Mark mark) throws SQLException {
-    Halt halt = new Halt(kind, message, origin, mark.knowledge());
+  private void halt(Halt.Kind kind, String message, int peerId, Mark mark) throws SQLException {
+    int officeId = ChangeId.getOfficeId(origin);
+    History.Fork fork = new History.Fork(officeId, mark.knowledge().filterOffice(officeId));
+    halt(new Halt(kind, message, origin, mark.knowledge(), peerId, fork));
+  }
+
+  private synchronized void halt(Halt halt) throws SQLException {
     halt.write(connection);
     throw halt.toException();
   }

@@ -4,8 +4,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.rowship.core.change.Change;
 import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.CounterSet;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History.Witness;
@@ -21,11 +23,7 @@ final class Witnesses {
 
   /** Chooses a high counter, since a low one can have been drawn before the histories diverged. */
   static Witness createWitness(SegmentStore store, Segment segment) throws SQLException {
-    List<Change> changes =
-        segment.parcel() == null
-            ? segment.decodeBlock()
-            : new ParcelReader(store, segment.parcel()).readBlock();
-    return changes.stream()
+    return readFirstBlock(store, segment).stream()
         .max(Comparator.comparing(Change::id))
         .map(change -> new Witness(change.id(), change.stamp().editedAtMicros()))
         .orElseGet(
@@ -33,6 +31,24 @@ final class Witnesses {
                 new Witness(
                     new ChangeId(segment.origin(), segment.counters().getMax()),
                     Witness.CLOSED_GAP));
+  }
+
+  /** Returns a witness among those counters of {@code segment} that are in {@code candidates}. */
+  static Optional<Witness> findWitness(SegmentStore store, Segment segment, CounterSet candidates)
+      throws SQLException {
+    CounterSet shared = segment.counters().subtract(segment.counters().subtract(candidates));
+    if (shared.isEmpty()) {
+      return Optional.empty();
+    }
+    ChangeId id = new ChangeId(segment.origin(), shared.getMax());
+    return Optional.of(new Witness(id, findEditTime(store, segment, id)));
+  }
+
+  private static List<Change> readFirstBlock(SegmentStore store, Segment segment)
+      throws SQLException {
+    return segment.parcel() == null
+        ? segment.decodeBlock()
+        : new ParcelReader(store, segment.parcel()).readBlock();
   }
 
   /**

@@ -145,6 +145,7 @@ final class PeerSession implements LinkListener {
   }
 
   private void exchangeMessages() throws SQLException, InterruptedException, ExecutionException {
+    local.historyGuard().sealEarlierOrigins();
     Message.Hello hello =
         new Message.Hello(
             local.origin(),
@@ -225,7 +226,14 @@ final class PeerSession implements LinkListener {
     }
     local.historyGuard().checkHello(link.getPeerId(), hello, local.marks().get(link.getPeerId()));
     Mark resumePoint = local.marks().get(link.getPeerId()).getResumePoint(hello.logged());
-    local.marks().set(link.getPeerId(), resumePoint);
+    // A peer with changes that this office has lost can still dispute its history, which is then
+    // checked against the old mark. The peer's first acknowledgement replaces that mark.
+    if (local
+        .log()
+        .getLogged()
+        .containsAll(hello.logged().filterOffice(ChangeId.getOfficeId(local.origin())))) {
+      local.marks().set(link.getPeerId(), resumePoint);
+    }
     Shipper started = new Shipper(local.log(), frames, peer, resumePoint, hello.partCounts());
     long backlogRowCount =
         Math.min(

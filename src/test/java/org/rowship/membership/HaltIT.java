@@ -31,7 +31,7 @@ class HaltIT {
   @CsvSource({"100, 0", "200, 20"})
   void haltsAfterRollbackAndKeepsEditsOfBothHistories(int id, int extraEditCount) throws Exception {
     try (LiveTraffic traffic = new LiveTraffic(cluster, "head")) {
-      String definition = pinOrigin();
+      String definition = pinOrigin(cluster, DEPOT);
       Path snapshot = cluster.copyDisk(DEPOT);
       cluster.start(DEPOT, ProcessKind.BOTH);
       cluster.execute(
@@ -90,11 +90,43 @@ class HaltIT {
         .containsExactlyInAnyOrder("second", "deleted");
   }
 
+  /**
+   * The depot has a new origin, and has not drawn the newest counters that the head office knows.
+   */
+  @Test
+  void haltsAfterRollbackWithEditsAndRestart() throws Exception {
+    String definition = pinOrigin(cluster, DEPOT);
+    Path snapshot = cluster.copyDisk(DEPOT);
+    cluster.start(DEPOT, ProcessKind.BOTH);
+    cluster.execute(DEPOT, "UPDATE item SET name = 'lost' WHERE id BETWEEN 400 AND 409");
+    cluster.waitUntilValue("head", "SELECT name FROM item WHERE id = 400", "lost");
+    long counter =
+        cluster.queryLong(DEPOT, "SELECT min(_origin_counter) FROM item WHERE name = 'lost'");
+
+    cluster.restoreDisk(DEPOT, snapshot);
+    cluster.start(DEPOT, ProcessKind.DATABASE);
+    cluster.executeAsAdmin(
+        DEPOT, "SELECT setval('rowship.change_counter', " + counter + ", false)");
+    cluster.execute(DEPOT, "INSERT INTO item VALUES (-400, 'reused')");
+    cluster.executeAsAdmin(DEPOT, definition);
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilValue(DEPOT, "SELECT max(kind) FROM rowship.halt", "ROLLBACK");
+
+    cluster.kill(DEPOT, ProcessKind.BOTH);
+    cluster.start(DEPOT, ProcessKind.DATABASE);
+    cluster.runCommand("office", "recover", "--office", DEPOT).assertSuccess();
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilValue(DEPOT, "SELECT count(*) FROM item WHERE name = 'lost'", 10);
+    cluster.runCommand("office", "adopt", "--office", DEPOT).assertSuccess();
+    cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE name = 'reused'", 1);
+    cluster.waitUntilConverged();
+  }
+
   @Test
   void haltsOlderOfTwoClonesAndKeepsEditsOfBoth() throws Exception {
     cluster.execute(DEPOT, "UPDATE item SET name = 'shared' WHERE id = 300");
     cluster.waitUntilConverged();
-    String definition = pinOrigin();
+    String definition = pinOrigin(cluster, DEPOT);
     Path original = cluster.copyDisk(DEPOT);
     cluster.start(DEPOT, ProcessKind.DATABASE);
     cluster.executeAsAdmin(DEPOT, definition);
@@ -117,13 +149,13 @@ class HaltIT {
   }
 
   /** Makes the origin survive a restart, and returns the statement that undoes this. */
-  private static String pinOrigin() throws Exception {
+  static String pinOrigin(TestCluster cluster, String office) throws Exception {
     String definition =
-        cluster.queryString(DEPOT, "SELECT pg_get_functiondef('rowship.get_origin'::regproc)");
+        cluster.queryString(office, "SELECT pg_get_functiondef('rowship.get_origin'::regproc)");
     cluster.executeAsAdmin(
-        DEPOT,
+        office,
         "CREATE OR REPLACE FUNCTION rowship.get_origin() RETURNS bigint LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN %d; END'"
-            .formatted(cluster.queryLong(DEPOT, "SELECT rowship.get_origin()")));
+            .formatted(cluster.queryLong(office, "SELECT rowship.get_origin()")));
     return definition;
   }
 

@@ -5,16 +5,28 @@ import java.util.List;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.topology.Office;
 
 /**
  * What an office remembers of a neighbor's past, by which that neighbor can tell that it was rolled
  * back or cloned.
  *
- * @param witnesses one counter from each of the newest segments in the neighbor's lane
+ * @param witnesses one counter from each of the newest segments in the neighbor's lane, newest
+ *     first, and from older ones if the neighbor went back in time
  * @param supersededOrigins the origins with which the neighbor connected before its newest one
+ * @param forks the rollbacks of which the neighbor has the discarded history
  */
-public record History(List<Witness> witnesses, List<Long> supersededOrigins) {
-  public static final History EMPTY = new History(List.of(), List.of());
+public record History(List<Witness> witnesses, List<Long> supersededOrigins, List<Fork> forks) {
+  public static final History EMPTY = new History(List.of(), List.of(), List.of());
+
+  /** A rollback of {@code officeId}. Its change IDs outside {@code common} are ambiguous. */
+  public record Fork(int officeId, Knowledge common) {
+    /** Returns whether {@code knowledge} has an ambiguous change ID. */
+    public boolean isExceededBy(Knowledge knowledge) {
+      return !common.containsAll(knowledge.filterOffice(officeId));
+    }
+  }
 
   /** A change ID with the edit time of its change, or with {@link #CLOSED_GAP}. */
   public record Witness(ChangeId id, long editedAtMicros) {
@@ -32,6 +44,8 @@ public record History(List<Witness> witnesses, List<Long> supersededOrigins) {
     }
     output.writeUnsigned(supersededOrigins.size());
     supersededOrigins.forEach(output::writeUnsigned);
+    output.writeUnsigned(forks.size());
+    forks.forEach(fork -> output.writeUnsigned(fork.officeId()).writeKnowledge(fork.common()));
   }
 
   static History decode(Decoder input) {
@@ -45,6 +59,10 @@ public record History(List<Witness> witnesses, List<Long> supersededOrigins) {
     for (int count = input.readCount("an origin count"); count > 0; count--) {
       origins.add(input.readUnsigned());
     }
-    return new History(witnesses, origins);
+    List<Fork> forks = new ArrayList<>();
+    for (int count = input.readCount("a fork count"); count > 0; count--) {
+      forks.add(new Fork(input.readInt("an office ID", Office.MAX_ID), input.readKnowledge()));
+    }
+    return new History(witnesses, origins, forks);
   }
 }
