@@ -37,6 +37,37 @@ than it. So the limit starts at 1 s and doubles after each stall.
 **Locked rows have a second thread.** `SKIP LOCKED` alone need never get a row that overlapping transactions keep
 locked. Skipped rows wait in the lock queue, one at a time.
 
+## Old disks, wipes and moves
+
+The first rule was to catch up with all neighbors. It assumed a fixed tree, and failed in two ways. After a move, a lost
+change can survive only at a former neighbor. And a restored office can catch up with its old parent while neither knows
+of the move. `RestoredTokensIT` has both, and a rebuild. With the first rule, each case acquired the token.
+
+**A suspended office searches the tree's history** (`RecoveryScope`). The invariant is that a resumed office has every
+surviving change that it ever had. So the search follows current and former links, and stops at resumed offices.
+
+- Moves and retirements are rows of an append-only table. Rejected: an array in `rowship.office`, since a restored head
+  office can overwrite it in a conflict.
+- The head office is always asked. A depot behind an isolated hub cannot otherwise distinguish a plain restart from a
+  restore to a time before a move. This costs availability, and `office vouch` is the override. Rejected: making a move
+  wait for the old parent, which is usually dead when a move is needed.
+- A resumed office records the moves that it knows as settled. A disk with that record has all that the ended link
+  carried, so a former neighbor delays no later start.
+- The office asks the others itself. Rejected: extending the neighbors' `isCaughtUp` statements, which deadlock on the
+  cycles that former links create. Rejected: waiting for all offices, where any offline depot blocks every restart.
+- A report from a new incarnation invalidates all earlier ones. Otherwise a change could pass from A to B after B has
+  answered, and A could be wiped before it answers.
+
+**New keys are recognised by a recorded floor.** The server's start time was a wrong bound, because a restored dump
+starts an incarnation without a server start. `next_key()` now records the clock and the origin when it first advances
+the counter in an incarnation. That is in its slow path, which runs at most once in 100 ms. The guard of a first insert
+reads two more sequences instead of computing with a timestamp, and the guard of an update is unchanged. In three
+alternating loops of 500,000 calls on a shared machine, that check took 1.8 to 2.0 µs instead of 1.4 to 1.6. While the
+counter is ahead of the clock from the start, no floor is recorded and no key counts as new.
+
+Open: a release that survives only in a backup cannot be found by any search. Fencing it needs a new epoch for all
+tokens of an office at each start. `TokenSimulation` has a fixed tree, so it does not model this search.
+
 ## Wrong at first
 
 - A revocation raised the epoch by one. A release that a cut hub had accepted before the retirement has the same epoch

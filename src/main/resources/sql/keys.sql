@@ -16,6 +16,10 @@ BEGIN
     BEGIN
       PERFORM pg_advisory_xact_lock('rowship.key_counter'::regclass::int, 0);
       IF nextval('rowship.key_counter') < clock_micros - 100000 THEN
+        -- The function does not exist before the rest is installed.
+        IF to_regproc('rowship.record_key_floor') IS NOT NULL THEN
+          PERFORM rowship.record_key_floor(clock_micros);
+        END IF;
         PERFORM setval('rowship.key_counter', clock_micros);
       END IF;
       RAISE SQLSTATE 'RS999';

@@ -173,6 +173,14 @@ CREATE TABLE rowship.office (
 );
 GRANT SELECT ON rowship.office TO PUBLIC;
 
+-- Replicated and append-only. One row for each move, and one with new_parent_id 0 for each retirement.
+CREATE TABLE rowship.office_move (
+  id bigint PRIMARY KEY,
+  office_id int NOT NULL,
+  old_parent_id int NOT NULL,
+  new_parent_id int NOT NULL
+);
+
 -- Replicated.
 CREATE TABLE rowship.resolution (
   conflict_id bigint PRIMARY KEY,

@@ -1,6 +1,6 @@
 -- The rules that decide whether this office may write a protected row.
 
--- The tokens of an incarnation are suspended until it has a row here with no pending neighbor.
+-- The tokens of an incarnation are suspended until it has a row here with no pending office.
 CREATE TABLE rowship.token_resumption (origin bigint PRIMARY KEY, pending_ids int[] NOT NULL);
 
 -- The changes of author_origin above counter were made after the incarnation local_origin started,
@@ -11,6 +11,24 @@ CREATE TABLE rowship.token_watermark (
   counter bigint NOT NULL,
   PRIMARY KEY (local_origin, author_origin)
 );
+
+-- The rows of office_move that this office knew while its tokens were resumed and only its current
+-- links were open. This disk has all that it exchanged over the links that those moves ended.
+CREATE TABLE rowship.settled_move (id bigint PRIMARY KEY);
+
+-- The incarnation key_floor_origin has generated the key counters above key_floor, and no earlier one has.
+-- They are sequences so that every session sees them at once, and no rollback resets them.
+CREATE SEQUENCE rowship.key_floor;
+CREATE SEQUENCE rowship.key_floor_origin;
+
+-- next_key() calls this under its lock, before it advances the counter to clock_micros.
+CREATE FUNCTION rowship.record_key_floor(clock_micros bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF pg_sequence_last_value('rowship.key_floor_origin') IS DISTINCT FROM rowship.get_origin() THEN
+    PERFORM setval('rowship.key_floor', clock_micros);
+    PERFORM setval('rowship.key_floor_origin', rowship.get_origin());
+  END IF;
+END $$;
 
 CREATE FUNCTION rowship.are_tokens_resumed() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -36,12 +54,11 @@ BEGIN
 END $$;
 
 -- Returns whether no earlier incarnation can have created the token of a key that has none here.
--- next_key() follows the clock, so a key that it issued since the server's start is new.
 CREATE FUNCTION rowship.is_first_token_usable(home_key bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN coalesce(home_key # (${office_id}::bigint << 51)
-      BETWEEN (date_part('epoch', pg_postmaster_start_time()) - 1735689600) * 1e6
-      AND pg_sequence_last_value('rowship.key_counter'), false)
+  RETURN coalesce(pg_sequence_last_value('rowship.key_floor_origin') = rowship.get_origin()
+      AND home_key # (${office_id}::bigint << 51)
+        BETWEEN pg_sequence_last_value('rowship.key_floor') AND pg_sequence_last_value('rowship.key_counter'), false)
     OR rowship.are_tokens_resumed();
 END $$;
 
@@ -68,5 +85,5 @@ BEGIN
     row_key, relation, coalesce(rowship.get_office_name(holder), 'office ' || holder), relation, row_key);
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.are_tokens_resumed, rowship.is_token_usable, rowship.get_first_holder,
+REVOKE ALL ON FUNCTION rowship.record_key_floor, rowship.are_tokens_resumed, rowship.is_token_usable, rowship.get_first_holder,
   rowship.is_first_token_usable, rowship.describe_token_suspension, rowship.raise_token_error FROM PUBLIC;

@@ -225,6 +225,11 @@ final class Engine implements Replication {
   }
 
   @Override
+  public List<Integer> getConnectedIds() {
+    return peers.getConnectedIds();
+  }
+
+  @Override
   public List<PeerStatus> getPeerStatuses() {
     LinkManager manager = links.getNow(null);
     return peers.getStatuses(peerId -> manager == null ? null : manager.getLastError(peerId));

@@ -47,7 +47,8 @@ final class Operations implements AutoCloseable {
   void attachSession(Session session, TokenService tokens) throws SQLException {
     TaskGroup tasks = session.getTasks();
     Replication replication = session.getReplication();
-    StatusService status = new StatusService(replication, session.getRpc(), tokens::isSuspended);
+    StatusService status =
+        new StatusService(replication, session.getRpc(), tokens::getSuspendingIds);
     status.start(session.getDatabase(), tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));

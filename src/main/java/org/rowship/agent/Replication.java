@@ -39,6 +39,9 @@ public interface Replication {
    */
   List<Integer> getUnmergedNeighborIds();
 
+  /** Returns the offices with an open link, which can briefly include a former neighbor. */
+  List<Integer> getConnectedIds();
+
   /** Returns one entry for each neighbor. */
   List<PeerStatus> getPeerStatuses();
 

@@ -42,7 +42,8 @@ public final class Installer {
           "rowship.office",
           "rowship.resolution",
           "rowship.schema_version",
-          "rowship.discarded_entry");
+          "rowship.discarded_entry",
+          "rowship.office_move");
 
   /** Moves the key generator aside, or CASCADE would drop the column defaults that name it. */
   private static final String REMOVAL_SCRIPT =

@@ -55,6 +55,9 @@ public final class MembershipEditor {
         parent.id(),
         office.id(),
         parent.id());
+    if (office.parentId() != parent.id()) {
+      recordMove(office, parent.id());
+    }
     endTransaction();
     return new Move(officeName, topology.getName(office.parentId()), parentName, isDryRun);
   }
@@ -79,8 +82,21 @@ public final class MembershipEditor {
         "UPDATE rowship.office SET retired = true, accepts_late_edits = ? WHERE id = ?",
         acceptsLateEdits,
         office.id());
+    if (!office.retired()) {
+      recordMove(office, Office.NONE);
+    }
     endTransaction();
     return new Retirement(officeName, tokenCount, acceptsLateEdits, isDryRun);
+  }
+
+  private void recordMove(Office office, int newParentId) throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.office_move (id, office_id, old_parent_id, new_parent_id)"
+            + " VALUES (rowship.next_key(), ?, ?, ?)",
+        office.id(),
+        office.parentId(),
+        newParentId);
   }
 
   private Office getOffice(String name) {

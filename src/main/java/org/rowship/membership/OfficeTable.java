@@ -7,10 +7,11 @@ import java.util.Optional;
 import java.util.Set;
 import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
+import org.rowship.core.topology.OfficeMove;
 import org.rowship.core.topology.Topology;
 import org.rowship.database.Sql;
 
-/** Reads {@code rowship.office}. */
+/** Reads {@code rowship.office} and its history. */
 public final class OfficeTable {
   private OfficeTable() {}
 
@@ -34,6 +35,13 @@ public final class OfficeTable {
                 row.getInt(3),
                 row.getString(4),
                 row.getBoolean(5)));
+  }
+
+  public static List<OfficeMove> readMoves(Connection connection) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT id, office_id, old_parent_id, new_parent_id FROM rowship.office_move",
+        row -> new OfficeMove(row.getLong(1), row.getInt(2), row.getInt(3), row.getInt(4)));
   }
 
   /** Returns the retired offices that may still hand over their edits. */

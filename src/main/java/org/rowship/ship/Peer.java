@@ -23,4 +23,9 @@ final class Peer {
 
   /** What the peer has applied, by its last report. */
   volatile Knowledge applied = Knowledge.EMPTY;
+
+  boolean isConnected() {
+    PeerSession current = session;
+    return current != null && current.isOpen();
+  }
 }

@@ -118,18 +118,21 @@ public final class Peers implements LinkAcceptor {
         .toList();
   }
 
+  public List<Integer> getConnectedIds() {
+    return peers.keySet().stream().filter(peerId -> getPeer(peerId).isConnected()).toList();
+  }
+
   /** {@code linkErrors} gives the reason why no link to a peer could be opened. */
   public List<PeerStatus> getStatuses(IntFunction<@Nullable String> linkErrors) {
     List<PeerStatus> statuses = new ArrayList<>();
     for (int peerId : topology.get().getNeighborIds(officeId)) {
       Peer peer = getPeer(peerId);
-      PeerSession session = peer.session;
       LanePosition backlog = local.marks().get(peerId).getBacklog(local.log().getLaneEnds());
       String linkError = linkErrors.apply(peerId);
       statuses.add(
           new PeerStatus(
               peerId,
-              session != null && session.isOpen(),
+              peer.isConnected(),
               peer.lastContact,
               linkError != null ? linkError : peer.lastError,
               backlog.rowTotal(),

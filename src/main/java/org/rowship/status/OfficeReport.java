@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What one office measured about itself. It holds durations and no points in time, so clocks need
  * not agree.
  *
- * @param suspendingIds the neighbors that the office must catch up with before it uses its tokens
+ * @param suspendingIds the offices that this one must catch up with before it uses its tokens
  * @param apply the changes that are received but not yet visible
  */
 record OfficeReport(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param applyBacklogRows changes that the office has received but not applied
  * @param lagSeconds the age of the oldest change that waits on the link or for the apply
  * @param secondsToConverge at the present rates; null if the backlog is not shrinking
- * @param tokensSuspendedBy the neighbors that the office has not caught up with since its database
+ * @param tokensSuspendedBy the offices that this one has not caught up with since its database
  *     started
  */
 public record OfficeStatus(

@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.agent.Replication;
 import org.rowship.core.knowledge.Knowledge;
@@ -25,7 +25,7 @@ final class ReportSampler {
   private static final int MAX_ERROR_LENGTH = 500;
 
   private final Replication replication;
-  private final BooleanSupplier hasSuspendedTokens;
+  private final Supplier<List<Integer>> suspendingIds;
   private final LongSupplier monotonicMillis;
   private final Deque<Sample> recentSamples = new ArrayDeque<>();
 
@@ -35,9 +35,11 @@ final class ReportSampler {
   private record Sample(long millis, Knowledge logged, long applyRows, List<PeerStatus> peers) {}
 
   ReportSampler(
-      Replication replication, BooleanSupplier hasSuspendedTokens, LongSupplier monotonicMillis) {
+      Replication replication,
+      Supplier<List<Integer>> suspendingIds,
+      LongSupplier monotonicMillis) {
     this.replication = replication;
-    this.hasSuspendedTokens = hasSuspendedTokens;
+    this.suspendingIds = suspendingIds;
     this.monotonicMillis = monotonicMillis;
   }
 
@@ -71,7 +73,7 @@ final class ReportSampler {
     return new OfficeReport(
         replication.getOfficeId(),
         replication.hasRows(),
-        hasSuspendedTokens.getAsBoolean() ? replication.getUnmergedNeighborIds() : List.of(),
+        suspendingIds.get(),
         new Backlog(current.applyRows(), 0, applyLagMillis, applyDrainRate),
         replication.getBlockedLanes().stream()
             .map(

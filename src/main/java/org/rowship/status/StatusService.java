@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.agent.Replication;
 import org.rowship.core.topology.Topology;
@@ -37,9 +37,9 @@ public final class StatusService {
   private final StatusStore store = new StatusStore();
   private final LagHistory history = new LagHistory();
 
-  public StatusService(Replication replication, Rpc rpc, BooleanSupplier hasSuspendedTokens) {
+  public StatusService(Replication replication, Rpc rpc, Supplier<List<Integer>> suspendingIds) {
     this.replication = replication;
-    sampler = new ReportSampler(replication, hasSuspendedTokens, StatusService::getMonotonicMillis);
+    sampler = new ReportSampler(replication, suspendingIds, StatusService::getMonotonicMillis);
     exchange =
         new ReportExchange(
             replication, rpc, sampler::createReport, StatusService::getMonotonicMillis);

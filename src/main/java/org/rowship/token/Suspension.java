@@ -7,18 +7,23 @@ import java.util.List;
 import java.util.Set;
 import org.rowship.agent.Replication;
 import org.rowship.catalog.TokenSql;
+import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.token.TokenMessage.Watermark;
 import org.rowship.database.Sql;
+import org.rowship.routing.Rpc;
 
 /** Tells the database's guard which tokens are usable after a database start. */
 final class Suspension {
   private final Connection connection;
   private final Replication replication;
   private final Set<Watermark> storedWatermarks = new HashSet<>();
+  private final SettledMoves settledMoves;
+  private final RecoveryCheck recoveryCheck;
+  private volatile List<Integer> pendingIds = List.of();
   private List<Integer> storedPendingIds = List.of(0);
   private volatile boolean isSuspended = true;
 
-  Suspension(Connection connection, Replication replication) throws SQLException {
+  Suspension(Connection connection, Replication replication, Rpc rpc) throws SQLException {
     this.connection = connection;
     this.replication = replication;
     Sql.update(
@@ -29,6 +34,9 @@ final class Suspension {
         connection,
         "DELETE FROM rowship.token_watermark WHERE local_origin <> ?",
         replication.getOrigin());
+    settledMoves = new SettledMoves(connection, replication);
+    isSuspended = !TokenSql.areTokensResumed(connection);
+    recoveryCheck = new RecoveryCheck(replication, rpc, this::createReport);
     update(List.of());
   }
 
@@ -36,9 +44,24 @@ final class Suspension {
     return isSuspended;
   }
 
-  /** Resumes the tokens once every neighbor is merged, and notices {@code office vouch}. */
+  /** Returns the offices that this office must catch up with before it resumes its tokens. */
+  List<Integer> getPendingIds() {
+    return isSuspended ? pendingIds : List.of();
+  }
+
+  /** The knowledge is read last, so that it includes all that a resumption has recovered. */
+  private RecoveryReport createReport() {
+    return new RecoveryReport(
+        replication.getOrigin(),
+        !isSuspended,
+        settledMoves.getInitialIds(),
+        replication.getLoggedKnowledge().union(replication.getAppliedKnowledge()));
+  }
+
+  /** Resumes the tokens once no office is pending, and notices {@code office vouch}. */
   void update(List<Watermark> watermarks) throws SQLException {
     if (!isSuspended) {
+      settledMoves.storeMoves();
       return;
     }
     for (Watermark watermark : watermarks) {
@@ -52,8 +75,11 @@ final class Suspension {
             watermark.counter());
       }
     }
-    List<Integer> pendingIds = replication.getUnmergedNeighborIds();
-    if (replication.hasRows() && !pendingIds.equals(storedPendingIds)) {
+    boolean hasRows = replication.hasRows();
+    List<Integer> neighborIds = replication.getUnmergedNeighborIds();
+    pendingIds =
+        hasRows && neighborIds.isEmpty() ? recoveryCheck.findPendingIds(connection) : neighborIds;
+    if (hasRows && !pendingIds.equals(storedPendingIds)) {
       Sql.update(
           connection,
           "INSERT INTO rowship.token_resumption AS r VALUES (?, ?) ON CONFLICT (origin)"

@@ -58,14 +58,14 @@ public final class TokenService {
     Connection connection = session.getDatabase().connect(session.getTasks());
     store = new TokenStore(session);
     requests = new RequestStore(connection);
-    suspension = new Suspension(connection, replication);
+    suspension = new Suspension(connection, replication, session.getRpc());
     session.getTasks().start("tokens", this::run);
     TokenQueues.register(session, this::getQueues);
   }
 
-  /** Returns whether this office has protected tables and cannot use the tokens that rest here. */
-  public boolean isSuspended() {
-    return suspension.isSuspended() && hasProtectedTables();
+  /** Returns the offices that the tokens here wait for, or none if no table is protected. */
+  public List<Integer> getSuspendingIds() {
+    return hasProtectedTables() ? suspension.getPendingIds() : List.of();
   }
 
   private boolean hasProtectedTables() {

@@ -66,6 +66,8 @@ public final class KeyCounter {
           connection,
           """
           DO $$ BEGIN
+            -- Records the key floor, which next_key() cannot do while the counter is ahead of the clock.
+            PERFORM rowship.next_key();
             PERFORM pg_advisory_xact_lock('rowship.key_counter'::regclass::int, 0);
             PERFORM setval('rowship.key_counter', %d) WHERE nextval('rowship.key_counter') <= %d;
           END $$"""

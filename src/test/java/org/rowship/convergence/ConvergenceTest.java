@@ -48,7 +48,8 @@ class ConvergenceTest {
       FakeReplication replication = new FakeReplication(office.id(), topology, network);
       offices.put(office.id(), replication);
       Rpc rpc = new Rpc(network.createRouter(office.id()), tasks);
-      StatusService status = new StatusService(replication, rpc, () -> true);
+      StatusService status =
+          new StatusService(replication, rpc, replication::getUnmergedNeighborIds);
       ProbeService probes =
           new ProbeService(replication, rpc, () -> CompletableFuture.completedFuture(true), tasks);
       if (office.id() == 4) {

@@ -94,6 +94,14 @@ public final class FakeReplication implements Replication {
     return unmergedNeighborIds;
   }
 
+  @Override
+  public List<Integer> getConnectedIds() {
+    return getPeerStatuses().stream()
+        .filter(PeerStatus::connected)
+        .map(PeerStatus::peerId)
+        .toList();
+  }
+
   /** Each backlog has 40 bytes a row and is 100 seconds old. */
   @Override
   public List<PeerStatus> getPeerStatuses() {

@@ -42,7 +42,8 @@ class TreeAnalyzerTest {
       long offset = Duration.ofDays(id).toMillis();
       FakeReplication replication = new FakeReplication(id, topology, network);
       ReportSampler sampler =
-          new ReportSampler(replication, () -> true, () -> millis.get() + offset);
+          new ReportSampler(
+              replication, replication::getUnmergedNeighborIds, () -> millis.get() + offset);
       Rpc rpc = new Rpc(network.createRouter(id), tasks);
       offices.put(id, replication);
       samplers.put(id, sampler);
