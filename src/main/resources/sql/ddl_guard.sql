@@ -35,9 +35,12 @@ BEGIN
       FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
       WHERE (tgrelid = ANY (tree) OR tgfoid = ANY (row_functions)) AND p.pronamespace = 'rowship'::regnamespace ORDER BY 1),
     'unique or exclusion constraints', ARRAY(
-      SELECT DISTINCT concat_ws(' ', indrelid::regclass, indisprimary, indisunique, indexprs IS NULL, indpred IS NULL,
-        ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey) ORDER BY 1))
-      FROM pg_index WHERE indrelid = ANY (tree) AND (indisunique OR indisexclusion) ORDER BY 1),
+      -- Different expressions are counted, so an index can be replaced only by way of an exact duplicate.
+      SELECT summary || ' ' || count(DISTINCT concat_ws(' ', pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid), indclass, indcollation))
+      FROM pg_index, concat_ws(' ', indrelid::regclass, indisprimary, indisunique, indnullsnotdistinct, indpred IS NULL,
+        ARRAY(SELECT (SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = indkey[n])
+          FROM generate_series(0, indnkeyatts - 1) n ORDER BY n)) summary
+      WHERE indrelid = ANY (tree) AND (indisunique OR indisexclusion) GROUP BY summary ORDER BY 1),
     'column types', ARRAY(
       SELECT concat_ws(' ', type_oid::regtype,
         ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = type_oid ORDER BY enumsortorder),
@@ -45,7 +48,7 @@ BEGIN
           WHERE t.oid = type_oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
       FROM unnest(types) type_oid ORDER BY 1),
     'check or not-null constraints', ARRAY(
-      SELECT 'check ' || conname FROM pg_constraint WHERE contype = 'c' AND (conrelid = relation OR contypid = ANY (types))
+      SELECT 'constraint ' || conname FROM pg_constraint WHERE contype IN ('c', 'x') AND (conrelid = relation OR contypid = ANY (types))
       UNION SELECT 'not null ' || attname FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND attnotnull
       UNION SELECT 'not null ' || oid::regtype FROM pg_type WHERE oid = ANY (types) AND typnotnull),
     'cascades into local tables', ARRAY(SELECT rowship.get_local_cascades(relation)));
@@ -101,6 +104,17 @@ BEGIN
       RAISE feature_not_supported USING MESSAGE = format('%s is refused: after it, the replicated %s', TG_TAG, problem);
     END IF;
   END LOOP;
+  IF TG_EVENT = 'sql_drop' THEN
+    -- One statement can drop a column or constraint and add another with the same description.
+    SELECT format('%s would drop %s', TG_TAG, d.object_identity) INTO problem
+    FROM pg_event_trigger_dropped_objects() d, rowship.replicated_table t
+    WHERE CASE d.object_type WHEN 'table column' THEN d.objid = t.relation
+      WHEN 'table constraint' THEN t.definition ->> 'name' = format('%I.%I', d.address_names[1], d.address_names[2])
+        AND t.definition -> 'check or not-null constraints' ? ('constraint ' || d.address_names[3]) END;
+    IF FOUND THEN
+      PERFORM rowship.refuse_ddl(problem);
+    END IF;
+  END IF;
 END $$;
 
 -- A rewrite changes values without firing triggers. Bit 2 of the reason is a default, and bit 4 a conversion.

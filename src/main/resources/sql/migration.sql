@@ -16,9 +16,9 @@ CREATE TABLE rowship.migration_sync (neighbor_id int PRIMARY KEY, origin bigint 
 -- How to convert a change of an earlier shape to the next one. Null if the table was removed.
 CREATE TABLE rowship.earlier_shape (shape_id int PRIMARY KEY, step bytea);
 
--- Replicated. Each migration gives this table a new shape and a row, so an office cannot
--- apply the head office's later changes, and "rowship wait" cannot end, before the migration.
-CREATE TABLE rowship.schema_version (version int PRIMARY KEY);
+-- Replicated. Each migration gives this table a new shape, and a row from each office that runs it. So before
+-- the migration, an office cannot apply the later changes of another, and "rowship wait" cannot end.
+CREATE TABLE rowship.schema_version (id bigint PRIMARY KEY DEFAULT rowship.next_key(), version int NOT NULL);
 
 -- Replicated. Values that a migration discarded at their origin before the head office had seen them.
 CREATE TABLE rowship.discarded_entry (

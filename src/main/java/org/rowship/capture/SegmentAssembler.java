@@ -128,7 +128,8 @@ final class SegmentAssembler {
   private synchronized boolean canShareSegment() {
     return committed.isEmpty()
         || (committed.get(0).id().origin() == transaction.get(0).id().origin()
-            && committedBytes + transactionBytes <= BlockCodec.TARGET_BYTES);
+            && committedBytes + transactionBytes <= BlockCodec.TARGET_BYTES
+            && !Change.containsMigration(transaction));
   }
 
   private synchronized void addCommitted() {

@@ -36,7 +36,8 @@ public final class Installer {
           "token_request.sql",
           "membership.sql",
           "table_check.sql",
-          "migration.sql");
+          "migration.sql",
+          "replica_identity.sql");
   private static final List<String> INTERNAL_TABLES =
       List.of(
           "rowship.office",

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.rowship.core.change.Change;
 
 /**
  * One version of a replicated table's columns. Value columns are ordered by name, so their physical
@@ -41,7 +42,9 @@ public record Shape(
 
   /** Returns a positive ID for a table's qualified name or a shape's description. */
   public static int computeId(String text) {
-    return Math.max(1, Hashing.sha256().hashString(text, StandardCharsets.UTF_8).asInt() >>> 1);
+    return Math.max(
+        Change.MIGRATION_TABLE_ID + 1,
+        Hashing.sha256().hashString(text, StandardCharsets.UTF_8).asInt() >>> 1);
   }
 
   public List<Column> getColumns() {

@@ -47,12 +47,14 @@ public final class TableInstaller {
             connection,
             "SELECT pg_sequence_last_value('rowship.outbox_index')",
             row -> row.getInt(1));
+    // The reference to t makes the subquery run for each row. A function in FROM would run once.
     Sql.execute(
         connection,
         """
         SET LOCAL session_replication_role = replica;
         WITH stamped AS (
-          UPDATE %s t SET (_counter, _origin_counter) = (SELECT n, n FROM nextval('rowship.change_counter') n WHERE t._version = 1),
+          UPDATE %s t SET (_counter, _origin_counter) = (
+            SELECT n, n FROM (SELECT nextval('rowship.change_counter') AS n WHERE t._version = 1) drawn),
             _token_holder = CASE WHEN _token_holder = 0 THEN 0 ELSE (SELECT id FROM rowship.office WHERE parent_id = 0) END
           RETURNING _origin, _origin_counter, _version, _edited_at, _token_epoch, _token_holder, %s, 0, 0, %s, %s, %s)
         INSERT INTO rowship.outbox_%s TABLE stamped;
@@ -73,7 +75,10 @@ public final class TableInstaller {
     String name = resolveName(connection, config.name());
     checkColumnNames(connection, name);
     // A name can be reused after a table is removed or renamed.
-    int tableId = Shape.computeId(name + " " + migrationId);
+    int tableId =
+        name.equals("rowship.schema_version")
+            ? Change.MIGRATION_TABLE_ID
+            : Shape.computeId(name + " " + migrationId);
 
     Sql.update(
         connection,
@@ -115,17 +120,25 @@ public final class TableInstaller {
     }
   }
 
-  private static void checkValidated(Connection connection, String name) throws SQLException {
-    List<String> constraints =
+  /** Refuses a NOT VALID constraint, under which a new office could not take the existing rows. */
+  public static void checkValidated(Connection connection, String name) throws SQLException {
+    List<String> remedies =
         Sql.query(
             connection,
-            "SELECT quote_ident(conname) FROM pg_constraint WHERE conrelid = ?::regclass AND contype IN ('c', 'n') AND NOT convalidated",
+            """
+            SELECT format('ALTER %s VALIDATE CONSTRAINT %I',
+              CASE WHEN contypid = 0 THEN 'TABLE ' || conrelid::regclass ELSE 'DOMAIN ' || contypid::regtype END, conname)
+            FROM pg_constraint WHERE contype IN ('c', 'n') AND NOT convalidated
+              AND (conrelid IN (SELECT rowship.get_table_tree(?::regclass)) OR contypid IN (SELECT rowship.get_used_types(?::regclass)))
+            ORDER BY coninhcount
+            """,
             row -> row.getString(1),
+            name,
             name);
-    if (!constraints.isEmpty()) {
+    if (!remedies.isEmpty()) {
       throw new IllegalArgumentException(
-          "table %1$s may have rows that other offices would reject; run ALTER TABLE %1$s VALIDATE CONSTRAINT %2$s"
-              .formatted(name, constraints.get(0)));
+          "table %s may have rows that other offices would reject; run %s"
+              .formatted(name, remedies.get(0)));
     }
   }
 

@@ -18,17 +18,23 @@ import org.rowship.core.change.Change;
 import org.rowship.core.knowledge.Frontier;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.database.Sql;
+import org.rowship.store.RowPartitioner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs the queued checks, and examines the open violations again after any change, local ones
- * included. Its work is proportional to those two, and an idle office runs no query.
+ * included. Its work is proportional to those two, and an idle office only reads the definitions.
  */
 public final class ConstraintMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(ConstraintMonitor.class);
   private static final Duration INTERVAL = Duration.ofMillis(100);
   private static final Duration OVERDUE_CHECK_INTERVAL = Duration.ofHours(1);
+
+  /**
+   * Definitions name local tables and functions, whose DDL leaves the catalog's version unchanged.
+   */
+  private static final Duration DEFINITION_LIFETIME = Duration.ofSeconds(10);
 
   /** Limits the time spent on open violations to a fifth. */
   private static final int PAUSE_FACTOR = 4;
@@ -45,6 +51,7 @@ public final class ConstraintMonitor {
   private volatile Knowledge checkedKnowledge = Knowledge.EMPTY;
   private Constraints.@Nullable Definitions checkedDefinitions;
   private long checkedAtNanos = System.nanoTime();
+  private long refreshedAtNanos = System.nanoTime();
   private boolean hasWork;
   private int failureCount;
   private volatile @Nullable LaneStatus failure;
@@ -97,6 +104,10 @@ public final class ConstraintMonitor {
 
   /** Returns the time that the open violations took, in nanoseconds. */
   private long runPass(Connection connection) throws SQLException {
+    if (System.nanoTime() - refreshedAtNanos > DEFINITION_LIFETIME.toNanos()) {
+      refreshedAtNanos = System.nanoTime();
+      constraints.refreshDefinitions(connection, catalogs.get());
+    }
     Knowledge applied = constraints.getApplied();
     Constraints.Definitions definitions = constraints.getDefinitions(connection, catalogs.get());
     boolean isCurrent =
@@ -184,7 +195,16 @@ public final class ConstraintMonitor {
       }
       return;
     }
-    List<Change> keys = checks.readKeys(table.shape(), checkIds);
+    for (List<Change> keys :
+        RowPartitioner.partitionChanges(
+            connection, table.shape(), checks.readKeys(table.shape(), checkIds))) {
+      checkRows(connection, table, keys, frontier);
+    }
+  }
+
+  private void checkRows(
+      Connection connection, TableConstraints table, List<Change> keys, Frontier frontier)
+      throws SQLException {
     if (table.hasDeferrableIndex()) {
 
       Evictor evictor = new Evictor(connection, table, frontier);

@@ -46,12 +46,13 @@ final class ConstraintReader {
               COLLATION.replace("#", "i.indcollation[n - 1]"),
               OPERATOR.replace("#", "coalesce(k.conexclop[n], a.amopopr)"));
 
+  /** A local parent can belong to a role that gives the agent no privileges. */
   private static final String FOREIGN_KEYS =
       """
       SELECT k.conrelid::regclass || '.' || k.conname, child.table_id, coalesce(parent.table_id, 0),
         CASE WHEN k.conrelid = child.relation THEN 'true'
           ELSE format('t.tableoid IN (SELECT relid FROM pg_partition_tree(%%L))', k.conrelid::regclass) END,
-        k.confrelid::regclass::text, r.*
+        k.confrelid::regclass::text, r.*, has_any_column_privilege(k.confrelid, 'UPDATE') AS is_lockable
       FROM pg_constraint k JOIN rowship.replicated_table child ON child.relation IN (k.conrelid, pg_partition_root(k.conrelid))
         LEFT JOIN rowship.replicated_table parent ON parent.relation IN (k.confrelid, pg_partition_root(k.confrelid)),
         LATERAL (SELECT array_agg(c.attname::text ORDER BY n), array_agg(p.attname::text ORDER BY n),
@@ -59,7 +60,9 @@ final class ConstraintReader {
           FROM generate_subscripts(k.conkey, 1) n
             JOIN pg_attribute c ON c.attrelid = k.conrelid AND c.attnum = k.conkey[n]
             JOIN pg_attribute p ON p.attrelid = k.confrelid AND p.attnum = k.confkey[n]) r
-      WHERE k.contype = 'f' AND k.conparentid = 0
+      WHERE k.contype = 'f' AND k.conparentid = 0 AND to_jsonb(k.*) ->> 'conenforced' IS DISTINCT FROM 'false'
+        AND has_table_privilege(k.confrelid, 'SELECT')
+        AND has_schema_privilege((SELECT relnamespace FROM pg_class WHERE oid = k.confrelid), 'USAGE')
       """
           .formatted(
               OPERATOR.replace("#", "k.conpfeqop[n]"), COLLATION.replace("#", "p.attcollation"));
@@ -152,7 +155,12 @@ final class ConstraintReader {
               readStrings(row, 10)[index]));
     }
     return new ForeignKey(
-        row.getString(1), row.getInt(2), row.getString(4), row.getString(5), references);
+        row.getString(1),
+        row.getInt(2),
+        row.getString(4),
+        row.getString(5),
+        row.getBoolean("is_lockable"),
+        references);
   }
 
   private static String[] readStrings(ResultSet row, int column) throws SQLException {

@@ -87,6 +87,10 @@ public final class Constraints {
     return current;
   }
 
+  void refreshDefinitions(Connection connection, Catalog catalog) throws SQLException {
+    definitions = Definitions.read(connection, catalog);
+  }
+
   boolean isEmpty() {
     return definitions.isEmpty();
   }

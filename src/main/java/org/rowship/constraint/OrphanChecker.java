@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.rowship.constraint.Evictor.Version;
 import org.rowship.constraint.TableConstraints.ForeignKey;
@@ -20,6 +19,10 @@ import org.rowship.store.StoredChanges;
 
 /** Logs the rows of one table whose foreign key has no parent. The rows themselves stay. */
 final class OrphanChecker {
+  private static final String IS_PARENT_MISSING = "NOT EXISTS (%s OFFSET 0)";
+  private static final String IS_PARENT_UNLOCKABLE =
+      "CASE WHEN EXISTS (%1$s AND p.xmax = '0' OFFSET 0) THEN false ELSE NOT EXISTS (%1$s FOR KEY SHARE SKIP LOCKED) END";
+
   private final Connection connection;
   private final TableConstraints table;
   private final ViolationStore violations;
@@ -99,15 +102,12 @@ final class OrphanChecker {
         "SELECT %s, %s FROM %s, %s, LATERAL (SELECT *, tableoid FROM %s t WHERE %s OFFSET 0) t WHERE %s"
             .formatted(
                 StoredChanges.getRowRecord(table.shape()),
-                matchAnyKey(parent -> "NOT EXISTS (" + parent + " OFFSET 0)"),
+                matchAnyKey(false),
                 relation.toSql(),
                 table.selectKey(),
                 table.shape().tableName(),
                 table.matchKey(),
-                matchAnyKey(
-                    parent ->
-                        "CASE WHEN EXISTS (%1$s AND p.xmax = '0' OFFSET 0) THEN false ELSE NOT EXISTS (%1$s FOR KEY SHARE SKIP LOCKED) END"
-                            .formatted(parent))),
+                matchAnyKey(true)),
         row ->
             (row.getBoolean(2) ? result.orphans() : result.undecided())
                 .add(StoredChanges.readChange(row)),
@@ -115,8 +115,8 @@ final class OrphanChecker {
     return result;
   }
 
-  /** Returns whether {@code condition}, given the query for the parent, holds for a foreign key. */
-  private String matchAnyKey(Function<String, String> condition) {
+  /** Returns the condition that a parent is missing or, with {@code locksParent}, being removed. */
+  private String matchAnyKey(boolean locksParent) {
     List<String> alternatives = new ArrayList<>();
     for (ForeignKey key : table.foreignKeys()) {
       String columns =
@@ -132,7 +132,8 @@ final class OrphanChecker {
               .formatted(
                   key.childCondition(),
                   columns,
-                  condition.apply("SELECT FROM " + key.parentName() + " p WHERE " + match)));
+                  (locksParent && key.isParentLockable() ? IS_PARENT_UNLOCKABLE : IS_PARENT_MISSING)
+                      .formatted("SELECT FROM " + key.parentName() + " p WHERE " + match)));
     }
     return String.join(" OR ", alternatives);
   }

@@ -126,7 +126,10 @@ final class PendingChecks {
         connection, "SELECT max(check_id) FROM rowship.pending_check", row -> row.getLong(1));
   }
 
-  /** Returns the first checks of one type up to {@code lastId}, as many as fit in memory. */
+  /**
+   * Returns the first checks of one type up to {@code lastId}, as many as fit in memory. A
+   * transaction ID in the future comes from another server's dump.
+   */
   List<Check> readPage(boolean isRemoval, long lastId) throws SQLException {
     return Sql.query(
         connection,
@@ -135,7 +138,8 @@ final class PendingChecks {
           SELECT *, sum(item_count) OVER (ORDER BY check_id) - item_count AS preceding_count FROM (
             SELECT check_id, table_id, foreign_key, frontier, item_count FROM rowship.pending_check
             WHERE check_id <= ? AND (foreign_key IS NOT NULL) = ?
-              AND (repeat_after IS NULL OR repeat_after < pg_snapshot_xmin(pg_current_snapshot())) ORDER BY check_id LIMIT ?) page) counted
+              AND (repeat_after IS NULL OR repeat_after < pg_snapshot_xmin(pg_current_snapshot())
+              OR repeat_after >= pg_snapshot_xmax(pg_current_snapshot())) ORDER BY check_id LIMIT ?) page) counted
         WHERE preceding_count < ?
         """,
         row ->

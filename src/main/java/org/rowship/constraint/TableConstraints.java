@@ -44,6 +44,7 @@ record TableConstraints(
       int childTableId,
       String childCondition,
       String parentName,
+      boolean isParentLockable,
       List<Reference> references) {}
 
   /** The column names are quoted. */

@@ -23,6 +23,16 @@ final class ViolationStore {
   static final String EVICTION = "eviction";
   static final String ORPHAN = "orphan";
   private static final int PAGE_SIZE = 1000;
+  private static final int PAGE_BYTES = 2 << 20;
+
+  /** Limits the row count and the bytes, and keeps the entries of one key together. */
+  private static final String PAGE =
+      """
+      SELECT %s, t.is_reported, t.frontier, t.detected_at < now() - interval '1 day' FROM (
+        SELECT *, sum(length(row_values)) OVER (ORDER BY key) - sum(length(row_values)) OVER (PARTITION BY key) AS preceding_bytes
+        FROM (SELECT * FROM rowship.violation t WHERE %s AND t.is_head AND %s AND t.key > ? ORDER BY t.key FETCH FIRST %s ROWS WITH TIES) t) t
+      WHERE coalesce(preceding_bytes, 0) < %s ORDER BY t.key
+      """;
 
   /**
    * An open entry.
@@ -75,12 +85,12 @@ final class ViolationStore {
       List<Entry> page =
           Sql.query(
               connection,
-              "SELECT %s, t.is_reported, t.frontier, t.detected_at < now() - interval '1 day' FROM rowship.violation t WHERE %s AND t.is_head AND %s AND t.key > ? ORDER BY t.key FETCH FIRST %s ROWS WITH TIES"
-                  .formatted(
-                      StoredChanges.LOSER_RECORD,
-                      condition,
-                      includesReported ? "true" : "NOT t.is_reported",
-                      PAGE_SIZE),
+              PAGE.formatted(
+                  StoredChanges.LOSER_RECORD,
+                  condition,
+                  includesReported ? "true" : "NOT t.is_reported",
+                  PAGE_SIZE,
+                  PAGE_BYTES),
               row ->
                   new Entry(
                       StoredChanges.readChange(row),

@@ -38,6 +38,7 @@ public final class Database {
       SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed';
       SET default_transaction_read_only = off; SET row_security = off;
       SET standard_conforming_strings = on;
+      SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0';
       """;
 
   private final String url;

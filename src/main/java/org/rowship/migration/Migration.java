@@ -11,7 +11,8 @@ import org.rowship.core.knowledge.Knowledge;
  * @param id random; it tells apart two migrations that a restored head office gave one version
  * @param previousId 0 for the first migration
  * @param steps the effect at the head office, which each office must reproduce
- * @param headKnowledge the changes that the head office had applied
+ * @param headKnowledge the changes that the head office had applied or saved
+ * @param addsConstraints whether changes in {@code headKnowledge} may violate its constraints
  */
 public record Migration(
     int version,
@@ -20,4 +21,5 @@ public record Migration(
     Instant createdAt,
     SchemaChange change,
     List<ShapeStep> steps,
-    Knowledge headKnowledge) {}
+    Knowledge headKnowledge,
+    boolean addsConstraints) {}

@@ -6,14 +6,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.rowship.catalog.CatalogReader;
 import org.rowship.catalog.DdlGuard;
 import org.rowship.catalog.LocalState;
 import org.rowship.catalog.ShapeStep;
+import org.rowship.catalog.Table;
 import org.rowship.catalog.TableInstaller;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.database.Sql;
 import org.rowship.database.SqlStates;
-import org.rowship.log.KnowledgeStore;
+import org.rowship.store.SnapshotKnowledge;
 
 /** Makes a schema change at the head office. Its agent then passes the migration on. */
 public final class MigrationIssuer {
@@ -73,6 +75,9 @@ public final class MigrationIssuer {
     int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
     List<ShapeStep> steps =
         transaction.applyChange(change, version, id, options.allowsConstraints());
+    for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+      TableInstaller.checkValidated(connection, table.name());
+    }
     MigrationStore.insertMigration(
         connection,
         new Migration(
@@ -82,9 +87,10 @@ public final class MigrationIssuer {
             Instant.now(),
             change,
             steps,
-            KnowledgeStore.APPLIED.read(connection)));
+            SnapshotKnowledge.readKnowledge(connection),
+            options.allowsConstraints()));
     MigrationStore.markApplied(connection, version);
-    Sql.update(connection, "INSERT INTO rowship.schema_version (version) VALUES (?)", version);
+
     List<String> warnings = DdlGuard.findLocalCascades(connection);
     if (!options.isDryRun()) {
       connection.commit();

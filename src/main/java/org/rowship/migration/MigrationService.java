@@ -14,16 +14,20 @@ import org.slf4j.LoggerFactory;
 public final class MigrationService {
   private static final Logger LOG = LoggerFactory.getLogger(MigrationService.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** The awaited changes may have been destroyed with the only offices that had them. */
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(5);
+
   private static final long MAX_RETRY_DELAY_SECONDS = 10;
 
   private final Database database;
-  private final int officeId;
+  private final Replication replication;
   private final TaskGroup tasks;
   private int failureCount;
 
-  private MigrationService(Database database, int officeId, TaskGroup tasks) {
+  private MigrationService(Database database, Replication replication, TaskGroup tasks) {
     this.database = database;
-    this.officeId = officeId;
+    this.replication = replication;
     this.tasks = tasks;
   }
 
@@ -33,7 +37,7 @@ public final class MigrationService {
     MigrationExchange exchange = new MigrationExchange(connection, replication, rpc);
     exchange.registerEndpoint();
     tasks.startPeriodic("migration-exchange", POLL_INTERVAL, exchange::sendOffers);
-    MigrationService service = new MigrationService(database, replication.getOfficeId(), tasks);
+    MigrationService service = new MigrationService(database, replication, tasks);
     tasks.startPeriodic("migration", POLL_INTERVAL, () -> service.runPendingMigrations(connection));
   }
 
@@ -44,8 +48,11 @@ public final class MigrationService {
         version = MigrationStore.readPendingVersion(connection)) {
       Migration migration = MigrationStore.readMigration(connection, version);
       String name = "migration " + version + " (" + migration.change().description() + ")";
+      if (migration.addsConstraints()) {
+        awaitEarlierChanges(migration, name);
+      }
       try (Connection own = database.connect(tasks)) {
-        new MigrationTransaction(own, officeId).replayMigration(migration);
+        new MigrationTransaction(own, replication.getOfficeId()).replayMigration(migration);
         own.commit();
         failureCount = 0;
         LOG.info("applied {}", name);
@@ -58,5 +65,36 @@ public final class MigrationService {
             Duration.ofSeconds(Math.min(MAX_RETRY_DELAY_SECONDS, ++failureCount)).toMillis());
       }
     }
+  }
+
+  /**
+   * An earlier change can violate a new constraint, although the head office's rows no longer did.
+   * A first copy or a state transfer has only the later rows, and needs the migration first.
+   */
+  private void awaitEarlierChanges(Migration migration, String name) throws InterruptedException {
+    long previousCount = 0;
+    long progressNanos = System.nanoTime();
+    while (replication.hasRows()
+        && replication.getPeerStatuses().stream().allMatch(peer -> peer.stateTransfer() == null)
+        && System.nanoTime() - progressNanos < STALL_TIMEOUT.toNanos()) {
+      long missingCount =
+          migration.headKnowledge().subtract(replication.getAppliedKnowledge()).getCount();
+      if (missingCount == 0) {
+        return;
+      } else if (previousCount == 0) {
+        LOG.info("{} waits for up to {} earlier changes", name, missingCount);
+      }
+      if (missingCount != previousCount || isParentDisconnected()) {
+        progressNanos = System.nanoTime();
+      }
+      previousCount = missingCount;
+      Thread.sleep(POLL_INTERVAL.toMillis());
+    }
+  }
+
+  private boolean isParentDisconnected() {
+    int parentId = replication.getTopology().getParentId(replication.getOfficeId());
+    return replication.getPeerStatuses().stream()
+        .anyMatch(peer -> peer.peerId() == parentId && !peer.connected());
   }
 }

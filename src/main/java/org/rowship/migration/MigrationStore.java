@@ -67,6 +67,10 @@ public final class MigrationStore {
   static void markApplied(Connection connection, int version) throws SQLException {
     Sql.update(
         connection, "UPDATE rowship.migration SET applied_at = now() WHERE version = ?", version);
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.schema_version (version) SELECT ? FROM rowship.local_state WHERE has_rows",
+        version);
     Sql.execute(connection, "DELETE FROM rowship.migration_failure");
   }
 

@@ -19,12 +19,12 @@ import org.rowship.catalog.TableConfig;
 import org.rowship.catalog.TableInstaller;
 import org.rowship.catalog.TableRemover;
 import org.rowship.config.Json;
+import org.rowship.core.change.Change;
 import org.rowship.database.Sql;
 import org.rowship.transfer.FirstCopyGuard;
 
 /** Makes one schema change at one office. The caller commits or closes the connection. */
 final class MigrationTransaction {
-  private static final String VERSION_TABLE = "rowship.schema_version";
 
   /** Below PostgreSQL's default deadlock_timeout, so that an application is not the victim. */
   private static final int LOCK_TIMEOUT_MILLIS = 400;
@@ -78,7 +78,7 @@ final class MigrationTransaction {
       throws SQLException {
     List<TableSnapshot> snapshots = new ArrayList<>();
     for (Table table : catalog.getTables()) {
-      if (table.name().equals(VERSION_TABLE)
+      if (table.id() == Change.MIGRATION_TABLE_ID
           || (!table.isInternal() && !change.script().isEmpty())) {
         snapshots.add(TableSnapshot.read(connection, table));
       }
@@ -108,7 +108,7 @@ final class MigrationTransaction {
         planner.checkConstraints();
       }
       Table table = after.table();
-      if (planner.changesShape() || table.name().equals(VERSION_TABLE)) {
+      if (planner.changesShape() || table.id() == Change.MIGRATION_TABLE_ID) {
         table = renewShape(table, migrationId);
         ShapeStep step = planner.planStep(table.shape());
         DroppedValues.saveValues(connection, catalog, step, version);

@@ -179,9 +179,7 @@ final class Shipper {
     }
     List<Segment> segments = takeSegments(cursor, first);
     for (Segment segment :
-        segments.size() < MIN_CONCATENATED_COUNT
-            ? segments
-            : List.of(Segment.concatenate(segments))) {
+        segments.size() < MIN_CONCATENATED_COUNT ? segments : Segment.concatenate(segments)) {
       frames.write(new Message.SegmentData(segment));
       peerKnowledge.add(segment);
       peer.sentRows.add(segment.rowCount());

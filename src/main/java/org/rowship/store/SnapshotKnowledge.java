@@ -28,13 +28,20 @@ public final class SnapshotKnowledge {
         connection,
         "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; LOCK TABLE rowship.migration_column IN ACCESS SHARE MODE;"
             + " SAVEPOINT outbox_lock; LOCK TABLE rowship.outbox IN ACCESS SHARE MODE");
-    Knowledge.Builder knowledge = KnowledgeStore.APPLIED.read(connection).toBuilder();
+    Knowledge knowledge = readKnowledge(connection);
+    // This releases the outbox's lock and keeps the snapshot.
+    Sql.execute(connection, "ROLLBACK TO outbox_lock; RELEASE outbox_lock");
+    return knowledge;
+  }
+
+  /** The outbox is read first, so that a change that is sealed meanwhile is not missed. */
+  public static Knowledge readKnowledge(Connection connection) throws SQLException {
+    Knowledge.Builder knowledge = new Knowledge.Builder();
     Sql.forEachRow(
         connection,
         OUTBOX_RANGES,
         row -> knowledge.add(row.getLong(1), CounterSet.ofRange(row.getLong(2), row.getLong(3))));
-    // This releases the outbox's lock and keeps the snapshot.
-    Sql.execute(connection, "ROLLBACK TO outbox_lock; RELEASE outbox_lock");
+    knowledge.add(KnowledgeStore.APPLIED.read(connection));
     return knowledge.build();
   }
 }

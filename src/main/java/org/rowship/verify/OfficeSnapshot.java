@@ -89,14 +89,16 @@ final class OfficeSnapshot {
     String query =
         """
         SELECT %s, CASE WHEN h.role = 'MISSING_BASE' OR %s THEN h.key END, bit_xor(%s), count(*), count(*) FILTER (WHERE h.role = 'ROW')
-        FROM %s GROUP BY 1, 2
+        FROM %s GROUP BY 1, 2 LIMIT %s
         """
             .formatted(
                 HeadQueries.BUCKET,
                 getQueries().isInTransit("h.origin", "h.counter"),
                 HeadQueries.HASH,
-                getQueries().getRelation());
-    // A query with a fetch size would not run in parallel.
+                getQueries().getRelation(),
+                BUCKET_COUNT + MAX_KEYS_IN_TRANSIT + 1);
+    // A query with a fetch size would not run in parallel. A result that reaches the LIMIT has too
+    // many keys.
     try (var statement = connection.createStatement();
         var rows = statement.executeQuery(query)) {
       while (rows.next()) {

@@ -24,7 +24,7 @@ final class GuardIT {
   static final TestCluster cluster =
       new TestCluster(
           "head: {id: 1}\ndepot: {id: 2, parent: head}",
-          "item: {}\nevent: {}\nticket: {}",
+          "item: {}\nevent: {}\nticket: {}\nslot: {}",
           """
           CREATE TYPE state AS ENUM ('new', 'done');
           CREATE TYPE size AS (width int, height int);
@@ -32,6 +32,8 @@ final class GuardIT {
           CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id);
           CREATE TABLE event_low PARTITION OF event FOR VALUES FROM (0) TO (100);
           CREATE TABLE ticket (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, line int GENERATED ALWAYS AS IDENTITY, note text);
+          CREATE TABLE slot (zone int, dock int, code text UNIQUE, label text, during int4range, PRIMARY KEY (zone, dock), CONSTRAINT overlap EXCLUDE USING gist (during WITH &&));
+          CREATE UNIQUE INDEX by_code ON slot (lower(code));
           CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
           """);
 
@@ -53,6 +55,12 @@ final class GuardIT {
           ALTER TABLE item DROP CONSTRAINT item_amount_check | rowship schema apply
           ALTER TABLE item DROP CONSTRAINT item_pkey | rowship schema apply
           CREATE UNIQUE INDEX ON item (id, name) | rowship schema apply
+          ALTER TABLE ticket DROP note, ADD note text | rowship schema apply
+          ALTER TABLE item DROP CONSTRAINT item_amount_check, ADD CONSTRAINT item_amount_check CHECK (amount >= -1) | rowship schema apply
+          ALTER TABLE slot DROP CONSTRAINT slot_pkey, ADD PRIMARY KEY (dock, zone) | rowship schema apply
+          ALTER TABLE slot DROP CONSTRAINT slot_code_key, ADD UNIQUE NULLS NOT DISTINCT (code) | rowship schema apply
+          ALTER TABLE slot DROP CONSTRAINT overlap, ADD CONSTRAINT overlap EXCLUDE USING gist (during WITH =) | rowship schema apply
+          CREATE UNIQUE INDEX ON slot (upper(label)) | rowship schema apply
           ALTER TABLE item RENAME TO article | rowship schema apply
           ALTER SCHEMA public RENAME TO other | rowship schema apply
           DROP TABLE item | rowship schema apply
@@ -96,6 +104,8 @@ final class GuardIT {
       strings = {
         "CREATE INDEX by_name ON item (name); DROP INDEX by_name",
         "REINDEX TABLE CONCURRENTLY item",
+        "REINDEX TABLE CONCURRENTLY slot",
+        "CREATE UNIQUE INDEX copy ON slot (lower(code)); DROP INDEX by_code; ALTER INDEX copy RENAME TO by_code",
         "VACUUM FULL item",
         "COMMENT ON TABLE item IS 'items'; GRANT SELECT ON item TO PUBLIC",
         "ALTER TABLE item SET (fillfactor = 80), ALTER amount SET DEFAULT 0",
@@ -142,6 +152,25 @@ final class GuardIT {
     assertThatThrownBy(
             () -> Installer.join(database, 9, List.of(new TableConfig("t", false, null))))
         .hasMessageContaining(expectedError);
+  }
+
+  /** Under such a publication, PostgreSQL refuses to change a table without a replica identity. */
+  @Test
+  void replicatesBesideAPublicationOfAllTables() throws SQLException {
+    cluster.executeAsAdmin("depot", "CREATE PUBLICATION everything FOR ALL TABLES");
+    try {
+      for (String table :
+          cluster.queryStrings(
+              "depot",
+              "SELECT oid::regclass FROM pg_class WHERE relnamespace = 'rowship'::regnamespace AND relkind = 'r'")) {
+        cluster.executeAsAdmin("depot", "DELETE FROM " + table + " WHERE false");
+      }
+      cluster.execute("depot", "INSERT INTO slot VALUES (1, 1, 'a')");
+      cluster.execute("head", "INSERT INTO slot VALUES (1, 2, 'b')");
+      cluster.waitUntilConverged();
+    } finally {
+      cluster.executeAsAdmin("depot", "DROP PUBLICATION everything");
+    }
   }
 
   @Test

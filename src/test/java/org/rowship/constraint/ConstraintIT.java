@@ -36,6 +36,10 @@ class ConstraintIT {
       CREATE TABLE parcel_1 PARTITION OF parcel (UNIQUE (code)) FOR VALUES IN (1);
       CREATE TABLE parcel_2 PARTITION OF parcel FOR VALUES IN (2);
       CREATE TABLE shipment (id int PRIMARY KEY, account_id int REFERENCES account, email text REFERENCES account (email), note text);
+      CREATE TABLE cargo (id int PRIMARY KEY, zone int, code text);
+      CREATE FUNCTION fold(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower($1);
+      CREATE UNIQUE INDEX ON cargo (fold(code));
+      CREATE TABLE scan (id int PRIMARY KEY, account_id int REFERENCES account, position int UNIQUE DEFERRABLE, image text);
       CREATE TABLE plain (id int PRIMARY KEY, note text);
       CREATE TABLE rate (id bigint PRIMARY KEY, code text UNIQUE);
       CREATE TABLE tariff (id int PRIMARY KEY, code text UNIQUE, note text);
@@ -51,6 +55,8 @@ class ConstraintIT {
           "parcel",
           "shipment",
           "plain",
+          "cargo",
+          "scan",
           "tariff");
 
   @RegisterExtension
@@ -267,6 +273,53 @@ class ConstraintIT {
     assertEverywhere(selectIds("account", 80), "81", "82", "83");
     assertEverywhere(selectConflicts("account", 80));
     assertEverywhere(selectConflicts("shipment", 80));
+  }
+
+  @Test
+  void followsRenamedAndDroppedLocalObjects() throws Exception {
+    cluster.execute(
+        "head",
+        "CREATE TABLE zone (id int PRIMARY KEY); ALTER TABLE cargo ADD FOREIGN KEY (zone) REFERENCES zone");
+    cluster.execute("depot-1", "INSERT INTO cargo VALUES (1, 1)");
+    String orphanCount =
+        "SELECT count(*) FROM rowship.conflict WHERE row_key = '{\"id\": 1}' AND table_name = 'cargo'";
+    cluster.waitUntilValue("head", orphanCount, 1);
+    cluster.execute("head", "DROP TABLE zone CASCADE; ALTER FUNCTION fold RENAME TO fold_case");
+    editConcurrently(
+        "INSERT INTO cargo VALUES (2, 1, 'a')", "INSERT INTO cargo VALUES (3, 1, 'A')");
+    assertEverywhere("SELECT id FROM cargo WHERE code IS NOT NULL", "3");
+    assertEverywhere(orphanCount, "0");
+  }
+
+  @Test
+  void checksALocalParentThatTheAgentCanOnlyRead() throws Exception {
+    cluster.executeAsAdmin(
+        "head",
+        """
+        CREATE TABLE readable (id int PRIMARY KEY); GRANT SELECT ON readable TO PUBLIC; CREATE TABLE hidden (id int PRIMARY KEY);
+        ALTER TABLE cargo ADD FOREIGN KEY (zone) REFERENCES readable NOT VALID, ADD FOREIGN KEY (zone) REFERENCES hidden NOT VALID""");
+    try {
+      cluster.execute("depot-1", "INSERT INTO cargo VALUES (11, 1)");
+      waitUntilChecked();
+      assertThat(cluster.queryStrings("head", selectConflicts("cargo", 10)))
+          .containsExactly("foreign_key_violation open 11 11");
+    } finally {
+      cluster.executeAsAdmin("head", "DROP TABLE readable, hidden CASCADE");
+    }
+  }
+
+  /** The rows are larger than the agent's heap. */
+  @Test
+  void checksLargeRowsInBoundedMemory() throws Exception {
+    cluster.execute("head", "INSERT INTO account VALUES (201)");
+    editConcurrently(
+        "DELETE FROM account WHERE id = 201",
+        "INSERT INTO scan SELECT i, 201, i, repeat('x', 1000000) FROM generate_series(1, 400) i");
+    String orphanCount = "SELECT count(*) FROM rowship.conflict WHERE table_name = 'scan'";
+    assertEverywhere(orphanCount, "400");
+    cluster.execute("head", "DELETE FROM scan");
+    waitUntilChecked();
+    assertEverywhere(orphanCount, "0");
   }
 
   @Test

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -29,7 +27,6 @@ import org.rowship.cluster.process.Parallel;
 import org.rowship.config.Json;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.database.Sql;
-import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 import org.rowship.token.TokenQueues;
@@ -70,7 +67,8 @@ final class MigrationIT {
     cluster.cutLink("depot-1");
     cluster.execute(
         "depot-1", "INSERT INTO parcel VALUES (2, 'off', 'saved offline', 7, 2.5, 0.1, -42)");
-    applyScript(
+    cluster
+        .applyMigration(
             """
             \uFEFF-- Wrapped as other tools do.\r
             BEGIN;\r
@@ -156,6 +154,10 @@ final class MigrationIT {
     waitUntilEqual("later");
     assertThat(cluster.queryStrings("head", "SELECT note FROM later ORDER BY id"))
         .containsExactly("first", "second", "local", "global");
+    assertThat(
+            cluster.queryLong(
+                "head", "SELECT count(DISTINCT (_origin, _origin_counter)) FROM later"))
+        .isEqualTo(4);
     cluster.cutLink("depot-1");
     cluster.execute(
         "depot-1",
@@ -334,8 +336,9 @@ final class MigrationIT {
 
   @Test
   void changesNothingInADryRunOrAtADepot() throws Exception {
-    applyScript("ALTER TABLE fixed ADD extra int", "--dry-run").assertSuccess();
-    applyScript("ALTER TABLE fixed ADD extra int", "--office", "depot-1")
+    cluster.applyMigration("ALTER TABLE fixed ADD extra int", "--dry-run").assertSuccess();
+    cluster
+        .applyMigration("ALTER TABLE fixed ADD extra int", "--office", "depot-1")
         .assertFailure("only the head office");
     assertThat(
             cluster.queryString(
@@ -375,13 +378,6 @@ final class MigrationIT {
     cluster.cutLink("depot-1");
     cluster.execute("depot-1", "UPDATE swap SET a = 'loser' WHERE id = " + id);
     cluster.execute("head", "UPDATE swap SET a = 'winner' WHERE id = " + id);
-  }
-
-  private static CommandResult applyScript(String script, String... options) throws IOException {
-    Path file = Files.writeString(cluster.getDirectory().resolve("change.sql"), script);
-    return cluster.runCommand(
-        ObjectArrays.concat(
-            new String[] {"schema", "apply", file.toString()}, options, String.class));
   }
 
   private static void issueScript(String script) throws Exception {

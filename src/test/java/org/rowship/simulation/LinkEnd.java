@@ -1,5 +1,6 @@
 package org.rowship.simulation;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -106,7 +107,7 @@ final class LinkEnd {
     if (segments.isEmpty()) {
       return false;
     }
-    Segment joined = Segment.concatenate(segments);
+    Segment joined = Iterables.getOnlyElement(Segment.concatenate(segments));
     sendMessage(new Message.SegmentData(joined));
     peerKnowledge.add(joined);
     Mark mark = new Mark(Map.copyOf(positions), peerKnowledge.toKnowledge());

@@ -3,6 +3,7 @@ package org.rowship.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -212,6 +213,14 @@ public final class TestCluster
     return CommandResult.runRowship(
         Stream.concat(Arrays.stream(arguments), Stream.of("--directory", directory.toString()))
             .toArray(String[]::new));
+  }
+
+  /** Runs {@code rowship schema apply} on a file that holds {@code script}. */
+  public CommandResult applyMigration(String script, String... options) throws IOException {
+    Path file = Files.writeString(directory.resolve("change.sql"), script);
+    return runCommand(
+        ObjectArrays.concat(
+            new String[] {"schema", "apply", file.toString()}, options, String.class));
   }
 
   public void cutLink(String office) throws IOException {

@@ -1,5 +1,6 @@
 package org.rowship.core.change;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.knowledge.ChangeId;
 
@@ -14,6 +15,9 @@ public record Change(
     RowKey key, int shapeId, byte @Nullable [] values, Stamp stamp, ChangeId base) {
   /** The capture trigger refuses larger rows, which bounds the agent's memory. */
   public static final int MAX_IMAGE_BYTES = 32 << 20;
+
+  /** The table in which each office's migration transactions leave one row each. */
+  public static final int MIGRATION_TABLE_ID = 1;
 
   private static final int STAMP_BYTES = 16;
 
@@ -36,6 +40,14 @@ public record Change(
         values,
         new Stamp(new ChangeId(origin, id().counter()), 0, stamp.editedAtMicros(), tokenHolder, 0),
         ChangeId.NONE);
+  }
+
+  /**
+   * Returns whether {@code changes} include a migration's transaction. It never shares a segment
+   * with earlier transactions, because a receiver may need those before it can run the migration.
+   */
+  public static boolean containsMigration(List<Change> changes) {
+    return changes.stream().anyMatch(change -> change.key.tableId() == MIGRATION_TABLE_ID);
   }
 
   public boolean isDelete() {

@@ -59,22 +59,32 @@ public record Segment(
     return CounterSet.of(changes.stream().mapToLong(change -> change.id().counter()).toArray());
   }
 
-  /** Joins consecutive segments of one origin that have no parcel. */
-  public static Segment concatenate(List<Segment> segments) {
+  /** Joins consecutive segments of one origin that have no parcel. A migration starts a new one. */
+  public static List<Segment> concatenate(List<Segment> segments) {
+    List<Segment> joined = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     CounterSet counters = CounterSet.EMPTY;
+    Frontier frontier = Frontier.EMPTY;
+    long origin = segments.get(0).origin;
     for (Segment segment : segments) {
-      for (Change change : segment.decodeBlock()) {
+      List<Change> block = segment.decodeBlock();
+      if (!counters.isEmpty() && Change.containsMigration(block)) {
+        joined.add(ofChanges(origin, counters, changes).withFrontier(frontier));
+        changes.clear();
+        counters = CounterSet.EMPTY;
+        frontier = Frontier.EMPTY;
+      }
+      for (Change change : block) {
         // Segments overlap when a restored office has sealed the same changes again.
         if (!counters.contains(change.id().counter())) {
           changes.add(change);
         }
       }
       counters = counters.union(segment.counters);
+      frontier = frontier.union(segment.frontier);
     }
-    return ofChanges(segments.get(0).origin, counters, changes)
-        .withFrontier(
-            segments.stream().map(Segment::frontier).reduce(Frontier.EMPTY, Frontier::union));
+    joined.add(ofChanges(origin, counters, changes).withFrontier(frontier));
+    return joined;
   }
 
   /** Returns this segment with its block stored as {@code blockParcel}. */

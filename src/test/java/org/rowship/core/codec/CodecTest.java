@@ -3,6 +3,7 @@ package org.rowship.core.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -65,8 +66,9 @@ class CodecTest {
   void concatenationKeepsTheOrderAndDropsOverlaps() {
     List<Change> changes = Samples.createChanges(random, 9);
     Segment joined =
-        Segment.concatenate(
-            List.of(toSegment(changes.subList(0, 6)), toSegment(changes.subList(3, 9))));
+        Iterables.getOnlyElement(
+            Segment.concatenate(
+                List.of(toSegment(changes.subList(0, 6)), toSegment(changes.subList(3, 9)))));
     joined.validateBlock();
     assertThat(joined.decodeBlock()).usingRecursiveComparison().isEqualTo(changes);
   }
