@@ -206,6 +206,7 @@ final class Simulation {
   }
 
   private static RowKey createKey(int number) {
-    return new RowKey(1, Samples.createImage(new byte[] {(byte) number}));
+    return new RowKey(
+        Change.MIGRATION_TABLE_ID + 1, Samples.createImage(new byte[] {(byte) number}));
   }
 }
