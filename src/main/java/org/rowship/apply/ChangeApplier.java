@@ -82,7 +82,7 @@ final class ChangeApplier {
 
   private static void applyPart(ApplyTransaction transaction, List<Change> changes)
       throws SQLException {
-    applyEdits(transaction, RowEdit.groupByRow(changes).values());
+    applyEdits(transaction, RowEdit.groupByRow(changes));
     Map<Long, List<Long>> countersByOrigin = new HashMap<>();
     changes.forEach(
         change ->

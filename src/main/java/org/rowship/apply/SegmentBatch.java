@@ -4,16 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.KeyHashes;
 import org.rowship.core.change.RowEdit;
-import org.rowship.core.change.RowKey;
+import org.rowship.core.knowledge.CounterSet;
 import org.rowship.core.knowledge.Frontier;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.LanePosition;
@@ -35,13 +36,15 @@ final class SegmentBatch implements ApplyJob {
 
   private static final int STREAM_CHUNK_BYTES = 1 << 20;
 
+  private static final Arrival NO_ARRIVAL = new Arrival(0, 0);
+
   private final SegmentStore store;
   private final List<LogEntry> entries;
   private final Knowledge alreadyKnown;
   private final Knowledge knowledge;
   private final Map<Integer, LanePosition> laneEnds = new HashMap<>();
   private final Map<Integer, Arrival> arrivals = new HashMap<>();
-  private final CompletableFuture<Set<RowKey>> keys = new CompletableFuture<>();
+  private final CompletableFuture<KeyHashes> keys = new CompletableFuture<>();
   private final CompletableFuture<Boolean> committed = new CompletableFuture<>();
   private List<SegmentBatch> predecessors;
 
@@ -66,7 +69,7 @@ final class SegmentBatch implements ApplyJob {
     }
     knowledge = builder.build();
     if (isStreamed()) {
-      keys.complete(Set.of());
+      keys.complete(KeyHashes.EMPTY);
     }
   }
 
@@ -85,7 +88,7 @@ final class SegmentBatch implements ApplyJob {
   /** Releases the batches that wait for this one. */
   void finish(boolean isCommitted) {
     predecessors = List.of();
-    keys.complete(Set.of());
+    keys.complete(KeyHashes.EMPTY);
     committed.complete(isCommitted);
   }
 
@@ -103,7 +106,7 @@ final class SegmentBatch implements ApplyJob {
 
   @Override
   public Arrival getArrival(Change change) {
-    return arrivals.getOrDefault(change.id().getOfficeId(), new Arrival(0, 0));
+    return arrivals.getOrDefault(change.id().getOfficeId(), NO_ARRIVAL);
   }
 
   @Override
@@ -115,18 +118,30 @@ final class SegmentBatch implements ApplyJob {
       return;
     }
     List<Change> changes = transaction.getCatalog().upgradeChanges(readChanges());
-    Map<RowKey, RowEdit> edits = RowEdit.groupByRow(changes);
-    keys.complete(edits.keySet());
+    List<RowEdit> edits = RowEdit.groupByRow(changes);
+    keys.complete(new KeyHashes(edits));
     List<SegmentBatch> blockers = new ArrayList<>();
-    Map<RowKey, RowEdit> dependent = findDependentEdits(edits, blockers);
+    BitSet isDependent = findDependentEdits(edits, blockers);
     Set<Integer> orderedTableIds = ChangeApplier.findOrderedTableIds(transaction);
-    Map<Boolean, List<RowEdit>> unordered =
-        edits.values().stream()
-            .filter(edit -> !orderedTableIds.contains(edit.getKey().tableId()))
-            .collect(Collectors.partitioningBy(edit -> dependent.containsKey(edit.getKey())));
-    ChangeApplier.applyEdits(transaction, requireNonNull(unordered.get(false)));
+    List<RowEdit> independent = new ArrayList<>(edits.size());
+    List<RowEdit> dependent = new ArrayList<>();
+    for (int index = 0; index < edits.size(); index++) {
+      RowEdit edit = edits.get(index);
+      if (orderedTableIds.isEmpty() || !orderedTableIds.contains(edit.getKey().tableId())) {
+        (isDependent.get(index) ? dependent : independent).add(edit);
+      }
+    }
+    ChangeApplier.applyEdits(transaction, independent);
     awaitPredecessors(blockers);
-    ChangeApplier.applyEdits(transaction, requireNonNull(unordered.get(true)));
+    ChangeApplier.applyEdits(transaction, dependent);
+    if (!orderedTableIds.isEmpty()) {
+      applyOrdered(transaction, changes, orderedTableIds);
+    }
+  }
+
+  private static void applyOrdered(
+      ApplyTransaction transaction, List<Change> changes, Set<Integer> orderedTableIds)
+      throws SQLException {
     // Observed changes go last, so that they do not split the others into many small groups.
     List<Change> ordered = new ArrayList<>();
     List<Change> observed = new ArrayList<>();
@@ -139,21 +154,18 @@ final class SegmentBatch implements ApplyJob {
     ChangeApplier.applyInOrder(transaction, ordered);
   }
 
-  /** Returns the edits whose keys a predecessor has, and adds the batches to wait for. */
-  private Map<RowKey, RowEdit> findDependentEdits(
-      Map<RowKey, RowEdit> edits, List<SegmentBatch> blockers)
+  /**
+   * Returns the indexes of the edits whose keys a predecessor has, and adds the batches to wait
+   * for.
+   */
+  private BitSet findDependentEdits(List<RowEdit> edits, List<SegmentBatch> blockers)
       throws InterruptedException, ExecutionException {
-    Map<RowKey, RowEdit> dependent = new HashMap<>();
+    BitSet dependent = new BitSet();
     for (SegmentBatch predecessor : predecessors) {
-      Set<RowKey> predecessorKeys = predecessor.keys.get();
+      KeyHashes predecessorKeys = predecessor.keys.get();
       boolean blocks = sharesLane(predecessor);
       if (!predecessor.committed.isDone()) {
-        for (Map.Entry<RowKey, RowEdit> edit : edits.entrySet()) {
-          if (predecessorKeys.contains(edit.getKey())) {
-            dependent.put(edit.getKey(), edit.getValue());
-            blocks = true;
-          }
-        }
+        blocks |= predecessorKeys.markMatches(edits, dependent);
       }
       if (blocks) {
         blockers.add(predecessor);
@@ -188,7 +200,7 @@ final class SegmentBatch implements ApplyJob {
           decoded.addAll(reader.readBlock());
         }
       }
-      var knownCounters = known.getCounters(segment.origin());
+      CounterSet knownCounters = known.getCounters(segment.origin());
       decoded.removeIf(change -> knownCounters.contains(change.id().counter()));
       changes.addAll(decoded);
       known.add(segment.origin(), segment.counters());

@@ -1,6 +1,9 @@
 package org.rowship.database;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PGBinaryObject;
 import org.postgresql.util.PGobject;
@@ -9,32 +12,42 @@ import org.postgresql.util.PGobject;
 @SuppressWarnings("serial")
 public final class BinaryArray extends PGobject implements PGBinaryObject {
   private static final int HEADER_BYTES = 20;
-  private static final int LENGTH_OFFSET = 12;
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final WireType elementType;
-  private ByteBuffer buffer;
+  private byte[] elements;
+  private int size;
   private int elementCount;
 
   public BinaryArray(WireType elementType, int expectedCount) {
+    this(elementType, expectedCount, expectedCount * (elementType == WireType.INT4 ? 4 : 8));
+  }
+
+  /** Allocates once for {@code expectedCount} elements with {@code expectedBytes} in total. */
+  public BinaryArray(WireType elementType, int expectedCount, int expectedBytes) {
     this.elementType = elementType;
-    setType("_" + elementType.getSqlName());
-    buffer = ByteBuffer.allocate(HEADER_BYTES + expectedCount * 12);
-    // One dimension, may contain nulls, the element type, the length, the lower bound.
-    buffer.putInt(1).putInt(1).putInt(elementType.getOid()).putInt(0).putInt(1);
+    setType(elementType.getArrayName());
+    elements = new byte[expectedCount * Integer.BYTES + expectedBytes];
   }
 
   /** Adds a number to an array of INT4, INT8 or TIMESTAMPTZ. */
   public void addNumber(long value) {
     if (elementType == WireType.INT4) {
-      startElement(Integer.BYTES).putInt((int) value);
+      int offset = startElement(Integer.BYTES);
+      INT.set(elements, offset, (int) value);
     } else {
-      startElement(Long.BYTES).putLong(value);
+      int offset = startElement(Long.BYTES);
+      LONG.set(elements, offset, value);
     }
   }
 
   /** Adds an element in its binary format. A length of -1 adds null. */
   public void addBytes(byte[] source, int offset, int length) {
-    startElement(length).put(source, offset, Math.max(0, length));
+    int start = startElement(length);
+    System.arraycopy(source, offset, elements, start, Math.max(0, length));
   }
 
   public void addBytes(byte @Nullable [] value) {
@@ -45,23 +58,32 @@ public final class BinaryArray extends PGobject implements PGBinaryObject {
     }
   }
 
-  private ByteBuffer startElement(int length) {
-    int requiredBytes = Integer.BYTES + Math.max(0, length);
-    if (buffer.remaining() < requiredBytes) {
-      buffer = ByteBuffer.allocate(buffer.position() * 2 + requiredBytes).put(buffer.flip());
+  /** Writes an element's length, reserves its value and returns the offset of that. */
+  private int startElement(int length) {
+    int start = size + Integer.BYTES;
+    int end = start + Math.max(0, length);
+    if (end > elements.length) {
+      elements = Arrays.copyOf(elements, size + end);
     }
+    INT.set(elements, size, length);
+    size = end;
     elementCount++;
-    return buffer.putInt(length);
+    return start;
   }
 
   @Override
   public int lengthInBytes() {
-    return buffer.position();
+    return HEADER_BYTES + size;
   }
 
   @Override
   public void toBytes(byte[] target, int offset) {
-    buffer.putInt(LENGTH_OFFSET, elementCount).get(0, target, offset, buffer.position());
+    // One dimension, may contain nulls, the element type, the length, the lower bound.
+    int[] header = {1, 1, elementType.getOid(), elementCount, 1};
+    for (int index = 0; index < header.length; index++) {
+      INT.set(target, offset + index * Integer.BYTES, header[index]);
+    }
+    System.arraycopy(elements, 0, target, offset + HEADER_BYTES, size);
   }
 
   @Override

@@ -95,6 +95,8 @@ public final class Database {
                 applicationName,
                 "prepareThreshold",
                 "1",
+                "maxSendBufferSize",
+                "65536",
                 "binaryTransferEnable",
                 WireType.getArrayOids()));
     try {

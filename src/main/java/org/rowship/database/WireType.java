@@ -27,6 +27,7 @@ public enum WireType {
 
   private final int oid;
   private final int arrayOid;
+  private final String arrayName = "_" + getSqlName();
 
   WireType(int oid, int arrayOid) {
     this.oid = oid;
@@ -42,6 +43,10 @@ public enum WireType {
     return Arrays.stream(values())
         .map(type -> String.valueOf(type.arrayOid))
         .collect(Collectors.joining(","));
+  }
+
+  String getArrayName() {
+    return arrayName;
   }
 
   public int getOid() {

@@ -1,6 +1,7 @@
 package org.rowship.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -107,33 +108,52 @@ public final class ChangeRelation {
 
   private ChangeRelation withImage(
       String prefix, List<Column> columns, Function<Change, byte @Nullable []> getter) {
-    BinaryArray[] arrays = new BinaryArray[columns.size()];
-    for (int index = 0; index < arrays.length; index++) {
-      arrays[index] = addColumn(prefix + index, columns.get(index).wireType());
-    }
-    for (Change change : changes) {
-      byte[] image = getter.apply(change);
-      if (image != null && RowImage.getColumnCount(image) != arrays.length) {
+    byte[][] images = new byte[changes.size()][];
+    for (int row = 0; row < images.length; row++) {
+      byte[] image = getter.apply(changes.get(row));
+      if (image != null && RowImage.getColumnCount(image) != columns.size()) {
         throw new MalformedDataException(
             "change %s has %d columns, expected %d"
-                .formatted(change.id(), RowImage.getColumnCount(image), arrays.length));
+                .formatted(changes.get(row).id(), RowImage.getColumnCount(image), columns.size()));
       }
-      int offset = RowImage.FIRST_COLUMN_OFFSET;
-      for (BinaryArray array : arrays) {
-        if (image == null) {
-          array.addBytes(null);
-        } else {
-          array.addBytes(
-              image, offset + RowImage.COLUMN_HEADER_BYTES, RowImage.getLength(image, offset));
-          offset = RowImage.getNextOffset(image, offset);
-        }
-      }
+      images[row] = image;
+    }
+    int[] offsets = new int[images.length];
+    Arrays.fill(offsets, RowImage.FIRST_COLUMN_OFFSET);
+    for (int index = 0; index < columns.size(); index++) {
+      addColumn(prefix + index, copyColumn(columns.get(index).wireType(), images, offsets));
     }
     return this;
   }
 
+  /** Returns the column at {@code offsets} of each image, and advances them to the next. */
+  private static BinaryArray copyColumn(WireType type, byte[][] images, int[] offsets) {
+    int byteCount = 0;
+    for (int row = 0; row < images.length; row++) {
+      if (images[row] != null) {
+        byteCount += Math.max(0, RowImage.getLength(images[row], offsets[row]));
+      }
+    }
+    BinaryArray array = new BinaryArray(type, images.length, byteCount);
+    for (int row = 0; row < images.length; row++) {
+      byte[] image = images[row];
+      int offset = offsets[row];
+      if (image == null) {
+        array.addBytes(null);
+      } else {
+        array.addBytes(
+            image, offset + RowImage.COLUMN_HEADER_BYTES, RowImage.getLength(image, offset));
+        offsets[row] = RowImage.getNextOffset(image, offset);
+      }
+    }
+    return array;
+  }
+
   private BinaryArray addColumn(String name, WireType type) {
-    BinaryArray array = new BinaryArray(type, changes.size());
+    return addColumn(name, new BinaryArray(type, changes.size()));
+  }
+
+  private BinaryArray addColumn(String name, BinaryArray array) {
     names.add(name);
     parameters.add(array);
     return array;

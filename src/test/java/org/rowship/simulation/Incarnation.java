@@ -69,7 +69,7 @@ final class Incarnation {
       environment.history().checkExactlyOnce(disk, change);
       disk.visibleIds.add(change.id());
     }
-    RowEdit.groupByRow(changes).values().forEach(this::applyEdit);
+    RowEdit.groupByRow(changes).forEach(this::applyEdit);
     disk.appliedPositions.putAll(positions);
     disk.applied = known;
     checkRows();

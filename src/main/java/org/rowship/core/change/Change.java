@@ -19,7 +19,8 @@ public record Change(
   /** The table in which each office's migration transactions leave one row each. */
   public static final int MIGRATION_TABLE_ID = 1;
 
-  private static final int STAMP_BYTES = 16;
+  /** The part of {@link #getByteCount()} that stands for the stamp. */
+  public static final int STAMP_BYTES = 16;
 
   public ChangeId id() {
     return stamp.id();
@@ -48,6 +49,14 @@ public record Change(
    */
   public static boolean containsMigration(List<Change> changes) {
     return changes.stream().anyMatch(change -> change.key.tableId() == MIGRATION_TABLE_ID);
+  }
+
+  public static long sumByteCounts(List<Change> changes) {
+    long byteCount = 0;
+    for (Change change : changes) {
+      byteCount += change.getByteCount();
+    }
+    return byteCount;
   }
 
   public boolean isDelete() {

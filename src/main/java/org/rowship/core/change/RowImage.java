@@ -18,19 +18,23 @@ public final class RowImage {
   private RowImage() {}
 
   public static int getColumnCount(byte[] image) {
-    return (int) INT.get(image, 0);
+    return getInt(image, 0);
   }
 
   public static int getTypeOid(byte[] image, int columnOffset) {
-    return (int) INT.get(image, columnOffset);
+    return getInt(image, columnOffset);
   }
 
   public static int getLength(byte[] image, int columnOffset) {
-    return (int) INT.get(image, columnOffset + 4);
+    return getInt(image, columnOffset + 4);
   }
 
   public static int getNextOffset(byte[] image, int columnOffset) {
     return columnOffset + COLUMN_HEADER_BYTES + Math.max(0, getLength(image, columnOffset));
+  }
+
+  static int getInt(byte[] image, int offset) {
+    return (int) INT.get(image, offset);
   }
 
   public static void setColumnCount(byte[] image, int columnCount) {

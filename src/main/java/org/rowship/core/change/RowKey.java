@@ -5,7 +5,7 @@ import java.util.HexFormat;
 
 /** A table and a primary key as a {@link RowImage}. Equal keys have equal bytes. */
 public record RowKey(int tableId, byte[] image) {
-  private static final int HASH_MULTIPLIER = 0x9E3779B1;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   @Override
   public boolean equals(Object other) {
@@ -15,11 +15,25 @@ public record RowKey(int tableId, byte[] image) {
   /** {@link Arrays#hashCode} maps millions of integer keys to a few thousand values. */
   @Override
   public int hashCode() {
-    int hash = tableId;
-    for (byte value : image) {
-      hash = (hash + value) * HASH_MULTIPLIER;
+    return (int) getHash();
+  }
+
+  /** Returns a hash in which each bit depends on the whole key. */
+  long getHash() {
+    long hash = mixBits(tableId + ((long) image.length << Integer.SIZE));
+    int offset = 0;
+    for (; offset + Integer.BYTES <= image.length; offset += Integer.BYTES) {
+      hash = mixBits(hash + RowImage.getInt(image, offset));
     }
-    return hash;
+    for (; offset < image.length; offset++) {
+      hash = mixBits(hash + image[offset]);
+    }
+    return mixBits(hash);
+  }
+
+  private static long mixBits(long value) {
+    long product = value * HASH_MULTIPLIER;
+    return product ^ (product >>> Integer.SIZE);
   }
 
   @Override

@@ -8,8 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.rowship.core.change.Change;
-import org.rowship.core.change.RowImage;
-import org.rowship.core.change.RowKey;
 
 /**
  * Encodes a list of changes as one block: its uncompressed size (0 if it is not compressed), the
@@ -20,13 +18,6 @@ public final class BlockCodec {
   public static final int TARGET_BYTES = 192 << 10;
 
   public static final int MAX_BLOCK_BYTES = Change.MAX_IMAGE_BYTES + (8 << 20);
-
-  private static final int MAX_CHANGE_COUNT = 1 << 17;
-
-  /**
-   * A null value takes 1 byte in a block and 12 while it is decoded, so their number is limited.
-   */
-  private static final int MAX_CELL_COUNT = 1 << 20;
 
   private static final int MIN_COMPRESSED_BYTES = 400;
   private static final int COMPRESSION_LEVEL = 1;
@@ -39,8 +30,6 @@ public final class BlockCodec {
     final int shapeId;
     final List<byte[]> keys = new ArrayList<>();
     final List<byte[]> values = new ArrayList<>();
-    int keyCount;
-    int valueCount;
 
     Group(int index, int tableId, int shapeId) {
       this.index = index;
@@ -50,14 +39,17 @@ public final class BlockCodec {
   }
 
   public static byte[] encode(List<Change> changes) {
-    Encoder output = new Encoder(changes.stream().mapToInt(Change::getByteCount).sum() + 128);
+    Encoder output = new Encoder((int) Change.sumByteCounts(changes) + 128);
     output.writeUnsigned(changes.size());
     Map<Integer, Group> groups = new LinkedHashMap<>();
+    Group group = null;
     for (Change change : changes) {
       int nextIndex = groups.size();
-      Group group =
-          groups.computeIfAbsent(
-              change.shapeId(), id -> new Group(nextIndex, change.key().tableId(), id));
+      if (group == null || group.shapeId != change.shapeId()) {
+        group =
+            groups.computeIfAbsent(
+                change.shapeId(), id -> new Group(nextIndex, change.key().tableId(), id));
+      }
       output.writeUnsigned(group.index * 2L + (change.isDelete() ? 1 : 0));
       if (group.index == nextIndex) {
         output.writeSigned(group.tableId).writeSigned(group.shapeId);
@@ -67,58 +59,21 @@ public final class BlockCodec {
         group.values.add(change.values());
       }
     }
-    StampCodec.encode(changes, output);
-    for (Group group : groups.values()) {
-      ImageCodec.encode(group.keys, output);
-      ImageCodec.encode(group.values, output);
+    StampFields.encode(changes, output);
+    for (Group images : groups.values()) {
+      ImageColumns.encode(images.keys, output);
+      ImageColumns.encode(images.values, output);
     }
     return compress(output);
   }
 
   public static List<Change> decode(byte[] block) {
-    return decode(block, MAX_BLOCK_BYTES);
+    return parse(block, MAX_BLOCK_BYTES).createChanges();
   }
 
   /** Refuses a block that decompresses to more than {@code maxBytes}. */
-  public static List<Change> decode(byte[] block, int maxBytes) {
-    Decoder input = decompress(block, maxBytes);
-    int count =
-        input.readInt("a change count", Math.min(MAX_CHANGE_COUNT, input.getBuffer().length));
-    int[] tags = new int[count];
-    List<Group> groups = new ArrayList<>();
-    for (int index = 0; index < count; index++) {
-      tags[index] = input.readInt("a shape index", groups.size() * 2 + 1);
-      if (tags[index] / 2 == groups.size()) {
-        groups.add(new Group(groups.size(), (int) input.readSigned(), (int) input.readSigned()));
-      }
-      Group group = groups.get(tags[index] / 2);
-      group.keyCount++;
-      group.valueCount += 1 - tags[index] % 2;
-    }
-    StampCodec.Decoded decoded = StampCodec.decode(count, input);
-    int freeCellCount = MAX_CELL_COUNT;
-    for (Group group : groups) {
-      freeCellCount -= decodeImages(group.keyCount, freeCellCount, input, group.keys);
-      freeCellCount -= decodeImages(group.valueCount, freeCellCount, input, group.values);
-    }
-    if (input.hasRemaining()) {
-      throw new MalformedDataException("a block has bytes after its " + count + " changes");
-    }
-    Change[] changes = new Change[count];
-    for (int index = count - 1; index >= 0; index--) {
-      Group group = groups.get(tags[index] / 2);
-      RowKey key = new RowKey(group.tableId, group.keys.get(--group.keyCount));
-      byte[] values = tags[index] % 2 == 1 ? null : group.values.get(--group.valueCount);
-      changes[index] =
-          new Change(key, group.shapeId, values, decoded.stamps()[index], decoded.bases()[index]);
-    }
-    return Arrays.asList(changes);
-  }
-
-  /** Adds {@code count} images to {@code images}, and returns the number of their values. */
-  private static int decodeImages(int count, int maxCellCount, Decoder input, List<byte[]> images) {
-    images.addAll(Arrays.asList(ImageCodec.decode(count, maxCellCount, input)));
-    return count == 0 ? 0 : count * RowImage.getColumnCount(images.get(0));
+  public static ParsedBlock parse(byte[] block, int maxBytes) {
+    return new ParsedBlock(decompress(block, maxBytes));
   }
 
   private static byte[] compress(Encoder plain) {

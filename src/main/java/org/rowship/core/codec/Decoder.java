@@ -14,11 +14,20 @@ public final class Decoder {
     this.buffer = buffer;
   }
 
+  Decoder(byte[] buffer, int offset) {
+    this.buffer = buffer;
+    this.offset = offset;
+  }
+
   public boolean hasRemaining() {
     return offset < buffer.length;
   }
 
   public long readUnsigned() {
+    return offset < buffer.length && buffer[offset] >= 0 ? buffer[offset++] : readMultibyte();
+  }
+
+  private long readMultibyte() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = buffer[skip(1)];

@@ -8,6 +8,7 @@ import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.codec.ParsedBlock;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.CounterSet;
 import org.rowship.core.knowledge.Frontier;
@@ -49,7 +50,7 @@ public record Segment(
   }
 
   public static Segment ofChanges(long origin, CounterSet counters, List<Change> changes) {
-    long imageBytes = changes.stream().mapToLong(Change::getByteCount).sum();
+    long imageBytes = Change.sumByteCounts(changes);
     byte[] block = changes.isEmpty() ? new byte[0] : BlockCodec.encode(changes);
     return new Segment(origin, counters, changes.size(), imageBytes, block, null);
   }
@@ -110,29 +111,36 @@ public record Segment(
   }
 
   public List<Change> decodeBlock() {
-    return block.length == 0 ? List.of() : BlockCodec.decode(block, MAX_INLINE_BYTES);
+    return block.length == 0
+        ? List.of()
+        : BlockCodec.parse(block, MAX_INLINE_BYTES).createChanges();
   }
 
   /** Throws {@link MalformedDataException} unless the block agrees with the other fields. */
   public void validateBlock() {
-    List<Change> changes = decodeBlock();
-    if (changes.size() != (parcel == null ? rowCount : 0)) {
+    ParsedBlock parsed = block.length == 0 ? null : BlockCodec.parse(block, MAX_INLINE_BYTES);
+    int changeCount = parsed == null ? 0 : parsed.getChangeCount();
+    if (changeCount != (parcel == null ? rowCount : 0)) {
       throw new MalformedDataException(
-          "a segment has " + changes.size() + " changes, expected " + rowCount);
+          "a segment has " + changeCount + " changes, expected " + rowCount);
     }
-    long byteCount = changes.stream().mapToLong(Change::getByteCount).sum();
+    long byteCount = parsed == null ? 0 : parsed.getImageBytes();
     if (parcel == null && byteCount != imageBytes) {
       throw new MalformedDataException(
           "a segment has " + byteCount + " image bytes, expected " + imageBytes);
     }
-    for (Change change : changes) {
-      if (change.id().equals(change.base())) {
-        throw new MalformedDataException("change " + change.id() + " names itself as its base");
-      }
-      if (change.id().origin() != origin || !counters.contains(change.id().counter())) {
-        throw new MalformedDataException(
-            "a segment of origin " + origin + " does not cover its change " + change.id());
-      }
+    for (int index = 0; parsed != null && index < changeCount; index++) {
+      validateChange(parsed.getId(index), parsed.getBase(index));
+    }
+  }
+
+  private void validateChange(ChangeId id, ChangeId base) {
+    if (id.equals(base)) {
+      throw new MalformedDataException("change " + id + " names itself as its base");
+    }
+    if (id.origin() != origin || !counters.contains(id.counter())) {
+      throw new MalformedDataException(
+          "a segment of origin " + origin + " does not cover its change " + id);
     }
   }
 
