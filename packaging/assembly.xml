@@ -18,6 +18,10 @@
       <source>src/main/resources/agent-jvm.options</source>
       <fileMode>0644</fileMode>
     </file>
+    <file>
+      <source>packaging/rowship.classlist</source>
+      <fileMode>0644</fileMode>
+    </file>
   </files>
   <fileSets>
     <fileSet>

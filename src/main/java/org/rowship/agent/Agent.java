@@ -2,13 +2,10 @@ package org.rowship.agent;
 
 import com.google.common.collect.Comparators;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.config.OfficeDirectory;
-import org.rowship.doctor.SettingChecks;
 import org.rowship.task.TaskGroup;
 import org.rowship.token.TokenService;
 import org.slf4j.Logger;
@@ -29,6 +26,7 @@ public final class Agent {
 
   /** Blocks until the thread is interrupted or throws {@link FatalAgentException}. */
   public void run() throws IOException, InterruptedException {
+    WarmUp.startHandshake(directory);
     try (Operations operations = new Operations(directory)) {
       runSessions(operations);
     }
@@ -67,7 +65,6 @@ public final class Agent {
 
   private Throwable runSession(Operations operations) throws InterruptedException {
     try (TaskGroup tasks = new TaskGroup()) {
-      requireSafeSettings();
       Session session = new Session(directory, operations.getAdmin(), tasks);
       operations.attachSession(session, new TokenService(session));
       return tasks.awaitFailure();
@@ -75,16 +72,6 @@ public final class Agent {
       throw e;
     } catch (Exception e) {
       return e;
-    }
-  }
-
-  private void requireSafeSettings() throws SQLException {
-    try (Connection connection = directory.getDatabase().connect()) {
-      List<String> errors = SettingChecks.findErrors(connection);
-      if (!errors.isEmpty()) {
-        throw new FatalAgentException(
-            "the database's settings are not safe: " + String.join("\n", errors));
-      }
     }
   }
 

@@ -7,6 +7,7 @@ import org.rowship.catalog.Installer;
 import org.rowship.database.Database;
 import org.rowship.database.Sql;
 import org.rowship.database.SqlStates;
+import org.rowship.doctor.SettingChecks;
 
 /** Makes this agent the only one on its database. */
 final class DatabaseClaim {
@@ -15,6 +16,7 @@ final class DatabaseClaim {
 
   /** Takes a lock that lasts as long as {@code connection}, and returns the office's origin. */
   static long acquire(Connection connection, int officeId) throws SQLException {
+    requireSafeSettings(connection);
     checkInstallation(connection, officeId);
     try {
       Sql.execute(
@@ -42,6 +44,14 @@ final class DatabaseClaim {
 
   static boolean isRefusal(Throwable failure) {
     return SqlStates.isLockNotAvailable(failure);
+  }
+
+  private static void requireSafeSettings(Connection connection) throws SQLException {
+    List<String> errors = SettingChecks.findErrors(connection);
+    if (!errors.isEmpty()) {
+      throw new FatalAgentException(
+          "the database's settings are not safe: " + String.join("\n", errors));
+    }
   }
 
   private static void checkInstallation(Connection connection, int officeId) throws SQLException {

@@ -110,10 +110,10 @@ final class Engine implements Replication {
     tasks.start("seal-requests", () -> serveSealRequests(connection));
     sealEarlierIncarnations(connection);
     tasks.start("applier", applier::run);
+    links.complete(tasks.register(new LinkManager(getLinkConfig(directory), topology, peers)));
     tasks.start("constraints", () -> constraintMonitor.run(database.connect(tasks)));
     new Maintenance(officeId, database, tasks, topology, local, sealer, peers)
         .startTasks(connection);
-    links.complete(tasks.register(new LinkManager(getLinkConfig(directory), topology, peers)));
   }
 
   /**

@@ -2,6 +2,8 @@ package org.rowship.cli;
 
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
+import java.util.List;
+import org.rowship.agent.WarmUp;
 import org.rowship.cli.cluster.BenchCommand;
 import org.rowship.cli.cluster.ClusterCommand;
 import org.rowship.cli.cluster.DemoCommand;
@@ -19,37 +21,46 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     description = "Replicates PostgreSQL tables between offices.",
     footerHeading = "%nExample:%n",
-    footer = "  rowship demo",
-    subcommands = {
-      StatusCommand.class,
-      WaitCommand.class,
-      VerifyCommand.class,
-      DoctorCommand.class,
-      ConsoleCommand.class,
-      DemoCommand.class,
-      BenchCommand.class,
-      ClusterCommand.class,
-      PrepareCommand.class,
-      InitCommand.class,
-      JoinCommand.class,
-      RunCommand.class,
-      ConflictCommand.class,
-      TokenCommand.class,
-      OfficeCommand.class,
-      TableCommand.class,
-      SchemaCommand.class,
-      CompletionCommand.class,
-    })
+    footer = "  rowship demo")
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          StatusCommand.class,
+          WaitCommand.class,
+          VerifyCommand.class,
+          DoctorCommand.class,
+          ConsoleCommand.class,
+          DemoCommand.class,
+          BenchCommand.class,
+          ClusterCommand.class,
+          PrepareCommand.class,
+          InitCommand.class,
+          JoinCommand.class,
+          RunCommand.class,
+          ConflictCommand.class,
+          TokenCommand.class,
+          OfficeCommand.class,
+          TableCommand.class,
+          SchemaCommand.class,
+          CompletionCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    List<Class<?>> subcommands = SUBCOMMANDS;
+    if (arguments.length > 0 && arguments[0].equals(RunCommand.NAME)) {
+      WarmUp.startLibraries();
+      // Picocli inspects every registered subcommand, which would delay the agent's start.
+      subcommands = List.of(RunCommand.class);
+    }
+    System.exit(createCommandLine(subcommands).execute(arguments));
   }
 
-  public static CommandLine createCommandLine() {
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine commandLine = new CommandLine(new Main());
+    subcommands.forEach(commandLine::addSubcommand);
     ErrorHandler errorHandler = new ErrorHandler();
-    return new CommandLine(new Main())
+    return commandLine
         .registerConverter(HostAndPort.class, OfficeSettings::parseAddress)
         .registerConverter(Duration.class, new DurationConverter())
         .setCaseInsensitiveEnumValuesAllowed(true)

@@ -7,10 +7,12 @@ import picocli.CommandLine.Mixin;
 
 /** {@code rowship run}. */
 @Command(
-    name = "run",
+    name = RunCommand.NAME,
     description = "Runs one office's agent until it is stopped.",
     footer = "  rowship run --directory /var/lib/rowship")
 final class RunCommand implements Callable<Integer> {
+  static final String NAME = "run";
+
   @Mixin private OfficeOptions office;
 
   @Override

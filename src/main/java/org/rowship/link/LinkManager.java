@@ -35,7 +35,6 @@ public final class LinkManager implements AutoCloseable {
   private static final long CHECK_INTERVAL_MILLIS = 250;
 
   private final LinkConfig config;
-  private final Supplier<Topology> topology;
   private final TlsHandlerFactory tlsHandlers;
   private final LinkRegistry registry;
   private final EventLoop eventLoop;
@@ -50,7 +49,6 @@ public final class LinkManager implements AutoCloseable {
    */
   public LinkManager(LinkConfig config, Supplier<Topology> topology, LinkAcceptor acceptor) {
     this.config = config;
-    this.topology = topology;
     try {
       tlsHandlers = new TlsHandlerFactory(config);
     } catch (IOException e) {
@@ -61,7 +59,7 @@ public final class LinkManager implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("link", true), NioIoHandler.newFactory())
             .next();
-    dialer = new ParentDialer(config, eventLoop, registry, tlsHandlers);
+    dialer = new ParentDialer(config, topology, eventLoop, registry, tlsHandlers);
     if (config.listenAddress() != null) {
       bindListener(config.listenAddress());
     }
@@ -131,7 +129,7 @@ public final class LinkManager implements AutoCloseable {
           connection.checkLiveness();
         }
       }
-      dialer.dialIfNeeded(topology.get());
+      dialer.dialIfNeeded();
     } catch (RuntimeException e) {
       // An exception that escaped would cancel the periodic check, and with it all redialing.
       LOGGER.error("Link check failed", e);

@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 
@@ -28,12 +30,18 @@ import org.rowship.core.topology.Topology;
  * <p>Attempts overlap. Attempt n may stay unanswered for 2^k seconds, where 2^k is the largest
  * power of two that divides n. So a healed link is found by the next attempt, a slow link gets
  * attempts that last long enough, and about seven sockets are open during an outage.
+ *
+ * <p>An attempt that is refused is repeated sooner for the first minute, because the parent's agent
+ * is probably restarting.
  */
 final class ParentDialer implements AutoCloseable {
   private static final Duration ATTEMPT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration REFUSAL_RETRY_DELAY = Duration.ofMillis(100);
+  private static final int MAX_REFUSAL_RETRY_COUNT = 600;
   private static final int MAX_TIMEOUT_EXPONENT = 5;
 
   private final LinkConfig config;
+  private final Supplier<Topology> topologySupplier;
   private final EventLoop eventLoop;
   private final LinkRegistry registry;
   private final TlsHandlerFactory tlsHandlers;
@@ -50,17 +58,20 @@ final class ParentDialer implements AutoCloseable {
 
   ParentDialer(
       LinkConfig config,
+      Supplier<Topology> topologySupplier,
       EventLoop eventLoop,
       LinkRegistry registry,
       TlsHandlerFactory tlsHandlers) {
     this.config = config;
+    this.topologySupplier = topologySupplier;
     this.eventLoop = eventLoop;
     this.registry = registry;
     this.tlsHandlers = tlsHandlers;
   }
 
   /** Starts an attempt if one is due. Runs on the event loop. */
-  void dialIfNeeded(Topology topology) {
+  void dialIfNeeded() {
+    Topology topology = topologySupplier.get();
     Office parent = topology.findOffice(topology.getParentId(config.officeId()));
     if (parent == null) {
       return;
@@ -72,6 +83,7 @@ final class ParentDialer implements AutoCloseable {
       return;
     }
     if (isResolving
+        || resolver.isShutdown()
         || System.nanoTime() - nextAttemptNanos < 0
         || registry.getConnections().stream()
             .anyMatch(attempt -> attempt.isDialed() && attempt.isResponsive())) {
@@ -160,7 +172,28 @@ final class ParentDialer implements AutoCloseable {
             attempt.closeNow("no answer from " + parent.address());
           }
         };
-    var unused = eventLoop.schedule(expireAttempt, timeoutSeconds, TimeUnit.SECONDS);
+    Future<?> expiry = eventLoop.schedule(expireAttempt, timeoutSeconds, TimeUnit.SECONDS);
+    int attemptNumber = attemptCount;
+    var unused =
+        channel
+            .closeFuture()
+            .addListener(
+                closed -> {
+                  if (expiry.cancel(false)
+                      && !attempt.hasReadBytes()
+                      && attemptNumber == attemptCount) {
+                    scheduleRefusalRetry();
+                  }
+                });
+  }
+
+  private void scheduleRefusalRetry() {
+    if (attemptCount <= MAX_REFUSAL_RETRY_COUNT && !resolver.isShutdown()) {
+      nextAttemptNanos = System.nanoTime() + REFUSAL_RETRY_DELAY.toNanos();
+      var unused =
+          eventLoop.schedule(
+              this::dialIfNeeded, REFUSAL_RETRY_DELAY.toNanos(), TimeUnit.NANOSECONDS);
+    }
   }
 
   @Override

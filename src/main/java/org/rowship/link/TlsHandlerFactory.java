@@ -33,6 +33,10 @@ final class TlsHandlerFactory {
     if (isClient) {
       checkValidity();
     }
+    return createHandler(context, isClient);
+  }
+
+  static SslHandler createHandler(SSLContext context, boolean isClient) {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(isClient);
     engine.setNeedClientAuth(true);
