@@ -90,6 +90,6 @@ BEGIN
       EXECUTE format('DELETE FROM %s t WHERE %s AND t._origin = %s AND t._origin_counter = %s', conflict.relation,
         rowship.get_key_condition(conflict.relation, collider -> 'key'), collider -> 'origin', collider -> 'counter');
     END LOOP;
-    PERFORM rowship.write_row(conflict.relation, conflict.row_key, conflict.losing_row || conflict.exact_values);
+    PERFORM rowship.write_row(conflict.relation, conflict.row_key, conflict.losing_row || coalesce(conflict.exact_values, '{}'));
   END IF;
 END $$;

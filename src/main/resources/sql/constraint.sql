@@ -12,7 +12,7 @@ CREATE TABLE rowship.violation (
   frontier bytea NOT NULL DEFAULT '\x00',
   PRIMARY KEY (table_id, cause, key, origin, counter)
 );
-ALTER TABLE rowship.violation DROP conflict_id, DROP kind;
+ALTER TABLE rowship.violation DROP conflict_id;
 ALTER TABLE rowship.violation
   ADD conflict_id bigint NOT NULL GENERATED ALWAYS AS (
     ('x' || left(md5(cause || md5(int4send(table_id) || key || int8send(origin) || int8send(counter))), 16))::bit(64)::bigint
@@ -21,14 +21,15 @@ ALTER TABLE rowship.violation
     WHEN cause = 'repair' THEN 'repair' WHEN is_exclusion THEN 'exclusion_violation' ELSE 'unique_violation' END) STORED;
 CREATE INDEX ON rowship.violation (conflict_id);
 CREATE INDEX ON rowship.violation (cause, table_id, key) WHERE is_head;
+CREATE INDEX ON rowship.violation (detected_at) WHERE is_head AND NOT is_reported;
 
 CREATE VIEW rowship.conflict_log AS
-SELECT conflict_id, table_id, key, origin, edited_at, detected_at, kind, is_head, is_reported, row_key, losing_row, exact_values,
-  NULL::jsonb AS colliders
+SELECT conflict_id, table_id, key, origin, edited_at, detected_at, 'concurrent_edit'::text AS kind, is_head, is_reported,
+  row_key, losing_row::jsonb, exact_values::jsonb, NULL::jsonb AS colliders
 FROM rowship.conflict_entry
 UNION ALL
-SELECT conflict_id, table_id, key, origin, edited_at, detected_at, kind, is_head, is_reported, row_key, losing_row, exact_values,
-  CASE WHEN cause = 'eviction' THEN colliders END
+SELECT conflict_id, table_id, key, origin, edited_at, detected_at, kind, is_head, is_reported,
+  row_key, losing_row::jsonb, exact_values::jsonb, CASE WHEN cause = 'eviction' THEN colliders END
 FROM rowship.violation;
 
 -- What apply transactions may have violated: the keys of rows that they wrote, or the values that they removed

@@ -99,27 +99,24 @@ CREATE TABLE rowship.conflict_entry (
   version bigint NOT NULL,
   edited_at timestamptz NOT NULL,
   token_epoch bigint NOT NULL,
+  -- A hash of the row's key and the change ID, so it is the same at every office.
+  conflict_id bigint NOT NULL,
+  detected_at timestamptz NOT NULL DEFAULT now(),
   token_holder int NOT NULL,
   table_id int NOT NULL,
-  -- The same at every office.
-  conflict_id bigint NOT NULL GENERATED ALWAYS AS (
-    ('x' || left(md5(int4send(table_id) || key || int8send(origin) || int8send(counter)), 16))::bit(64)::bigint
-      & 9223372036854775807) STORED,
-  detected_at timestamptz NOT NULL DEFAULT now(),
   shape_id int NOT NULL,
   is_head boolean NOT NULL,
   is_reported boolean NOT NULL,
-  kind text NOT NULL DEFAULT 'concurrent_edit',
   key bytea NOT NULL,
   row_values bytea,
   row_key jsonb NOT NULL,
-  losing_row jsonb,
-  -- The text form of each value that losing_row cannot hold exactly.
-  exact_values jsonb,
-  PRIMARY KEY (table_id, key, origin, counter)
+  -- json is smaller than jsonb, and faster to write.
+  losing_row json,
+  -- The text form of each value that losing_row cannot hold exactly. Null if there is none.
+  exact_values json,
+  -- The change ID keeps a hash collision from dropping an entry. Listing and counting read only this index.
+  PRIMARY KEY (conflict_id, origin, counter) INCLUDE (table_id, is_head, is_reported)
 );
--- With table_id, a lookup by ID needs no second index, even before the table has statistics.
-CREATE INDEX ON rowship.conflict_entry (conflict_id, table_id) INCLUDE (is_head, is_reported);
 CREATE INDEX ON rowship.conflict_entry (table_id, key) WHERE is_head;
 CREATE INDEX ON rowship.conflict_entry (detected_at) WHERE NOT is_reported;
 

@@ -2,8 +2,9 @@ package org.rowship.apply;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +16,17 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.conflict.RowHeads;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.store.ConflictStore;
+import org.rowship.store.ReadLimit;
 import org.rowship.store.RowPartitioner;
 import org.rowship.store.RowStore;
 import org.rowship.store.TombstoneStore;
 
 /** Locks rows, reads their heads, lets the caller merge into them, and stores the result. */
 public final class SlowPath {
+  /** In key order, consecutive index probes share pages. */
+  private static final Comparator<Change> KEY_ORDER =
+      Comparator.comparing(change -> change.key().image(), Arrays::compareUnsigned);
+
   private SlowPath() {}
 
   /** Changes the heads of one locked row. */
@@ -34,26 +40,38 @@ public final class SlowPath {
       throws SQLException {
     for (List<Change> tableChanges :
         changes.stream()
+            .sorted(KEY_ORDER)
             .collect(Collectors.groupingBy(change -> change.key().tableId()))
             .values()) {
       Shape shape = transaction.getCatalog().getTable(tableChanges.get(0).key().tableId()).shape();
-      for (List<Change> group :
-          RowPartitioner.partitionChanges(transaction.getConnection(), shape, tableChanges)) {
-        mergeGroup(transaction, shape, group, merger);
+      if (!tryMerge(
+          transaction, shape, tableChanges, merger, ReadLimit.createForKeys(tableChanges.size()))) {
+        for (List<Change> group :
+            RowPartitioner.partitionChanges(transaction.getConnection(), shape, tableChanges)) {
+          tryMerge(transaction, shape, group, merger, ReadLimit.createUnlimited());
+        }
       }
     }
   }
 
-  private static void mergeGroup(
-      ApplyTransaction transaction, Shape shape, List<Change> changes, Merger merger)
+  /** Returns false, with nothing merged, if the stored rows and losers exceed {@code limit}. */
+  private static boolean tryMerge(
+      ApplyTransaction transaction,
+      Shape shape,
+      List<Change> changes,
+      Merger merger,
+      ReadLimit limit)
       throws SQLException {
     Map<RowKey, StoredRow> rows = new HashMap<>(changes.size() * 2);
     changes.forEach(change -> rows.put(change.key(), new StoredRow()));
-    lockWinners(transaction, shape, changes, rows);
+    lockWinners(transaction, shape, changes, rows, limit);
     ConflictStore conflicts = new ConflictStore(transaction.getConnection());
     conflicts
-        .readHeads(changes)
+        .readHeads(changes, limit)
         .forEach(loser -> requireNonNull(rows.get(loser.change().key())).losers.add(loser));
+    if (limit.isExceeded()) {
+      return false;
+    }
     conflicts
         .readMissingBases(changes)
         .forEach(base -> requireNonNull(rows.get(base.key())).missingBases.add(base));
@@ -66,6 +84,7 @@ public final class SlowPath {
       writer.addRow(row, heads);
     }
     writer.write();
+    return true;
   }
 
   /**
@@ -73,17 +92,29 @@ public final class SlowPath {
    * insert can commit just before that lock is granted, so the table is read again after it.
    */
   private static void lockWinners(
-      ApplyTransaction transaction, Shape shape, List<Change> changes, Map<RowKey, StoredRow> rows)
+      ApplyTransaction transaction,
+      Shape shape,
+      List<Change> changes,
+      Map<RowKey, StoredRow> rows,
+      ReadLimit limit)
       throws SQLException {
     RowStore table = new RowStore(transaction.getConnection(), shape);
     TombstoneStore tombstones = new TombstoneStore(transaction.getConnection(), shape);
-    List<Change> live = table.readRows(changes, true);
+    List<Change> live = table.readRows(changes, true, limit);
+    setWinners(live, rows);
+    if (limit.isExceeded() || live.size() == changes.size()) {
+      return;
+    }
     List<Change> absent = FastPath.excludeKeys(changes, live);
     tombstones.lockKeys(absent);
     tombstones
         .readTombstones(absent)
         .forEach(winner -> requireNonNull(rows.get(winner.key())).winner = winner);
-    for (Change winner : Iterables.concat(live, table.readRows(absent, true))) {
+    setWinners(table.readRows(absent, true, limit), rows);
+  }
+
+  private static void setWinners(List<Change> live, Map<RowKey, StoredRow> rows) {
+    for (Change winner : live) {
       StoredRow row = requireNonNull(rows.get(winner.key()));
       row.winner = winner;
       row.isInTable = true;

@@ -11,15 +11,17 @@ import org.rowship.database.Sql;
 public final class ConflictRetention {
   /**
    * A head stays if its row is protected, because a state transfer relies on a winner's version
-   * being the row's highest.
+   * being the row's highest. The expired resolutions drive the join, so the log is never scanned.
    */
   private static final String DELETE =
       """
       DELETE FROM rowship.conflict_entry WHERE ctid = ANY (ARRAY(
-        SELECT e.ctid FROM rowship.conflict_entry e JOIN rowship.resolution r USING (conflict_id)
+        SELECT e.ctid FROM rowship.resolution r, LATERAL (
+          SELECT ctid FROM rowship.conflict_entry
+          WHERE conflict_id = r.conflict_id AND (NOT is_head OR (is_reported AND token_holder = 0))
+          FOR UPDATE SKIP LOCKED) e
         WHERE r.resolved_at < now() - (SELECT resolved_conflict_age FROM rowship.retention)
-          AND (NOT e.is_head OR (e.is_reported AND e.token_holder = 0))
-        LIMIT 100000 FOR UPDATE OF e SKIP LOCKED))
+        LIMIT 100000))
       """;
 
   /** An open violation describes the rows as they are, so it stays until they change. */

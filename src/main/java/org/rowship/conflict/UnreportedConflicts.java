@@ -20,12 +20,15 @@ public final class UnreportedConflicts {
   private static final String IS_UNREPORTED_LOSER =
       "e.is_head AND NOT e.is_reported AND e.counter <> 1";
 
+  /** Unlike EXISTS, ORDER BY makes the planner use the partial indexes even without statistics. */
   private static final String EXISTS =
       """
-      SELECT EXISTS (SELECT FROM rowship.conflict_entry e WHERE %1$s AND e.detected_at <= %2$s)
-        OR EXISTS (SELECT FROM rowship.violation WHERE is_head AND NOT is_reported AND detected_at <= %2$s)
+      SELECT (least(
+          (SELECT detected_at FROM rowship.conflict_entry e WHERE %s ORDER BY 1 LIMIT 1),
+          (SELECT detected_at FROM rowship.violation WHERE is_head AND NOT is_reported ORDER BY 1 LIMIT 1))
+        <= now() - ? * interval '1 ms') IS TRUE
       """
-          .formatted(IS_UNREPORTED_LOSER, "now() - ? * interval '1 ms'");
+          .formatted(IS_UNREPORTED_LOSER);
 
   private static final String REPORT_LOSERS =
       """
@@ -65,7 +68,7 @@ public final class UnreportedConflicts {
 
   /** Returns whether an unreported entry was logged at least {@code minAge} ago. */
   public static boolean hasEntries(Connection connection, Duration minAge) throws SQLException {
-    return Sql.queryBoolean(connection, EXISTS, minAge.toMillis(), minAge.toMillis());
+    return Sql.queryBoolean(connection, EXISTS, minAge.toMillis());
   }
 
   /**

@@ -10,7 +10,6 @@ import org.rowship.catalog.ShapeStep;
 import org.rowship.config.Json;
 import org.rowship.core.change.Change;
 import org.rowship.database.Sql;
-import org.rowship.store.ChangeRelation;
 import org.rowship.store.StoredChanges;
 
 /** Brings what Rowship stores about a table, above all its conflict log, into the next shape. */
@@ -21,10 +20,10 @@ final class StoredShapes {
         UPDATE rowship.replicated_table SET restore_actions = rowship.rename_keys(restore_actions - dropped, names)
         FROM target WHERE table_id = id), violations AS (
         UPDATE rowship.violation SET row_key = rowship.rename_keys(row_key, names), colliders = '[]',
-          losing_row = rowship.rename_keys(losing_row, names), exact_values = rowship.rename_keys(exact_values, names)
+          losing_row = rowship.rename_keys(losing_row::jsonb, names), exact_values = rowship.rename_keys(exact_values::jsonb, names)
         FROM target WHERE table_id = id)
       UPDATE rowship.conflict_entry SET row_key = rowship.rename_keys(row_key, names),
-        losing_row = rowship.rename_keys(losing_row, names), exact_values = rowship.rename_keys(exact_values, names)
+        losing_row = rowship.rename_keys(losing_row::jsonb, names), exact_values = rowship.rename_keys(exact_values::jsonb, names)
       FROM target WHERE table_id = id
       """;
 
@@ -53,21 +52,16 @@ final class StoredShapes {
       throws SQLException {
     Sql.execute(
         connection,
-        "DECLARE losers CURSOR FOR SELECT %s FROM %s t WHERE table_id = %d"
+        "DECLARE losers CURSOR FOR SELECT %s FROM %s t WHERE table_id = %d FOR UPDATE"
             .formatted(StoredChanges.LOSER_RECORD, logName, step.tableId()));
     for (List<Change> losers = fetchLoser(connection);
         !losers.isEmpty();
         losers = fetchLoser(connection)) {
-      ChangeRelation relation =
-          new ChangeRelation(List.of(step.convertChange(losers.get(0))))
-              .withRowKey()
-              .withId()
-              .withBytes("row_values", Change::values);
       Sql.update(
           connection,
-          "UPDATE %s t SET shape_id = %d, row_values = u.row_values FROM %s WHERE (t.table_id, t.key, t.origin, t.counter) = (u.table_id, u.key, u.origin, u.counter)"
-              .formatted(logName, step.toShapeId(), relation.toSql()),
-          relation.getParameters());
+          "UPDATE %s SET shape_id = ?, row_values = ? WHERE CURRENT OF losers".formatted(logName),
+          step.toShapeId(),
+          step.convertChange(losers.get(0)).values());
     }
     Sql.execute(connection, "CLOSE losers");
   }

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.config.Json;
-import org.rowship.conflict.ConflictReader;
+import org.rowship.conflict.ConflictCounter;
 import org.rowship.database.Sql;
 import org.rowship.status.OfficeReport.Aged;
 import org.rowship.status.OfficeReport.Batch;
@@ -23,18 +23,11 @@ import org.rowship.status.OfficeReport.Batch;
 final class StatusStore {
   private static final Duration WRITE_INTERVAL = Duration.ofSeconds(10);
 
-  /** Counting takes at most 1/20 of the time on request, and 1/500 in the background. */
-  private static final int REQUEST_COUNT_FACTOR = 20;
-
-  private static final int BACKGROUND_COUNT_FACTOR = 500;
-  private static final Duration ALWAYS_COUNT_DURATION = Duration.ofMillis(20);
-
   private final Semaphore requests = new Semaphore(0);
   private volatile CountDownLatch nextPass = new CountDownLatch(1);
   private volatile @Nullable Long openConflictCount;
   private volatile long lastPassNanos = System.nanoTime();
-  private long countedAtNanos = System.nanoTime();
-  private long countDurationNanos;
+  private final ConflictCounter conflictCounter = new ConflictCounter();
 
   /** Runs until it is interrupted or the connection fails. */
   void run(Connection connection, ReportExchange exchange, Supplier<NetworkStatus> status)
@@ -44,7 +37,7 @@ final class StatusStore {
     while (true) {
       CountDownLatch pass = nextPass;
       nextPass = new CountDownLatch(1);
-      countConflicts(connection, requested ? REQUEST_COUNT_FACTOR : BACKGROUND_COUNT_FACTOR);
+      openConflictCount = conflictCounter.countOpen(connection, requested);
       writeSnapshot(connection, status.get(), exchange.getReports());
       lastPassNanos = System.nanoTime();
       pass.countDown();
@@ -67,16 +60,6 @@ final class StatusStore {
   /** Returns for how long an update has been overdue; negative if none is. */
   Duration getOverdueTime() {
     return Duration.ofNanos(System.nanoTime() - lastPassNanos).minus(WRITE_INTERVAL);
-  }
-
-  private void countConflicts(Connection connection, int factor) throws SQLException {
-    long startNanos = System.nanoTime();
-    if (countDurationNanos < ALWAYS_COUNT_DURATION.toNanos()
-        || startNanos - countedAtNanos >= countDurationNanos * factor) {
-      openConflictCount = new ConflictReader(connection).countOpen();
-      countedAtNanos = System.nanoTime();
-      countDurationNanos = countedAtNanos - startNanos;
-    }
   }
 
   private static List<Aged> readReports(Connection connection) throws SQLException {

@@ -1,11 +1,13 @@
 package org.rowship.store;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.rowship.catalog.Column;
 import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
@@ -21,8 +23,7 @@ import org.rowship.database.WireType;
  * change of which only the key, the ID and the version are set.
  */
 public final class ConflictStore {
-  private static final String ID_MATCH =
-      ChangeRelation.KEY_MATCH + " AND t.origin = u.origin AND t.counter = u.counter";
+  private static final String ID_MATCH = " AND t.origin = u.origin AND t.counter = u.counter";
 
   private final Connection connection;
 
@@ -36,11 +37,16 @@ public final class ConflictStore {
 
   /** Returns the losers that are heads, for the keys of {@code changes}. */
   public List<Loser> readHeads(List<Change> changes) throws SQLException {
+    return readHeads(changes, ReadLimit.createUnlimited());
+  }
+
+  /** The result is incomplete if {@code limit} is exceeded afterwards. */
+  public List<Loser> readHeads(List<Change> changes, ReadLimit limit) throws SQLException {
     ChangeRelation relation = new ChangeRelation(changes).withRowKey();
-    return Sql.query(
+    return limit.query(
         connection,
         "SELECT "
-            + StoredChanges.LOSER_RECORD
+            + limit.guardRecord(StoredChanges.LOSER_RECORD, "coalesce(length(t.row_values), 0)")
             + ", t.is_reported FROM "
             + relation.toLookupSql("rowship.conflict_entry", "t.is_head"),
         row -> new Loser(StoredChanges.readChange(row), row.getBoolean(2)),
@@ -76,19 +82,28 @@ public final class ConflictStore {
   }
 
   public void deleteMissingBases(List<Change> bases) throws SQLException {
-    updateById(bases, "DELETE FROM rowship.missing_base t USING ");
+    if (!bases.isEmpty()) {
+      ChangeRelation relation = new ChangeRelation(bases).withRowKey().withId();
+      Sql.update(
+          connection,
+          "DELETE FROM rowship.missing_base t USING "
+              + relation.toSql()
+              + ChangeRelation.KEY_MATCH
+              + ID_MATCH,
+          relation.getParameters());
+    }
   }
 
   public void deleteEntries(List<Change> losers) throws SQLException {
-    updateById(losers, "DELETE FROM rowship.conflict_entry t USING ");
+    updateEntries(losers, "DELETE FROM rowship.conflict_entry t USING ");
   }
 
   public void markReported(List<Change> losers) throws SQLException {
-    updateById(losers, "UPDATE rowship.conflict_entry t SET is_reported = true FROM ");
+    updateEntries(losers, "UPDATE rowship.conflict_entry t SET is_reported = true FROM ");
   }
 
   public void markSuperseded(List<Change> losers) throws SQLException {
-    updateById(losers, "UPDATE rowship.conflict_entry t SET is_head = false FROM ");
+    updateEntries(losers, "UPDATE rowship.conflict_entry t SET is_head = false FROM ");
   }
 
   /** Logs losers of one shape, unless they are logged already. */
@@ -97,8 +112,12 @@ public final class ConflictStore {
     insertEntries(
         "rowship.conflict_entry",
         shape,
-        losers,
-        Map.of("is_head", String.valueOf(isHead), "is_reported", String.valueOf(isReported)));
+        new ChangeRelation(losers)
+            .withNumber("conflict_id", WireType.INT8, ConflictStore::computeConflictId),
+        ImmutableMap.of(
+            "conflict_id", "conflict_id",
+            "is_head", String.valueOf(isHead),
+            "is_reported", String.valueOf(isReported)));
   }
 
   /**
@@ -107,65 +126,80 @@ public final class ConflictStore {
   public void insertEntries(
       String logName, Shape shape, List<Change> losers, Map<String, String> otherColumns)
       throws SQLException {
+    insertEntries(logName, shape, new ChangeRelation(losers), otherColumns);
+  }
+
+  private void insertEntries(
+      String logName, Shape shape, ChangeRelation losers, Map<String, String> otherColumns)
+      throws SQLException {
     ChangeRelation relation =
-        new ChangeRelation(losers)
+        losers
             .withRowKey()
             .withStamp()
-            .withNumber("shape_id", WireType.INT4, Change::shapeId)
             .withBytes("row_values", Change::values)
             .withKeyColumns(shape.keyColumns())
             .withValueColumns(shape.valueColumns());
-    List<String> keys = selectTyped(shape.keyColumns(), "u.k");
-    List<String> columns = new ArrayList<>(keys);
-    columns.addAll(selectTyped(shape.valueColumns(), "u.v"));
-    String exactValues =
-        shape.getColumns().stream()
-            .filter(column -> !column.isExactInJson())
-            .map(
-                column ->
-                    column.toText("r." + column.getQuotedName()) + " AS " + column.getQuotedName())
-            .collect(Collectors.joining(", "));
+    List<String> keys = new ArrayList<>();
+    List<String> jsonValues = new ArrayList<>();
+    List<String> exactValues = new ArrayList<>();
+    int keyCount = shape.keyColumns().size();
+    for (Column column : shape.getColumns()) {
+      int index = jsonValues.size();
+      String value = column.fromWire(index < keyCount ? "u.k" + index : "u.v" + (index - keyCount));
+      String alias = " AS " + column.getQuotedName();
+      if (index < keyCount) {
+        keys.add(value + alias);
+      }
+      jsonValues.add(column.toJsonInput(value) + alias);
+      if (!column.isExactInJson()) {
+        exactValues.add(column.toText(value) + alias);
+      }
+    }
     Sql.update(
         connection,
         """
-        INSERT INTO %8$s (%1$s, table_id, key, shape_id, row_values, %2$s, row_key, losing_row, exact_values)
-        SELECT %1$s, table_id, key, shape_id, row_values, %3$s, (SELECT to_jsonb(k.*) FROM (SELECT %4$s) k),
-          CASE WHEN row_values IS NOT NULL THEN (SELECT to_jsonb(j.*) FROM (SELECT %9$s FROM (SELECT %5$s) r) j) END,
-          CASE WHEN row_values IS NOT NULL THEN (SELECT to_jsonb(x.*) FROM (SELECT %6$s FROM (SELECT %5$s) r) x) END
-        FROM %7$s ON CONFLICT DO NOTHING
+        INSERT INTO %1$s (%2$s, table_id, key, row_values, %3$s, shape_id, row_key, losing_row, exact_values)
+        SELECT %2$s, table_id, key, row_values, %4$s, %5$s, (SELECT to_jsonb(k.*) FROM (SELECT %6$s) k), %7$s, %8$s
+        FROM %9$s ON CONFLICT DO NOTHING
         """
             .formatted(
+                logName,
                 ChangeRelation.STAMP,
                 String.join(", ", otherColumns.keySet()),
                 String.join(", ", otherColumns.values()),
+                shape.id(),
                 String.join(", ", keys),
-                String.join(", ", columns),
-                exactValues,
-                relation.toSql(),
-                logName,
-                shape.getColumns().stream()
-                    .map(
-                        column ->
-                            column.toJsonInput("r." + column.getQuotedName())
-                                + " AS "
-                                + column.getQuotedName())
-                    .collect(Collectors.joining(", "))),
+                toJsonObject(jsonValues),
+                toJsonObject(exactValues),
+                relation.toSql()),
         relation.getParameters());
   }
 
-  private static List<String> selectTyped(List<Column> columns, String prefix) {
-    List<String> items = new ArrayList<>();
-    for (Column column : columns) {
-      items.add(column.fromWire(prefix + items.size()) + " AS " + column.getQuotedName());
-    }
-    return items;
+  /** Returns SQL that is null for a delete, and if {@code selectItems} is empty. */
+  private static String toJsonObject(List<String> selectItems) {
+    return selectItems.isEmpty()
+        ? "NULL"
+        : "CASE WHEN row_values IS NOT NULL THEN (SELECT row_to_json(j.*) FROM (SELECT %s) j) END"
+            .formatted(String.join(", ", selectItems));
   }
 
-  private void updateById(List<Change> changes, String statementStart) throws SQLException {
-    if (!changes.isEmpty()) {
-      ChangeRelation relation = new ChangeRelation(changes).withRowKey().withId();
+  private static long computeConflictId(Change loser) {
+    byte[] key = loser.key().image();
+    ByteBuffer input = ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES + key.length);
+    input.putInt(loser.key().tableId()).putLong(loser.id().origin()).putLong(loser.id().counter());
+    return Hashing.sha256().hashBytes(input.put(key).array()).asLong() & Long.MAX_VALUE;
+  }
+
+  private void updateEntries(List<Change> losers, String statementStart) throws SQLException {
+    if (!losers.isEmpty()) {
+      ChangeRelation relation =
+          new ChangeRelation(losers)
+              .withNumber("conflict_id", WireType.INT8, ConflictStore::computeConflictId)
+              .withId();
+      // ANY forces an index probe for each change, as in ChangeRelation.KEY_MATCH.
+      String condition = " WHERE t.conflict_id = ANY (ARRAY[u.conflict_id])" + ID_MATCH;
       Sql.update(
-          connection, statementStart + relation.toSql() + ID_MATCH, relation.getParameters());
+          connection, statementStart + relation.toSql() + condition, relation.getParameters());
     }
   }
 }

@@ -16,10 +16,10 @@ import org.rowship.database.WireType;
  * says nothing about that: a small delete can meet a large row.
  */
 public final class RowPartitioner {
-  private static final int MAX_GROUP_BYTES = 2 << 20;
+  static final int MAX_GROUP_BYTES = 2 << 20;
 
   /** Smaller values are not counted, because callers limit the number of keys. */
-  private static final int MIN_COUNTED_BYTES = 1024;
+  static final int MIN_COUNTED_BYTES = 1024;
 
   private RowPartitioner() {}
 
@@ -44,13 +44,7 @@ public final class RowPartitioner {
   private static long[] readSizes(Connection connection, Shape shape, List<Change> changes)
       throws SQLException {
     long[] sizes = new long[changes.size()];
-    String rowSize =
-        shape.valueColumns().stream()
-            .filter(
-                column -> column.wireType() == WireType.TEXT || column.wireType() == WireType.BYTEA)
-            .map(RowPartitioner::getSizeExpression)
-            .collect(Collectors.joining(" + "));
-    if (changes.size() == 1 || rowSize.isEmpty()) {
+    if (changes.size() <= 1) {
       return sizes;
     }
     ChangeRelation relation =
@@ -64,7 +58,7 @@ public final class RowPartitioner {
         FROM %s OFFSET 0) s WHERE size >= %s
         """
             .formatted(
-                rowSize,
+                getRowSize(shape),
                 shape.tableName(),
                 new RowStore(connection, shape).getKeyMatch(),
                 relation.toSql(),
@@ -72,6 +66,14 @@ public final class RowPartitioner {
         row -> sizes[row.getInt(1)] = row.getLong(2),
         relation.getParameters());
     return sizes;
+  }
+
+  /** Returns SQL for the size of the text and bytea values of the row {@code t}. */
+  static String getRowSize(Shape shape) {
+    return shape.valueColumns().stream()
+        .filter(column -> column.wireType() == WireType.TEXT || column.wireType() == WireType.BYTEA)
+        .map(column -> " + " + getSizeExpression(column))
+        .collect(Collectors.joining("", "0", ""));
   }
 
   /** The length of a text or bytea value is in its header, so the value is not read. */

@@ -49,20 +49,26 @@ public final class RowStore {
 
   /** Returns the stored rows with the keys of {@code changes}, and locks them if {@code lock}. */
   public List<Change> readRows(List<Change> changes, boolean lock) throws SQLException {
+    return readRows(changes, lock, ReadLimit.createUnlimited());
+  }
+
+  /** The result is incomplete if {@code limit} is exceeded afterwards. */
+  public List<Change> readRows(List<Change> changes, boolean lock, ReadLimit limit)
+      throws SQLException {
     if (changes.isEmpty()) {
       return List.of();
     }
     ChangeRelation relation = new ChangeRelation(changes).withKeyColumns(shape.keyColumns());
     String sql =
         "SELECT "
-            + StoredChanges.getRowRecord(shape)
+            + limit.guardRecord(StoredChanges.getRowRecord(shape), RowPartitioner.getRowSize(shape))
             + " FROM "
             + relation.toSql()
             + ", "
             + shape.tableName()
             + " t WHERE "
             + keyMatch;
-    return Sql.query(
+    return limit.query(
         connection,
         lock ? sql + " FOR NO KEY UPDATE OF t" : sql,
         StoredChanges::readChange,
