@@ -17,6 +17,7 @@ import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.log.AppliedKnowledge;
 import org.rowship.store.Arrival;
+import org.rowship.task.Pipeline;
 
 /** One open apply transaction, and what its statements need to know. */
 public final class ApplyTransaction {
@@ -27,7 +28,8 @@ public final class ApplyTransaction {
   private final Function<Change, Arrival> arrivals;
   private final boolean overlapsStream;
   private final TransactionChecks checks;
-  private final Knowledge.Builder written = new Knowledge.Builder();
+  private Knowledge.Builder written = new Knowledge.Builder();
+  private Pipeline.Turn turn = () -> {};
 
   /**
    * @param overlapsStream whether a streamed transaction, whose keys the scheduler cannot see, may
@@ -48,6 +50,16 @@ public final class ApplyTransaction {
     this.localOrigin = localOrigin;
     this.arrivals = arrivals;
     this.overlapsStream = overlapsStream;
+  }
+
+  /** Returns this transaction as a step of a {@link ChunkPipeline} sees it. */
+  ApplyTransaction withTurn(Connection orderedConnection, Pipeline.Turn stepTurn) {
+    ApplyTransaction step =
+        new ApplyTransaction(
+            orderedConnection, catalog, applied, localOrigin, arrivals, overlapsStream, checks);
+    step.written = written;
+    step.turn = stepTurn;
+    return step;
   }
 
   public Connection getConnection() {
@@ -72,11 +84,13 @@ public final class ApplyTransaction {
 
   /** Records changes that this transaction has merged, if later ones can have the same keys. */
   void addWritten(Knowledge addition) {
+    turn.await();
     written.add(addition);
   }
 
   /** Returns which changes are in the tables. It is exact for the rows that are locked by now. */
   public Predicate<ChangeId> getKnownChanges() {
+    turn.await();
     Knowledge committed = applied.getAfterCommits();
     return id ->
         id.origin() == localOrigin

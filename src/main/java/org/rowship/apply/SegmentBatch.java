@@ -34,7 +34,6 @@ final class SegmentBatch implements ApplyJob {
   /** A larger segment is streamed: it is read block by block and does not publish its keys. */
   static final long MAX_IMAGE_BYTES = 2 << 20;
 
-  private static final int STREAM_CHUNK_BYTES = 1 << 20;
 
   private static final Arrival NO_ARRIVAL = new Arrival(0, 0);
 
@@ -208,19 +207,25 @@ final class SegmentBatch implements ApplyJob {
     return changes;
   }
 
-  private void applyStream(ApplyTransaction transaction, Segment segment) throws SQLException {
+  private void applyStream(ApplyTransaction transaction, Segment segment)
+      throws SQLException, InterruptedException {
     ParcelReader reader = new ParcelReader(store, requireNonNull(segment.parcel()));
-    while (reader.hasNextBlock()) {
-      List<Change> chunk = new ArrayList<>();
-      for (long byteCount = 0; byteCount < STREAM_CHUNK_BYTES && reader.hasNextBlock(); ) {
-        for (Change change : reader.readBlock()) {
-          if (!alreadyKnown.contains(change.id())) {
-            chunk.add(change);
-            byteCount += change.getByteCount();
+    try (ChunkPipeline pipeline = new ChunkPipeline(transaction)) {
+      while (reader.hasNextBlock()) {
+        List<Change> chunk = new ArrayList<>();
+        long byteCount = 0;
+        while (byteCount < ChunkPipeline.CHUNK_BYTES && reader.hasNextBlock()) {
+          for (Change change : reader.readBlock()) {
+            if (!alreadyKnown.contains(change.id())) {
+              chunk.add(change);
+              byteCount += change.getByteCount();
+            }
           }
         }
+        List<Change> upgraded = transaction.getCatalog().upgradeChanges(chunk);
+        pipeline.submit(byteCount, step -> ChangeApplier.applyInOrder(step, upgraded));
       }
-      ChangeApplier.applyInOrder(transaction, transaction.getCatalog().upgradeChanges(chunk));
+      pipeline.finish();
     }
   }
 }

@@ -75,6 +75,10 @@ public final class TransactionChecks {
     return isOrdered && constraints.isConstrained(tableId);
   }
 
+  public boolean hasConstraints() {
+    return !definitions.isEmpty();
+  }
+
   /** Returns whether each winner must pass {@link #evictCollisions} before it is written. */
   public boolean isEvicting() {
     return !evictingKeys.isEmpty();

@@ -11,18 +11,30 @@ import org.rowship.core.segment.Parcel;
 /** Reads back the blocks that {@link ParcelWriter} stored, one at a time. */
 public final class ParcelReader {
   private final SegmentStore store;
-  private final Parcel parcel;
+  private final long parcelId;
+  private final PartSource source;
   private byte[] part = new byte[0];
   private int partOffset;
   private int nextPartIndex;
 
-  public ParcelReader(SegmentStore store, Parcel parcel) {
-    this.store = store;
-    this.parcel = parcel;
+  /** Tells where a parcel ends. It may wait for a part that is still to be stored. */
+  @FunctionalInterface
+  public interface PartSource {
+    boolean hasPart(int index) throws SQLException;
   }
 
-  public boolean hasNextBlock() {
-    return partOffset < part.length || nextPartIndex < parcel.partCount();
+  public ParcelReader(SegmentStore store, Parcel parcel) {
+    this(store, parcel.id(), index -> index < parcel.partCount());
+  }
+
+  public ParcelReader(SegmentStore store, long parcelId, PartSource source) {
+    this.store = store;
+    this.parcelId = parcelId;
+    this.source = source;
+  }
+
+  public boolean hasNextBlock() throws SQLException {
+    return partOffset < part.length || source.hasPart(nextPartIndex);
   }
 
   public List<Change> readBlock() throws SQLException {
@@ -39,13 +51,11 @@ public final class ParcelReader {
     for (int offset = 0; offset < length; ) {
       if (partOffset == part.length) {
         int index = nextPartIndex++;
-        part =
-            store.readPart(parcel.id(), index).stream()
-                .findFirst()
-                .orElseThrow(
-                    () ->
-                        new MalformedDataException(
-                            "parcel " + parcel.id() + " has no part " + index));
+        List<byte[]> stored = source.hasPart(index) ? store.readPart(parcelId, index) : List.of();
+        if (stored.isEmpty()) {
+          throw new MalformedDataException("parcel " + parcelId + " has no part " + index);
+        }
+        part = stored.get(0);
         partOffset = 0;
       }
       int copiedLength = Math.min(length - offset, part.length - partOffset);

@@ -46,7 +46,7 @@ final class Receiver {
       return durable;
     }
     int partCount = partCounts.getOrDefault(header.parcel().id(), 0);
-    if (partCount >= header.parcel().partCount()) {
+    if (header.isComplete() && partCount >= header.parcel().partCount()) {
       state = null;
       partCounts.remove(header.parcel().id());
     }

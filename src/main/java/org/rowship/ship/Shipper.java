@@ -46,7 +46,7 @@ final class Shipper {
 
   private @Nullable Knowledge checkedFloor;
   private Set<Integer> pausedLanes = Set.of();
-  private @Nullable Parcel state;
+  private @Nullable StateHeader state;
   private int lastTurn;
 
   Shipper(
@@ -84,7 +84,7 @@ final class Shipper {
 
   void startState(StateHeader header) {
     frames.write(new Message.StateStart(header));
-    state = header.parcel();
+    state = header;
   }
 
   /** Returns the mark that holds once the peer has acknowledged all that is written. */
@@ -140,7 +140,10 @@ final class Shipper {
       if (peekUnsent(next) == null) {
         backlogs.remove(next);
       }
-    } else if (state != null && !sendNextPart(state)) {
+    } else if (state != null && !sendNextPart(state.parcel())) {
+      if (state.isComplete()) {
+        sentPartCounts.remove(state.parcel().id());
+      }
       state = null;
     }
   }
@@ -176,6 +179,9 @@ final class Shipper {
     Segment first = peekUnsent(cursor);
     if (first == null || (first.parcel() != null && sendNextPart(first.parcel()))) {
       return;
+    }
+    if (first.parcel() != null) {
+      sentPartCounts.remove(first.parcel().id());
     }
     List<Segment> segments = takeSegments(cursor, first);
     for (Segment segment :
@@ -214,7 +220,6 @@ final class Shipper {
   private boolean sendNextPart(Parcel parcel) throws SQLException {
     int index = sentPartCounts.getOrDefault(parcel.id(), 0);
     if (index >= parcel.partCount()) {
-      sentPartCounts.remove(parcel.id());
       return false;
     }
     byte[] bytes =

@@ -123,6 +123,10 @@ public final class RowStore {
   /** Inserts rows whose keys are certainly free, which saves an index probe for each. */
   public void appendRows(List<Change> changes, Function<Change, Arrival> arrivals)
       throws SQLException {
+    if (RowCopy.canAppend(shape)) {
+      RowCopy.appendRows(connection, shape, changes, arrivals);
+      return;
+    }
     ChangeRelation relation = createRowRelation(changes, arrivals);
     Sql.update(connection, getInsert(relation), relation.getParameters());
   }

@@ -54,8 +54,5 @@ public final class FirstCopyGuard {
                     row.getBoolean(3) ? "FORCE" : "NO FORCE"))) {
       Sql.execute(connection, script);
     }
-    // Row security does not affect apply, so the catalog's version stays.
-    Sql.update(
-        connection, "DELETE FROM rowship.catalog_change WHERE xmin = pg_current_xact_id()::xid");
   }
 }

@@ -1,10 +1,12 @@
 package org.rowship.transfer;
 
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.rowship.catalog.CatalogReader;
 import org.rowship.catalog.Shape;
 import org.rowship.catalog.Table;
@@ -13,16 +15,19 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.Parcel;
 import org.rowship.core.segment.StateHeader;
 import org.rowship.database.CopyReader;
 import org.rowship.database.Sql;
 import org.rowship.log.ParcelWriter;
 import org.rowship.store.ConflictStore;
+import org.rowship.store.RowCopy;
 import org.rowship.store.RowPartitioner;
 import org.rowship.store.RowStore;
 import org.rowship.store.SnapshotKnowledge;
 import org.rowship.store.StoredChanges;
 import org.rowship.store.TombstoneStore;
+import org.rowship.task.Pipeline;
 
 /**
  * Writes one snapshot to a parcel: each row that has a loser or a missing base, each other row or
@@ -30,6 +35,7 @@ import org.rowship.store.TombstoneStore;
  */
 final class StateBuilder {
   private static final int FORKED_PAGE_SIZE = 500;
+  private static final int PARTS_PER_REPORT = 16;
 
   private static final String FORKED_KEYS =
       "(SELECT key FROM rowship.conflict_entry WHERE table_id = %1$s AND is_head UNION SELECT key FROM rowship.missing_base WHERE table_id = %1$s)";
@@ -37,18 +43,34 @@ final class StateBuilder {
   private final Connection connection;
   private final ParcelWriter output;
   private final Knowledge since;
-  private final List<Change> block = new ArrayList<>();
+  private final Consumer<StateHeader> progress;
+  private final Pipeline encoders = new Pipeline("state-encoder");
+  private Knowledge covered = Knowledge.EMPTY;
+  private List<Change> block = new ArrayList<>();
   private long blockBytes;
   private long rowCount;
+  private int reportedPartCount;
 
-  StateBuilder(Connection connection, ParcelWriter output, Knowledge since) {
+  StateBuilder(
+      Connection connection, ParcelWriter output, Knowledge since, Consumer<StateHeader> progress) {
     this.connection = connection;
     this.output = output;
     this.since = since;
+    this.progress = progress;
   }
 
   StateHeader build() throws SQLException, InterruptedException {
-    Knowledge covered = SnapshotKnowledge.beginSnapshot(connection);
+    covered = SnapshotKnowledge.beginSnapshot(connection);
+    try (encoders) {
+      writeSnapshot();
+      encoders.finish();
+    }
+    connection.commit();
+    connection.setAutoCommit(true);
+    return new StateHeader(since, covered, rowCount, output.finish(), true);
+  }
+
+  private void writeSnapshot() throws SQLException, InterruptedException {
     for (Table table : CatalogReader.readCatalog(connection).getTables()) {
       writeTable(table.shape());
     }
@@ -58,9 +80,6 @@ final class StateBuilder {
             + StoredChanges.LOSER_RECORD
             + " FROM rowship.conflict_entry t WHERE NOT is_head");
     writeBlock();
-    connection.commit();
-    connection.setAutoCommit(true);
-    return new StateHeader(since, covered, rowCount, output.finish());
   }
 
   private void writeTable(Shape shape) throws SQLException, InterruptedException {
@@ -68,15 +87,19 @@ final class StateBuilder {
     boolean hasForks = writeForkedRows(shape, forkedKeys);
     String isNotForked =
         hasForks ? " AND NOT EXISTS (SELECT FROM " + forkedKeys + " f WHERE f.key = %s)" : "";
-    writeQuery(
-        StateRole.HEAD,
-        "SELECT "
-            + StoredChanges.getRowRecord(shape)
-            + " FROM "
-            + shape.tableName()
-            + " t WHERE "
-            + StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter")
-            + isNotForked.formatted(shape.getKeyImage("t")));
+    CopyReader rows =
+        new CopyReader(
+            connection,
+            "SELECT "
+                + RowCopy.getSelectList(shape)
+                + " FROM "
+                + shape.tableName()
+                + " t WHERE "
+                + StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter")
+                + isNotForked.formatted(shape.getKeyImage("t")));
+    for (ByteBuffer row = rows.readRow(); row != null; row = rows.readRow()) {
+      writeChange(StateRole.HEAD.assignTo(RowCopy.decodeRow(shape, row)));
+    }
     writeQuery(
         StateRole.HEAD,
         "SELECT "
@@ -133,7 +156,7 @@ final class StateBuilder {
     }
   }
 
-  private void writeChange(Change change) throws InterruptedException {
+  private void writeChange(Change change) throws SQLException, InterruptedException {
     block.add(change);
     rowCount++;
     blockBytes += change.getByteCount();
@@ -142,11 +165,28 @@ final class StateBuilder {
     }
   }
 
-  private void writeBlock() throws InterruptedException {
+  private void writeBlock() throws SQLException, InterruptedException {
     if (!block.isEmpty()) {
-      output.writeBlock(BlockCodec.encode(block));
-      block.clear();
+      List<Change> changes = block;
+      long rowTotal = rowCount;
+      encoders.submit(
+          blockBytes,
+          turn -> {
+            byte[] encoded = BlockCodec.encode(changes);
+            turn.await();
+            output.writeBlock(encoded);
+            reportProgress(rowTotal);
+          });
+      block = new ArrayList<>();
       blockBytes = 0;
+    }
+  }
+
+  private void reportProgress(long rowTotal) {
+    Parcel prefix = output.getDurablePrefix();
+    if (prefix.partCount() >= reportedPartCount + PARTS_PER_REPORT) {
+      reportedPartCount = prefix.partCount();
+      progress.accept(new StateHeader(since, covered, rowTotal, prefix, false));
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.rowship.apply.ApplyJob;
 import org.rowship.apply.ApplyTransaction;
+import org.rowship.apply.ChunkPipeline;
 import org.rowship.apply.FastPath;
 import org.rowship.apply.SlowPath;
 import org.rowship.apply.TriggerCheck;
@@ -21,7 +22,6 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.conflict.RowHeads;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
-import org.rowship.core.segment.StateHeader;
 import org.rowship.database.Sql;
 import org.rowship.log.KnowledgeStore;
 import org.rowship.log.ParcelReader;
@@ -32,10 +32,10 @@ import org.rowship.store.ConflictStore;
 
 /** Merges a received state into the tables, in one transaction and in bounded memory. */
 final class StateMerge implements ApplyJob {
-  private static final int CHUNK_BYTES = 1 << 20;
   private static final int OMITTED_PAGE_SIZE = 1000;
 
-  private final StateHeader header;
+  private final IncomingState state;
+  private final Knowledge covered;
   private final SegmentLog log;
   private final Arrival arrival;
   private final boolean isFirstCopy;
@@ -43,8 +43,9 @@ final class StateMerge implements ApplyJob {
   private Knowledge floorAddition = Knowledge.EMPTY;
   private volatile long mergedRowCount;
 
-  StateMerge(StateHeader header, int peerId, SegmentLog log, boolean isFirstCopy) {
-    this.header = header;
+  StateMerge(IncomingState state, int peerId, SegmentLog log, boolean isFirstCopy) {
+    this.state = state;
+    covered = state.getHeader().covered();
     this.log = log;
     this.isFirstCopy = isFirstCopy;
     arrival = new Arrival(peerId, 0);
@@ -61,7 +62,7 @@ final class StateMerge implements ApplyJob {
 
   @Override
   public Knowledge getKnowledge() {
-    return header.covered();
+    return covered;
   }
 
   @Override
@@ -70,49 +71,68 @@ final class StateMerge implements ApplyJob {
   }
 
   @Override
-  public void apply(ApplyTransaction transaction) throws SQLException {
+  public void apply(ApplyTransaction transaction) throws SQLException, InterruptedException {
     Connection connection = transaction.getConnection();
     // A merge that fails late, on an unknown shape, would keep the migration from getting its
     // locks.
     if (MigrationStore.readPendingVersion(connection) != 0) {
       throw new SQLException("a migration has not run here yet; see 'rowship schema list'");
     }
+    DeferredIndexes indexes = new DeferredIndexes();
     if (isFirstCopy) {
       FirstCopyGuard.removePolicies(connection);
+      indexes.dropIndexes(connection, transaction.getCatalog());
     }
     forkedKeys.load(connection);
-    List<Change> chunk = new ArrayList<>();
-    long chunkBytes = 0;
-    long rowCount = 0;
-    for (ParcelReader reader = new ParcelReader(log.getStore(), header.parcel());
-        reader.hasNextBlock(); ) {
-      for (Change change : transaction.getCatalog().upgradeChanges(reader.readBlock())) {
-        if (chunkBytes > CHUNK_BYTES && !change.key().equals(chunk.get(chunk.size() - 1).key())) {
-          mergeChunk(transaction, chunk);
-          mergedRowCount = rowCount;
-          chunk.clear();
-          chunkBytes = 0;
-        }
-        chunk.add(change);
-        chunkBytes += change.getByteCount();
-        rowCount++;
-      }
-    }
-    mergeChunk(transaction, chunk);
+    long parcelId = state.getHeader().parcel().id();
+    mergeChunks(transaction, new ParcelReader(log.getStore(), parcelId, state::awaitPart));
     mergeOmittedRows(transaction);
     if (isFirstCopy) {
+      indexes.createIndexes(connection);
+      // Neither row security nor these indexes affect apply, so the catalog's version stays.
+      Sql.update(
+          connection, "DELETE FROM rowship.catalog_change WHERE xmin = pg_current_xact_id()::xid");
       KeyCounter.raiseAboveStoredKeys(connection, transaction.getCatalog());
     }
-    floorAddition = header.covered().subtract(log.getLogged());
+    floorAddition = covered.subtract(log.getLogged());
     KnowledgeStore.FLOOR.append(connection, floorAddition);
-    Sql.update(connection, "DELETE FROM rowship.part WHERE parcel_id = ?", header.parcel().id());
+    Sql.update(connection, "DELETE FROM rowship.part WHERE parcel_id = ?", parcelId);
     // The log cannot replay this transaction, so its commit is flushed.
     Sql.execute(
         connection,
         "UPDATE rowship.local_state SET has_rows = true WHERE NOT has_rows; SET LOCAL synchronous_commit = on");
   }
 
-  private void mergeChunk(ApplyTransaction transaction, List<Change> chunk) throws SQLException {
+  private void mergeChunks(ApplyTransaction transaction, ParcelReader reader)
+      throws SQLException, InterruptedException {
+    Predicate<ChangeId> isApplied = transaction.getKnownChanges();
+    try (ChunkPipeline pipeline = new ChunkPipeline(transaction)) {
+      List<Change> chunk = new ArrayList<>();
+      long chunkBytes = 0;
+      mergedRowCount = 0;
+      for (long rowCount = 0; reader.hasNextBlock(); ) {
+        for (Change change : transaction.getCatalog().upgradeChanges(reader.readBlock())) {
+          if (chunkBytes > ChunkPipeline.CHUNK_BYTES
+              && !change.key().equals(chunk.get(chunk.size() - 1).key())) {
+            List<Change> fullChunk = chunk;
+            pipeline.submit(chunkBytes, step -> mergeChunk(step, fullChunk, isApplied));
+            mergedRowCount = rowCount;
+            chunk = new ArrayList<>();
+            chunkBytes = 0;
+          }
+          chunk.add(change);
+          chunkBytes += change.getByteCount();
+          rowCount++;
+        }
+      }
+      pipeline.finish();
+      mergeChunk(transaction, chunk, isApplied);
+    }
+  }
+
+  private void mergeChunk(
+      ApplyTransaction transaction, List<Change> chunk, Predicate<ChangeId> isApplied)
+      throws SQLException {
     Map<RowKey, List<Change>> rows = new LinkedHashMap<>(chunk.size() * 2);
     List<Change> superseded = new ArrayList<>();
     for (Change change : chunk) {
@@ -126,7 +146,7 @@ final class StateMerge implements ApplyJob {
         .applyBisecting(
             List.copyOf(rows.values()),
             row -> row.get(0).key(),
-            part -> mergeRows(transaction, part, rows));
+            part -> mergeRows(transaction, part, rows, isApplied));
     for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(superseded).entrySet()) {
       new ConflictStore(transaction.getConnection())
           .insertEntries(group.getKey(), group.getValue(), false, true);
@@ -134,10 +154,12 @@ final class StateMerge implements ApplyJob {
   }
 
   private void mergeRows(
-      ApplyTransaction transaction, List<List<Change>> part, Map<RowKey, List<Change>> rows)
+      ApplyTransaction transaction,
+      List<List<Change>> part,
+      Map<RowKey, List<Change>> rows,
+      Predicate<ChangeId> isApplied)
       throws SQLException {
     // A single new head replaces a single head that the sender knows, so that row need not be read.
-    Predicate<ChangeId> isApplied = transaction.getKnownChanges();
     List<Change> singleHeads = new ArrayList<>();
     List<Change> merges = new ArrayList<>();
     List<Change> observed = new ArrayList<>();
@@ -162,13 +184,12 @@ final class StateMerge implements ApplyJob {
     merges.addAll(
         isFirstCopy
             ? FastPath.appendRows(transaction, singleHeads)
-            : FastPath.replaceRows(transaction, singleHeads, header.covered()));
+            : FastPath.replaceRows(transaction, singleHeads, covered));
     SlowPath.mergeRows(
         transaction,
         merges,
         (key, heads, isKnown) ->
-            heads.mergeState(
-                toHeads(requireNonNull(rows.get(key))), header.covered()::contains, isKnown));
+            heads.mergeState(toHeads(requireNonNull(rows.get(key))), covered::contains, isKnown));
     TriggerCheck.checkUnmodified(transaction, observed);
   }
 
@@ -188,14 +209,13 @@ final class StateMerge implements ApplyJob {
   /** A missing base that the state covers is left only on rows that the state did not contain. */
   private void mergeOmittedRows(ApplyTransaction transaction) throws SQLException {
     Map<RowKey, Change> page = new HashMap<>();
-    SlowPath.Merger merger =
-        (key, heads, isKnown) -> heads.mergeOmittedState(header.covered()::contains);
+    SlowPath.Merger merger = (key, heads, isKnown) -> heads.mergeOmittedState(covered::contains);
     Sql.forEachRow(
         transaction.getConnection(),
         "SELECT table_id, key, origin, counter FROM rowship.missing_base",
         row -> {
           ChangeId id = new ChangeId(row.getLong(3), row.getLong(4));
-          if (header.covered().contains(id)) {
+          if (covered.contains(id)) {
             RowKey key = new RowKey(row.getInt(1), row.getBytes(2));
             page.put(
                 key,

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * Takes state transfers from one neighbor at a time, since one usually makes the others small or
  * unnecessary. Neighbors repeat their offers, and the parent's is preferred.
  *
- * <p>Idle, then receiving once an offer is accepted, then merging once all parts are durable, then
- * idle. A closed link ends receiving, but not merging.
+ * <p>Idle, then receiving once an offer is accepted, then also merging when {@link IncomingState}
+ * allows it, then idle. A closed link ends the transfer, unless all parts are durable.
  */
 public final class StateReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(StateReceiver.class);
@@ -39,8 +39,7 @@ public final class StateReceiver {
 
   private int activePeerId = Office.NONE;
   private long idleSinceNanos = System.nanoTime();
-  private @Nullable StateHeader header;
-  private int partCount;
+  private @Nullable IncomingState incoming;
   private @Nullable StateMerge merge;
   private volatile @Nullable LaneStatus failure;
 
@@ -74,21 +73,25 @@ public final class StateReceiver {
 
   /** Records that the first {@code durablePartCount} parts of a requested state are durable. */
   public synchronized void recordParts(int peerId, StateHeader state, int durablePartCount) {
-    if (peerId != activePeerId || merge != null || !applied.get().containsAll(state.since())) {
+    if (peerId != activePeerId || !applied.get().containsAll(state.since())) {
       return;
     }
-    header = state;
-    partCount = durablePartCount;
-    if (partCount >= state.parcel().partCount()) {
-      StateMerge job = new StateMerge(state, peerId, log, !applied.hasRows());
-      merge = job;
-      tasks.start("state-merge", () -> runMerge(peerId, job));
+    if (incoming != null) {
+      incoming.recordParts(state, durablePartCount);
+      return;
     }
+    IncomingState started = new IncomingState(state, durablePartCount);
+    StateMerge job = new StateMerge(started, peerId, log, !applied.hasRows());
+    incoming = started;
+    merge = job;
+    tasks.start("state-merge", () -> runMerge(peerId, started, job));
   }
 
   public synchronized void recordClosedLink(int peerId) {
-    if (peerId == activePeerId && merge == null) {
+    if (peerId == activePeerId && incoming == null) {
       reset();
+    } else if (peerId == activePeerId && incoming != null) {
+      incoming.recordClosedLink();
     }
   }
 
@@ -96,13 +99,14 @@ public final class StateReceiver {
     if (peerId != activePeerId) {
       return null;
     }
-    if (header == null) {
+    if (incoming == null || !incoming.getHeader().isComplete()) {
       return new TransferProgress(0, 0, 0, 0);
     }
+    StateHeader header = incoming.getHeader();
     long totalBytes = header.parcel().byteCount();
     return new TransferProgress(
         totalBytes,
-        Math.min(totalBytes, (long) partCount * Parcel.PART_BYTES),
+        Math.min(totalBytes, (long) incoming.getPartCount() * Parcel.PART_BYTES),
         header.rowCount(),
         merge == null ? 0 : merge.getMergedRowCount());
   }
@@ -113,34 +117,40 @@ public final class StateReceiver {
     return status == null ? List.of() : List.of(status);
   }
 
-  private void runMerge(int peerId, StateMerge job) throws InterruptedException {
-    Instant startedAt = Instant.now();
-    for (int failureCount = 0; ; failureCount++) {
+  private void runMerge(int peerId, IncomingState state, StateMerge job)
+      throws InterruptedException {
+    Instant startedAt = null;
+    for (int failureCount = 0; state.awaitMergeable(); ) {
+      startedAt = failureCount == 0 || startedAt == null ? Instant.now() : startedAt;
       try {
         applier.runExclusively(job, failureCount).get();
+        applied.setHasRows();
+        log.raiseFloor(job.getFloorAddition());
+        LOG.info(
+            "merged a state transfer from office {} in {} ms",
+            peerId,
+            Duration.between(startedAt, Instant.now()).toMillis());
         break;
       } catch (ExecutionException e) {
+        if (e.getCause() instanceof IncomingState.StalledException stall) {
+          LOG.info("office {}: {}; the merge waits for all parts", peerId, stall.getMessage());
+          continue;
+        }
         String cause = "merging its state transfer failed: " + String.valueOf(e.getCause());
-        if (failureCount == 0) {
+        if (failureCount++ == 0) {
           LOG.warn("office {}: {}; retrying", peerId, cause);
         }
         failure = new LaneStatus(peerId, startedAt, cause);
         Thread.sleep(RETRY_DELAY.toMillis());
       }
     }
-    applied.setHasRows();
-    log.raiseFloor(job.getFloorAddition());
-    LOG.info(
-        "merged a state transfer from office {} in {} ms",
-        peerId,
-        Duration.between(startedAt, Instant.now()).toMillis());
     reset();
   }
 
   private synchronized void reset() {
     activePeerId = Office.NONE;
     idleSinceNanos = System.nanoTime();
-    header = null;
+    incoming = null;
     merge = null;
     failure = null;
   }

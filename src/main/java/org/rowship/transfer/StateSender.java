@@ -39,14 +39,17 @@ public final class StateSender {
     this.tasks = tasks;
   }
 
-  /** Passes to {@code consumer}, on another thread, a state for a peer that has {@code applied}. */
+  /**
+   * Passes to {@code consumer}, on another thread, a state for a peer that has {@code applied}. A
+   * large state is also passed several times while it is incomplete.
+   */
   public void prepareState(int peerId, Knowledge applied, Consumer<StateHeader> consumer) {
     tasks.start(
         "state-builder-" + peerId,
         () -> {
           lock.lockInterruptibly();
           try (Connection connection = database.connect(tasks)) {
-            consumer.accept(findOrBuildState(connection, peerId, applied));
+            consumer.accept(findOrBuildState(connection, peerId, applied, consumer));
           } finally {
             lock.unlock();
           }
@@ -72,7 +75,8 @@ public final class StateSender {
     }
   }
 
-  private StateHeader findOrBuildState(Connection connection, int peerId, Knowledge applied)
+  private StateHeader findOrBuildState(
+      Connection connection, int peerId, Knowledge applied, Consumer<StateHeader> progress)
       throws SQLException, InterruptedException {
     for (StateHeader header : readState(connection, peerId)) {
       if (applied.containsAll(header.since()) && !applied.containsAll(header.covered())) {
@@ -85,7 +89,7 @@ public final class StateSender {
       return shared;
     }
     StateHeader header =
-        new StateBuilder(connection, new ParcelWriter(writer, officeId), applied).build();
+        new StateBuilder(connection, new ParcelWriter(writer, officeId), applied, progress).build();
     Sql.update(
         connection,
         "INSERT INTO rowship.outgoing_state VALUES (?, ?, ?)",

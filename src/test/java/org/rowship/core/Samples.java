@@ -112,7 +112,8 @@ public final class Samples {
         new Message.StateOffer(createKnowledge(random)),
         new Message.StateRequest(createKnowledge(random)),
         new Message.StateStart(
-            new StateHeader(createKnowledge(random), createKnowledge(random), 7, parcel)),
+            new StateHeader(
+                createKnowledge(random), createKnowledge(random), 7, parcel, random.nextBoolean())),
         new Message.Routed(1, 4095, 2, "Čakovec", createBytes(random, 50)));
   }
 

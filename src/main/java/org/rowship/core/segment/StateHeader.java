@@ -9,11 +9,13 @@ import org.rowship.core.knowledge.Knowledge;
  *
  * @param since what the receiver must have applied, because the state omits it
  * @param covered exactly what the sender's snapshot contained
+ * @param isComplete false while the state is being built: the counts are then those so far
  */
-public record StateHeader(Knowledge since, Knowledge covered, long rowCount, Parcel parcel) {
+public record StateHeader(
+    Knowledge since, Knowledge covered, long rowCount, Parcel parcel, boolean isComplete) {
   public Encoder encode(Encoder output) {
     parcel.encode(output.writeKnowledge(since).writeKnowledge(covered).writeUnsigned(rowCount));
-    return output;
+    return output.writeBoolean(isComplete);
   }
 
   public static StateHeader decode(Decoder input) {
@@ -21,6 +23,7 @@ public record StateHeader(Knowledge since, Knowledge covered, long rowCount, Par
         input.readKnowledge(),
         input.readKnowledge(),
         input.readLong("a row count", Long.MAX_VALUE),
-        Parcel.decode(input));
+        Parcel.decode(input),
+        input.readBoolean());
   }
 }

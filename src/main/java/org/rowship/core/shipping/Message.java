@@ -62,7 +62,7 @@ public sealed interface Message {
 
   record StateRequest(Knowledge applied) implements Message {}
 
-  /** Precedes the parts of a state. The receiver merges the state once it has all of them. */
+  /** Precedes the parts of a state, and is repeated as the state grows until it is complete. */
   record StateStart(StateHeader header) implements Message {}
 
   /** A control message on its way along the tree. */
