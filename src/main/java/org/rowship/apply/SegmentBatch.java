@@ -34,7 +34,6 @@ final class SegmentBatch implements ApplyJob {
   /** A larger segment is streamed: it is read block by block and does not publish its keys. */
   static final long MAX_IMAGE_BYTES = 2 << 20;
 
-
   private static final Arrival NO_ARRIVAL = new Arrival(0, 0);
 
   private final SegmentStore store;
