@@ -1,21 +1,25 @@
 -- The triggers of one replicated table. CaptureTriggers substitutes the variables.
+-- plpgsql initializes each expression again in each transaction, so each operator on the executed
+-- path costs about as much as an index probe. See journal/write-cost.md.
+-- OLD is null in an insert and NEW in a delete, so only an update can have the same key.
 
 -- Stamps the row. It runs last among the BEFORE triggers, so it sees the final key.
+-- The transaction ID must precede the counter: gap closing finds a counter's owner only through it.
 CREATE OR REPLACE FUNCTION rowship.stamp_${suffix}() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp ${key_settings} AS $rowship$
 #variable_conflict use_variable
 DECLARE
   tombstone rowship.tombstone;
 BEGIN
-  IF TG_OP = 'UPDATE' AND ${is_same_key} THEN
+  IF ${is_same_key} THEN
     NEW._version := OLD._version + 1;
     NEW._token_holder := OLD._token_holder;
     NEW._token_epoch := OLD._token_epoch;
+    -- The lock on the old row has assigned the transaction ID.
+    NEW._counter := nextval('rowship.change_counter');
   ELSE
-    IF NOT (SELECT s.has_rows FROM rowship.local_state s) THEN
-      RAISE object_not_in_prerequisite_state USING
-        MESSAGE = format('cannot write to %s: this office does not have its first copy of the rows', TG_RELID::regclass),
-        HINT = 'Run "rowship status" to see the progress of the copy.';
+    IF NOT rowship.has_rows() THEN
+      PERFORM rowship.check_first_copy(TG_RELID);
     END IF;
     ${position_guard}
     tombstone := rowship.find_tombstone(${table_id}, ${new_key});
@@ -23,9 +27,8 @@ BEGIN
     NEW._version := coalesce(tombstone.version, 0) + 1;
     NEW._token_holder := coalesce(tombstone.token_holder, 0);
     NEW._token_epoch := coalesce(tombstone.token_epoch, 0);
+    NEW._counter := CASE WHEN pg_current_xact_id() IS NOT NULL THEN nextval('rowship.change_counter') END;
   END IF;
-  -- The transaction ID comes first: gap closing finds a counter's owner only through it.
-  NEW._counter := CASE WHEN pg_current_xact_id() IS NOT NULL THEN nextval('rowship.change_counter') END;
   NEW._origin_counter := NEW._counter;
   NEW._origin := rowship.get_origin();
   NEW._source := ${office_id};
@@ -41,53 +44,54 @@ DECLARE
   base rowship.tombstone;
   key_image bytea;
   values_image bytea;
+  outbox_index bigint;
+  delete_counter bigint;
 BEGIN
-  ${token_write_guard}
-  IF TG_OP = 'UPDATE' AND ${is_same_key} THEN
+  IF ${is_same_key} THEN
+    ${token_write_guard}
     key_image := ${new_key};
-    base.origin := OLD._origin;
-    base.counter := OLD._origin_counter;
-    base.version := OLD._version;
-    base.token_holder := OLD._token_holder;
-    base.token_epoch := OLD._token_epoch;
+    values_image := ${new_values};
+    IF NEW._version <> OLD._version + 1 OR NEW._token_epoch <> OLD._token_epoch OR NEW._token_holder <> OLD._token_holder
+        OR ${is_row_invalid} THEN
+      PERFORM rowship.refuse_row(TG_RELID, NULL, values_image);
+    END IF;
+    ${append_update}
+    RETURN NULL;
+  END IF;
+  IF OLD._version IS NOT NULL THEN
+    ${token_write_guard}
+    -- Unlike PERFORM, an assignment starts no executor.
+    delete_counter := rowship.capture_delete(${table_id}, ${shape_id}, ${old_key}, TG_RELID,
+      OLD._origin, OLD._origin_counter, OLD._version, OLD._token_holder, OLD._token_epoch);
+    IF NEW._version IS NULL THEN
+      RETURN NULL;
+    END IF;
+  END IF;
+  key_image := ${new_key};
+  values_image := ${new_values};
+  IF length(key_image) > ${max_key_bytes} OR ${is_row_invalid} THEN
+    PERFORM rowship.refuse_row(TG_RELID, key_image, values_image);
+  END IF;
+  -- The row insert has waited for any delete of this key, so only now is its tombstone certain.
+  INSERT INTO rowship.tombstone (table_id, key, placeholder_counter)
+  VALUES (${table_id}, key_image, NEW._origin_counter) ON CONFLICT DO NOTHING;
+  IF FOUND THEN
+    base := ROW(0, 0, 0, 'epoch', 0, 0, NULL, NULL, NULL)::rowship.tombstone;
   ELSE
-    IF TG_OP <> 'INSERT' THEN
-      PERFORM rowship.capture_delete(${table_id}, ${shape_id}, ${old_key}, TG_RELID,
-        OLD._origin, OLD._origin_counter, OLD._version, OLD._token_holder, OLD._token_epoch);
-      IF TG_OP = 'DELETE' THEN
-        RETURN NULL;
-      END IF;
-    END IF;
-    -- The row insert has waited for any delete of this key, so only now is its tombstone certain.
-    key_image := ${new_key};
-    IF length(key_image) > ${max_key_bytes} THEN
-      RAISE program_limit_exceeded USING MESSAGE = format('a key of %s has %s bytes; Rowship replicates at most %s',
-        TG_RELID::regclass, length(key_image), ${max_key_bytes});
-    END IF;
     INSERT INTO rowship.tombstone AS t (table_id, key, placeholder_counter)
     VALUES (${table_id}, key_image, NEW._origin_counter)
     ON CONFLICT ON CONSTRAINT tombstone_pkey DO UPDATE SET placeholder_counter = excluded.placeholder_counter
     RETURNING t.* INTO base;
-    -- From here on, base has the token that the new row must carry.
-    ${token_insert_guard}
-    IF NEW._version <> base.version + 1 OR NEW._token_epoch <> base.token_epoch OR NEW._token_holder <> base.token_holder THEN
-      NEW._version := base.version + 1;
-      NEW._token_holder := base.token_holder;
-      NEW._token_epoch := base.token_epoch;
-      PERFORM rowship.restamp_row(TG_RELID, ${key_condition}, NEW);
-    END IF;
   END IF;
-  IF NEW._version <> base.version + 1 OR NEW._origin <> rowship.get_origin() OR NEW._counter <> NEW._origin_counter
-    OR NEW._token_epoch <> base.token_epoch OR NEW._token_holder <> base.token_holder THEN
-    RAISE triggered_action_exception USING
-      MESSAGE = format('a trigger on %s changed or skipped the stamp of a row', TG_RELID::regclass);
+  -- From here on, base has the token that the new row must carry.
+  ${token_insert_guard}
+  IF NEW._version <> base.version + 1 OR NEW._token_epoch <> base.token_epoch OR NEW._token_holder <> base.token_holder THEN
+    NEW._version := base.version + 1;
+    NEW._token_holder := base.token_holder;
+    NEW._token_epoch := base.token_epoch;
+    PERFORM rowship.restamp_row(TG_RELID, ${key_condition}, NEW);
   END IF;
-  values_image := ${new_values};
-  IF length(values_image) > ${max_image_bytes} THEN
-    RAISE program_limit_exceeded USING MESSAGE = format('a row of %s has %s bytes; Rowship replicates at most %s',
-      TG_RELID::regclass, length(values_image), ${max_image_bytes});
-  END IF;
-  ${append_to_outbox}
+  ${append_insert}
   RETURN NULL;
 END $rowship$;
 

@@ -46,11 +46,16 @@ END $$;
 
 -- Returns the only office that may create the token of a key. home_key is the first key column if
 -- that is a bigint. A retired office stays the first holder until the manager revokes the token.
-CREATE FUNCTION rowship.get_first_holder(home_key bigint) RETURNS int LANGUAGE plpgsql STABLE AS $$
+-- In a session with enable_seqscan = off, the scan's cost would start the JIT compiler for each row.
+CREATE FUNCTION rowship.get_first_holder(home_key bigint) RETURNS int LANGUAGE plpgsql STABLE SET jit = off AS $$
+DECLARE
+  home_id int := home_key >> 51;
 BEGIN
-  RETURN coalesce(
-    (SELECT o.id FROM rowship.office o WHERE o.id = (home_key >> 51)::int),
-    (SELECT o.id FROM rowship.office o WHERE o.parent_id = 0 AND NOT o.retired));
+  PERFORM FROM rowship.office o WHERE o.id = home_id;
+  IF FOUND THEN
+    RETURN home_id;
+  END IF;
+  RETURN (SELECT o.id FROM rowship.office o WHERE o.parent_id = 0 AND NOT o.retired);
 END $$;
 
 -- Returns whether no earlier incarnation can have created the token of a key that has none here.

@@ -26,15 +26,25 @@ public final class CaptureTriggers {
           END IF;"""
           .formatted(StampColumns.UNSET_COUNTER);
 
+  private static final String IS_ROW_INVALID =
+      "NEW._origin <> rowship.get_origin() OR NEW._counter <> NEW._origin_counter OR length(values_image) > "
+          + Change.MAX_IMAGE_BYTES;
+
   private CaptureTriggers() {}
 
   static void installSupport(Connection connection) throws SQLException {
     String append =
         getOutboxAppend(
-            "stamp.origin, stamp.counter, stamp.version, stamp.edited_at, stamp.token_epoch, stamp.token_holder,"
+            "rowship.get_origin(), new_counter, new_version, deleted_at, old_epoch, old_holder,"
                 + " deleted_table_id, old_origin, old_counter, deleted_shape_id, key_image, NULL");
     Sql.execute(
-        connection, SqlTemplate.render("capture_support.sql", Map.of("append_to_outbox", append)));
+        connection,
+        SqlTemplate.render(
+            "capture_support.sql",
+            Map.of(
+                "append_delete", append,
+                "max_key_bytes", MAX_KEY_BYTES,
+                "max_image_bytes", Change.MAX_IMAGE_BYTES)));
   }
 
   /** Creates or replaces the triggers of {@code table}. */
@@ -48,7 +58,7 @@ public final class CaptureTriggers {
     variables.put("office_id", officeId);
     variables.put("position_guard", hasColumnAfterStamp(connection, table) ? POSITION_GUARD : "");
     variables.put("max_key_bytes", MAX_KEY_BYTES);
-    variables.put("max_image_bytes", Change.MAX_IMAGE_BYTES);
+    variables.put("is_row_invalid", IS_ROW_INVALID);
     variables.put("key_settings", getSettings(shape.keyColumns()));
     variables.put("value_settings", getSettings(shape.getColumns()));
     variables.put("is_same_key", matchKey(shape, name -> "NEW." + name + " = OLD." + name));
@@ -58,14 +68,8 @@ public final class CaptureTriggers {
     variables.put("old_key", shape.getKeyImage("OLD"));
     variables.put("new_key", shape.getKeyImage("NEW"));
     variables.put("new_values", shape.getValuesImage("NEW"));
-    variables.put(
-        "append_to_outbox",
-        getOutboxAppend(
-            "NEW._origin, NEW._origin_counter, NEW._version, NEW._edited_at, NEW._token_epoch, NEW._token_holder, "
-                + table.id()
-                + ", base.origin, base.counter, "
-                + shape.id()
-                + ", key_image, values_image"));
+    variables.put("append_update", getRowAppend(shape, "OLD._origin, OLD._origin_counter"));
+    variables.put("append_insert", getRowAppend(shape, "base.origin, base.counter"));
     variables.putAll(TokenSql.install(connection, table, officeId, variables));
     Sql.execute(connection, SqlTemplate.render("capture.sql", variables));
     DdlGuard.installStatementTriggers(connection, table.name());
@@ -117,13 +121,20 @@ public final class CaptureTriggers {
         .collect(Collectors.joining(" "));
   }
 
+  private static String getRowAppend(Shape shape, String baseId) {
+    return getOutboxAppend(
+        "NEW._origin, NEW._origin_counter, NEW._version, NEW._edited_at, NEW._token_epoch, NEW._token_holder, %s, %s, %s, key_image, values_image"
+            .formatted(shape.tableId(), baseId, shape.id()));
+  }
+
+  /** A CASE statement would look up the type of its variable in each call. */
   private static String getOutboxAppend(String values) {
     return """
-        CASE pg_sequence_last_value('rowship.outbox_index')
-            WHEN 0 THEN INSERT INTO rowship.outbox_0 VALUES (%1$s);
-            WHEN 1 THEN INSERT INTO rowship.outbox_1 VALUES (%1$s);
-            ELSE INSERT INTO rowship.outbox_2 VALUES (%1$s);
-          END CASE;"""
+        outbox_index := pg_sequence_last_value('rowship.outbox_index');
+          IF outbox_index = 0 THEN INSERT INTO rowship.outbox_0 VALUES (%1$s);
+          ELSIF outbox_index = 1 THEN INSERT INTO rowship.outbox_1 VALUES (%1$s);
+          ELSE INSERT INTO rowship.outbox_2 VALUES (%1$s);
+          END IF;"""
         .formatted(values);
   }
 }

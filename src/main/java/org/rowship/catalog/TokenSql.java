@@ -13,7 +13,7 @@ import org.rowship.database.SqlTemplate;
 public final class TokenSql {
   private static final String WRITE_GUARD =
       """
-      IF TG_OP <> 'INSERT' AND OLD._token_holder <> 0 AND NOT (OLD._token_holder = %1$s
+      IF OLD._token_holder <> 0 AND NOT (OLD._token_holder = %1$s
           AND (OLD._origin = rowship.get_origin() OR rowship.is_token_usable(OLD._origin, OLD._origin_counter))) THEN
           PERFORM rowship.raise_token_error(%2$s, %3$s, OLD._token_holder);
         END IF;""";
