@@ -2,13 +2,14 @@ package org.rowship.apply;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.rowship.catalog.Catalog;
 import org.rowship.catalog.Shape;
 import org.rowship.constraint.TransactionChecks;
@@ -99,10 +100,15 @@ public final class ApplyTransaction {
   }
 
   public Map<Shape, List<Change>> groupByShape(Collection<Change> changes) throws SQLException {
-    Map<Shape, List<Change>> groups = new LinkedHashMap<>();
-    for (List<Change> group :
-        changes.stream().collect(Collectors.groupingBy(Change::shapeId)).values()) {
-      groups.put(catalog.getShape(group.get(0).key().tableId(), group.get(0).shapeId()), group);
+    Map<Shape, List<Change>> groups = new TreeMap<>(Comparator.comparingInt(Shape::id));
+    Shape shape = null;
+    List<Change> group = new ArrayList<>();
+    for (Change change : changes) {
+      if (shape == null || shape.id() != change.shapeId()) {
+        shape = catalog.getShape(change.key().tableId(), change.shapeId());
+        group = groups.computeIfAbsent(shape, key -> new ArrayList<>());
+      }
+      group.add(change);
     }
     return groups;
   }

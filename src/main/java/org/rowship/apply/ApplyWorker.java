@@ -11,7 +11,6 @@ import org.rowship.constraint.Constraints;
 import org.rowship.constraint.TransactionChecks;
 import org.rowship.database.Sql;
 import org.rowship.log.AppliedKnowledge;
-import org.rowship.log.KnowledgeStore;
 
 /** One connection that runs apply transactions. */
 final class ApplyWorker {
@@ -68,21 +67,12 @@ final class ApplyWorker {
           new ApplyTransaction(
               connection, catalog, applied, localOrigin, job::getArrival, overlapsStream, checks));
       checks.finish();
-      int rowCount =
-          Sql.update(
-              connection,
-              "INSERT INTO rowship.knowledge SELECT 'applied', ? WHERE (SELECT count(*) FROM rowship.catalog_change) = ?",
-              KnowledgeStore.encode(job.getKnowledge()),
-              catalog.getVersion());
-      if (rowCount == 0) {
-        throw new RetryException("a table's definition changed");
-      }
+      applied.commit(connection, job.getKnowledge(), catalog.getVersion());
     } catch (SQLException | RuntimeException e) {
       constraints.recordFailure(job.getKnowledge(), e);
       rollBack();
       throw e;
     }
-    applied.commit(connection, job.getKnowledge());
     checks.recordCommit();
   }
 

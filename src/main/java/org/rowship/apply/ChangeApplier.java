@@ -6,10 +6,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.rowship.catalog.Table;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowEdit;
@@ -24,6 +24,9 @@ final class ChangeApplier {
   /** Writes the net effect of each edit. */
   static void applyEdits(ApplyTransaction transaction, Collection<RowEdit> edits)
       throws SQLException {
+    if (edits.isEmpty()) {
+      return;
+    }
     List<Change> netChanges = new ArrayList<>(edits.size());
     List<Change> unchained = new ArrayList<>();
     for (RowEdit edit : edits) {
@@ -46,11 +49,13 @@ final class ChangeApplier {
 
   /** Returns the tables whose changes need {@link #applyInOrder}. */
   static Set<Integer> findOrderedTableIds(ApplyTransaction transaction) {
-    return transaction.getCatalog().getTables().stream()
-        .filter(
-            table -> table.observesEachChange() || transaction.getChecks().isOrdered(table.id()))
-        .map(Table::id)
-        .collect(Collectors.toSet());
+    Set<Integer> tableIds = new HashSet<>();
+    for (Table table : transaction.getCatalog().getTables()) {
+      if (table.observesEachChange() || transaction.getChecks().isOrdered(table.id())) {
+        tableIds.add(table.id());
+      }
+    }
+    return tableIds;
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.rowship.catalog.Shape;
 import org.rowship.catalog.Table;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.KeyOrder;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
@@ -31,34 +32,48 @@ public final class FastPath {
     transaction.getChecks().recordWrites(changes);
     List<Change> skipped = new ArrayList<>();
     for (Map.Entry<Shape, List<Change>> group : transaction.groupByShape(changes).entrySet()) {
-      Shape shape = group.getKey();
-      Table table = transaction.getCatalog().getTable(shape.tableId());
-      boolean canInsert = !transaction.overlapsStream() && !table.observesEachChange();
-      List<Change> deletes = new ArrayList<>();
-      List<Change> updates = new ArrayList<>();
-      List<Change> inserts = new ArrayList<>();
-      for (Change change : group.getValue()) {
-        if (!change.base().equals(ChangeId.NONE)) {
-          (change.isDelete() ? deletes : updates).add(change);
-        } else {
-          (canInsert && !change.isDelete() && !table.canRaceWithFirstToken(change)
-                  ? inserts
-                  : skipped)
-              .add(change);
-        }
+      writeGroup(transaction, group.getKey(), group.getValue(), skipped);
+    }
+    return skipped;
+  }
+
+  private static void writeGroup(
+      ApplyTransaction transaction, Shape shape, List<Change> changes, List<Change> skipped)
+      throws SQLException {
+    Table table = transaction.getCatalog().getTable(shape.tableId());
+    boolean canInsert = !transaction.overlapsStream() && !table.observesEachChange();
+    List<Change> deletes = new ArrayList<>();
+    List<Change> updates = new ArrayList<>();
+    List<Change> inserts = new ArrayList<>();
+    for (Change change :
+        transaction.getChecks().dependsOnRowOrder(table.id())
+            ? changes
+            : KeyOrder.sortChanges(changes)) {
+      if (!change.base().equals(ChangeId.NONE)) {
+        (change.isDelete() ? deletes : updates).add(change);
+      } else {
+        (canInsert && !change.isDelete() && !table.canRaceWithFirstToken(change)
+                ? inserts
+                : skipped)
+            .add(change);
       }
-      RowStore rows = new RowStore(transaction.getConnection(), shape);
-      TombstoneStore tombstones = new TombstoneStore(transaction.getConnection(), shape);
+    }
+    RowStore rows = new RowStore(transaction.getConnection(), shape);
+    TombstoneStore tombstones = new TombstoneStore(transaction.getConnection(), shape);
+    if (!deletes.isEmpty()) {
       List<Change> skippedDeletes = rows.deleteRows(deletes);
       tombstones.writeTombstones(excludeKeys(deletes, skippedDeletes));
       skipped.addAll(skippedDeletes);
+    }
+    if (!updates.isEmpty()) {
       skipped.addAll(rows.updateRows(updates, transaction.getArrivals()));
+    }
+    if (!inserts.isEmpty()) {
       List<Change> skippedInserts = rows.insertRows(inserts, transaction.getArrivals());
       skipped.addAll(skippedInserts);
       skipped.addAll(
           undoInsertsOverTombstones(rows, tombstones, excludeKeys(inserts, skippedInserts)));
     }
-    return skipped;
   }
 
   /** Writes the rows of a first copy into empty tables, and returns those that it did not write. */

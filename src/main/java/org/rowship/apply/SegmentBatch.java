@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,9 +98,11 @@ final class SegmentBatch implements ApplyJob {
 
   @Override
   public Frontier getFrontier() {
-    return entries.stream()
-        .map(entry -> entry.segment().frontier())
-        .reduce(Frontier.EMPTY, Frontier::union);
+    Frontier union = Frontier.EMPTY;
+    for (LogEntry entry : entries) {
+      union = union.union(entry.segment().frontier());
+    }
+    return union;
   }
 
   @Override
@@ -183,7 +186,7 @@ final class SegmentBatch implements ApplyJob {
   }
 
   private boolean sharesLane(SegmentBatch other) {
-    return laneEnds.keySet().stream().anyMatch(other.laneEnds::containsKey);
+    return !Collections.disjoint(laneEnds.keySet(), other.laneEnds.keySet());
   }
 
   private List<Change> readChanges() throws SQLException {

@@ -79,6 +79,12 @@ public final class TransactionChecks {
     return !definitions.isEmpty();
   }
 
+  /** Returns whether the order of one statement's rows decides if they collide. */
+  public boolean dependsOnRowOrder(int tableId) {
+    TableConstraints table = definitions.tables().get(tableId);
+    return table != null && !table.indexes().isEmpty();
+  }
+
   /** Returns whether each winner must pass {@link #evictCollisions} before it is written. */
   public boolean isEvicting() {
     return !evictingKeys.isEmpty();

@@ -2,10 +2,20 @@ package org.rowship.log;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
+import org.rowship.apply.RetryException;
 import org.rowship.core.knowledge.Knowledge;
+import org.rowship.database.Sql;
 
 /** The changes that are visible in this office's tables, unsealed local ones aside. */
 public final class AppliedKnowledge {
+  private static final String NOT_NULL_VIOLATION = "23502";
+
+  /** Another catalog version makes the value null, so that the server skips the COMMIT. */
+  private static final String INSERT_AND_COMMIT =
+      "INSERT INTO rowship.knowledge SELECT 'applied', CASE count(*) WHEN ? THEN ? END FROM rowship.catalog_change; COMMIT";
+
   private final Object commitLock = new Object();
   private volatile Knowledge knowledge;
   private volatile boolean hasRows;
@@ -31,15 +41,29 @@ public final class AppliedKnowledge {
     }
   }
 
-  /** Commits the transaction that applied {@code addition}. */
-  public void commit(Connection connection, Knowledge addition) {
+  /**
+   * Records {@code addition} in the transaction that applied it, and commits, in one round trip.
+   *
+   * @throws SQLException if the transaction must be rolled back, as when the catalog no longer has
+   *     {@code catalogVersion}
+   */
+  public void commit(Connection connection, Knowledge addition, long catalogVersion)
+      throws SQLException {
+    byte[] encoded = KnowledgeStore.encode(addition);
+    BaseConnection session = connection.unwrap(BaseConnection.class);
     synchronized (commitLock) {
       try {
-        connection.commit();
+        Sql.update(connection, INSERT_AND_COMMIT, catalogVersion, encoded);
       } catch (SQLException e) {
-        isInDoubt = true;
-        throw new IllegalStateException(
-            "committing an apply transaction failed: " + e.getMessage(), e);
+        // Only a failed INSERT leaves the transaction open. A failed COMMIT ends it.
+        if (session.getTransactionState() != TransactionState.FAILED) {
+          isInDoubt = true;
+          throw new IllegalStateException(
+              "committing an apply transaction failed: " + e.getMessage(), e);
+        }
+        throw NOT_NULL_VIOLATION.equals(e.getSQLState())
+            ? new RetryException("a table's definition changed")
+            : e;
       }
       add(addition);
     }

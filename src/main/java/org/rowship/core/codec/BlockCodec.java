@@ -1,6 +1,8 @@
 package org.rowship.core.codec;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +23,11 @@ public final class BlockCodec {
 
   private static final int MIN_COMPRESSED_BYTES = 400;
   private static final int COMPRESSION_LEVEL = 1;
+
+  private static final ContextPool<ZstdCompressCtx> COMPRESSORS =
+      new ContextPool<>(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
+  private static final ContextPool<ZstdDecompressCtx> DECOMPRESSORS =
+      new ContextPool<>(ZstdDecompressCtx::new);
 
   private BlockCodec() {}
 
@@ -87,10 +94,12 @@ public final class BlockCodec {
     int capacity = (int) Zstd.compressBound(size);
     Encoder output = new Encoder(capacity + 10).writeUnsigned(size);
     int start = output.reserve(capacity);
-    long length =
-        Zstd.compressByteArray(
-            output.getBuffer(), start, capacity, plain.getBuffer(), 0, size, COMPRESSION_LEVEL);
-    return Arrays.copyOf(output.getBuffer(), start + (int) length);
+    int length =
+        COMPRESSORS.useContext(
+            context ->
+                context.compressByteArray(
+                    output.getBuffer(), start, capacity, plain.getBuffer(), 0, size));
+    return Arrays.copyOf(output.getBuffer(), start + length);
   }
 
   private static Decoder decompress(byte[] block, int maxBytes) {
@@ -106,7 +115,10 @@ public final class BlockCodec {
     }
     byte[] plain = new byte[size];
     try {
-      long length = Zstd.decompressByteArray(plain, 0, size, block, start, block.length - start);
+      int length =
+          DECOMPRESSORS.useContext(
+              context ->
+                  context.decompressByteArray(plain, 0, size, block, start, block.length - start));
       if (length != size) {
         throw new MalformedDataException("a block has " + length + " bytes, expected " + size);
       }
