@@ -11,7 +11,8 @@ The first plan was a replicated table of migrations in the head office's lane. I
 merged batch or a state transfer is one apply transaction, and can hold both a migration and changes that need it. That
 transaction can never commit.
 
-Running a migration early is always safe, because earlier shapes can be converted. So migrations are a numbered list that
+Running a migration early is safe, because earlier shapes can be converted. (That is wrong for one that adds a
+constraint: see `operations-review.md`.) So migrations are a numbered list that
 neighbors exchange by control message, in both directions, which also serves a restored or rebuilt head office. That left
 `rowship wait` blind to them. The fix is `rowship.schema_version`: a replicated table that gets a new shape and one row
 from each migration. The existing rule "an unknown shape blocks its lane" then makes `wait`, `status` and the first copy

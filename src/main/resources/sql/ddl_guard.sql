@@ -10,7 +10,7 @@ BEGIN
     MESSAGE = format('%s on the replicated table %s is refused: %s', TG_OP, TG_RELID::regclass, TG_ARGV[0]);
 END $$;
 
--- Returns what must be equal at all offices. It has no OIDs and no expressions, which a restored dump changes.
+-- Returns what must be equal at all offices. It has no OIDs, expressions or locale order, which a restored dump changes.
 CREATE FUNCTION rowship.describe_table(relation regclass) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
 DECLARE
@@ -29,7 +29,7 @@ BEGIN
     'name', relation::text,
     'columns', ARRAY(SELECT concat_ws(' ', attname, format_type(atttypid, atttypmod), attgenerated, attidentity)
       FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY 1),
-    'partitions', ARRAY(SELECT member::regclass::text FROM unnest(tree) member ORDER BY 1),
+    'partitions', ARRAY(SELECT member::regclass::text COLLATE "C" FROM unnest(tree) member ORDER BY 1),
     'replication triggers', ARRAY(
       SELECT concat_ws(' ', tgrelid::regclass, tgname, tgfoid::regproc, tgenabled, tgtype, tgattr, tgqual IS NULL)
       FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid

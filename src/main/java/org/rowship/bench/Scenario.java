@@ -103,10 +103,8 @@ public final class Scenario {
       throws IOException, SQLException, InterruptedException {
     for (LocalOffice office : cluster.getOffices()) {
       readers.add(new Markers.Reader(office.getName(), tasks.register(office.connect())));
-      if (office.getId() != cluster.getHead().getId()) {
-        cluster.slowLink(office.getName(), options.delayMs(), options.bandwidthMbitS());
-      }
     }
+    cluster.slowAllLinks(options.delayMs(), options.bandwidthMbitS());
     waitUntilApplied(Markers.write(1, cluster.getOffices()), readers);
   }
 

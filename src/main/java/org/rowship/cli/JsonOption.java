@@ -1,6 +1,7 @@
 package org.rowship.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.PrintStream;
 import java.util.function.Supplier;
 import org.rowship.config.Json;
 import picocli.CommandLine.Option;
@@ -12,6 +13,11 @@ public final class JsonOption {
 
   public boolean isEnabled() {
     return enabled;
+  }
+
+  /** Returns the stream for progress messages, which must not mix with JSON. */
+  public PrintStream getProgressStream() {
+    return enabled ? System.err : System.out;
   }
 
   /** Prints {@code value} as JSON if the option is set, and {@code text} otherwise. */

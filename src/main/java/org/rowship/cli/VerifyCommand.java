@@ -1,7 +1,6 @@
 package org.rowship.cli;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.verify.Verifier;
@@ -21,13 +20,7 @@ import picocli.CommandLine.Option;
 final class VerifyCommand implements Callable<Integer> {
   @Mixin private OfficeOptions office;
   @Mixin private JsonOption json;
-
-  @Option(
-      names = "--timeout",
-      paramLabel = "DURATION",
-      defaultValue = "2m",
-      description = "How long to wait for offices that are behind. Default: ${DEFAULT-VALUE}.")
-  private Duration timeout;
+  @Mixin private ConvergenceTimeoutOption timeout;
 
   @Option(
       names = "--repair",
@@ -51,8 +44,10 @@ final class VerifyCommand implements Callable<Integer> {
     VerifyReport report =
         repairs
             ? Verifier.repair(
-                office.open(), timeout, new Verifier.RepairOptions(source, dryRun.isEnabled()))
-            : Verifier.verify(office.open(), timeout);
+                office.open(),
+                timeout.getDuration(),
+                new Verifier.RepairOptions(source, dryRun.isEnabled()))
+            : Verifier.verify(office.open(), timeout.getDuration());
     json.print(report, report::formatText);
     if (!report.identical()) {
       System.err.println("rowship: verification failed. " + report.formatSummary());

@@ -1,13 +1,11 @@
 package org.rowship.cli;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.rowship.admin.AdminClient;
 import org.rowship.convergence.Convergence;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** The {@code rowship wait} command. */
 @Command(
@@ -20,20 +18,14 @@ import picocli.CommandLine.Option;
 final class WaitCommand implements Callable<Integer> {
   @Mixin private OfficeOptions office;
   @Mixin private JsonOption json;
-
-  @Option(
-      names = "--timeout",
-      paramLabel = "DURATION",
-      defaultValue = "2m",
-      description = "Seconds, or a number with ms, s, m, h or d. Default: ${DEFAULT-VALUE}.")
-  private Duration timeout;
+  @Mixin private ConvergenceTimeoutOption timeout;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Convergence.Result result =
         Convergence.tryAwait(
             new AdminClient(office.open()),
-            timeout,
+            timeout.getDuration(),
             delayed -> System.err.println(delayed.formatDelays("still waiting")));
     if (result.converged() || json.isEnabled()) {
       json.print(result, result::formatText);

@@ -203,6 +203,14 @@ public final class LocalCluster {
   }
 
   /** Ends both a cut and a slowdown. */
+  public void slowAllLinks(int delayMs, double bandwidthMbitS) throws IOException {
+    for (LocalOffice office : getOffices()) {
+      if (office.getId() != getHead().getId()) {
+        slowLink(office.getName(), delayMs, bandwidthMbitS);
+      }
+    }
+  }
+
   public void healLink(String officeName) throws IOException {
     updateLink(officeName, conditions -> LinkConditions.HEALTHY);
   }

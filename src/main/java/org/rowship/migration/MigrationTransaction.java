@@ -113,7 +113,7 @@ final class MigrationTransaction {
         ShapeStep step = planner.planStep(table.shape());
         DroppedValues.saveValues(connection, catalog, step, version);
         ShapeHistory.recordStep(connection, step);
-        StoredShapes.convertStoredState(connection, step, version);
+        StoredShapes.convertStoredState(connection, step, table.shape(), version);
         steps.add(step);
       }
       SerialColumns.adaptColumns(connection, table.name());

@@ -6,6 +6,8 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.rowship.catalog.Column;
+import org.rowship.catalog.Shape;
 import org.rowship.catalog.ShapeStep;
 import org.rowship.config.Json;
 import org.rowship.core.change.Change;
@@ -29,7 +31,7 @@ final class StoredShapes {
 
   private StoredShapes() {}
 
-  static void convertStoredState(Connection connection, ShapeStep step, int version)
+  static void convertStoredState(Connection connection, ShapeStep step, Shape shape, int version)
       throws SQLException {
     // A dropped column keeps its value under a name that no later column has.
     Map<String, String> newNames = new HashMap<>(step.renamedColumns());
@@ -43,8 +45,39 @@ final class StoredShapes {
           new String(Json.encode(newNames), StandardCharsets.UTF_8),
           step.droppedColumns().toArray(String[]::new));
     }
-    convertLosers(connection, "rowship.conflict_entry", step);
-    convertLosers(connection, "rowship.violation", step);
+    for (String logName : List.of("rowship.conflict_entry", "rowship.violation")) {
+      convertLosers(connection, logName, step);
+      for (int index = 0; index < step.sources().size(); index++) {
+        if (step.sources().get(index).index() < 0) {
+          addValue(connection, logName, shape, shape.valueColumns().get(index));
+        }
+      }
+    }
+  }
+
+  /** Gives the losers the constant that the table's rows have in an added column. */
+  private static void addValue(Connection connection, String logName, Shape shape, Column column)
+      throws SQLException {
+    String constant =
+        Sql.queryOne(
+            connection,
+            "SELECT coalesce(first_default, 'NULL') FROM rowship.migration_column JOIN pg_attribute ON (attrelid, attnum) = (relation, column_number) WHERE relation = ?::regclass AND attname = ?",
+            row -> "(" + row.getString(1) + ")::" + column.declaredType(),
+            shape.tableName(),
+            column.name());
+    Sql.execute(
+        connection,
+        """
+        UPDATE %1$s SET losing_row = losing_row::jsonb || jsonb_build_object(%2$s, %3$s),
+          exact_values = coalesce(exact_values::jsonb, '{}') || jsonb_build_object(%2$s, %4$s)
+        WHERE table_id = %5$d AND losing_row IS NOT NULL
+        """
+            .formatted(
+                logName,
+                Sql.quoteLiteral(column.name()),
+                column.toJsonInput(constant),
+                column.toText(constant),
+                shape.tableId()));
   }
 
   /** Fetches one row at a time, since each can be as large as the row limit. */

@@ -19,11 +19,13 @@ final class MigrationOrderIT {
   static final TestCluster cluster =
       new TestCluster(
               TestCluster.CHAIN,
-              "backfill_a: {}\nbackfill_b: {}\ngate: {}\nweight: {}\nnode: {}\nprice: {}",
+              "backfill_a: {}\nbackfill_b: {}\ngate: {}\nweight: {}\nnode: {}\nprice: {}\nclaim: {}",
               """
               CREATE TABLE backfill_a (id int PRIMARY KEY);
               CREATE TABLE backfill_b (id int PRIMARY KEY);
               CREATE TABLE gate (id int PRIMARY KEY);
+              CREATE DOMAIN required_text AS text NOT NULL;
+              CREATE TABLE claim (id int PRIMARY KEY, note required_text);
               CREATE TABLE weight (id int PRIMARY KEY, kg int);
               CREATE TABLE node (id int PRIMARY KEY, parent_id int);
               CREATE TABLE price (id int PRIMARY KEY, a numeric(30,9), b numeric(9,-3), c bigint);
@@ -33,6 +35,7 @@ final class MigrationOrderIT {
               INSERT INTO backfill_a SELECT generate_series(1, 5);
               INSERT INTO backfill_b TABLE backfill_a;
               INSERT INTO gate VALUES (1);
+              INSERT INTO claim VALUES (1, 'seed'), (2, 'seed');
               INSERT INTO node VALUES (1);
               """);
 
@@ -96,6 +99,28 @@ final class MigrationOrderIT {
       cluster.runCommand("wait", "--timeout", "2s").assertFailure("not converged");
     }
     waitUntilEqual("node");
+  }
+
+  @Test
+  void givesEarlierLosersTheValueOfAnAddedColumn() throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute(
+        "depot-1", "UPDATE claim SET note = 'loser' WHERE id = 1; DELETE FROM claim WHERE id = 2");
+    cluster.execute(
+        "head",
+        "UPDATE claim SET note = 'first'; UPDATE claim SET note = 'winner'; DELETE FROM claim WHERE id = 1");
+    cluster.healLink("depot-1");
+    waitUntilEqual("claim");
+    cluster
+        .applyMigration(
+            "CREATE TYPE grade AS ENUM ('low'); ALTER TABLE claim ADD grade grade NOT NULL DEFAULT 'low'; ALTER TABLE claim ALTER grade DROP DEFAULT")
+        .assertSuccess();
+    cluster.execute(
+        "head",
+        "SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict WHERE table_name = 'claim'");
+    waitUntilEqual("claim");
+    assertThat(cluster.queryStrings("depot-1", "SELECT (id, note, grade)::text FROM claim"))
+        .containsExactly("(1,loser,low)");
   }
 
   @Test

@@ -71,12 +71,6 @@ abstract class ScenarioCommand implements Callable<Integer> {
   private int transactionRowCount;
 
   @Option(
-      names = "--delay-ms",
-      paramLabel = "N",
-      description = "One-way delay of every link. Default: 0.")
-  private int delayMs;
-
-  @Option(
       names = "--mbit-s",
       paramLabel = "N",
       description = "Bandwidth of every link. Default: 0, for no limit.")
@@ -102,7 +96,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     ScenarioOptions options = createOptions();
-    PrintStream log = json.isEnabled() ? System.err : System.out;
+    PrintStream log = json.getProgressStream();
     temporary.run(
         options,
         log,
@@ -132,7 +126,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
         Objects.requireNonNullElse(missedRowCount, backlogRows),
         conflictShare,
         transactionRowCount,
-        delayMs,
+        temporary.getDelayMs(),
         bandwidthMbitS,
         liveDuration,
         timeout);

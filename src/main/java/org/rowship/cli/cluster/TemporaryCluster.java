@@ -28,6 +28,12 @@ final class TemporaryCluster {
   @Option(names = "--keep", description = "Leave the cluster running afterwards.")
   private boolean keep;
 
+  @Option(
+      names = "--delay-ms",
+      paramLabel = "N",
+      description = "One-way delay of every link. Default: 0.")
+  private int delayMs;
+
   @FunctionalInterface
   interface Workload {
     void run(LocalCluster cluster) throws Exception;
@@ -45,6 +51,10 @@ final class TemporaryCluster {
       }
       cleanup.runNow();
     }
+  }
+
+  int getDelayMs() {
+    return delayMs;
   }
 
   /** Returns the free space on the disk that the cluster would use. */

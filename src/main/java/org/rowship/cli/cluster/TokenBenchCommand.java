@@ -7,7 +7,6 @@ import org.rowship.bench.FreightNetwork;
 import org.rowship.bench.ScenarioOptions;
 import org.rowship.bench.TokenBenchmark;
 import org.rowship.cli.JsonOption;
-import org.rowship.cluster.LocalOffice;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -63,12 +62,6 @@ public final class TokenBenchCommand implements Callable<Integer> {
   private double skew;
 
   @Option(
-      names = "--delay-ms",
-      paramLabel = "N",
-      description = "One-way delay of every link. Default: 0.")
-  private int delayMs;
-
-  @Option(
       names = "--duration",
       paramLabel = "DURATION",
       defaultValue = "20s",
@@ -81,17 +74,23 @@ public final class TokenBenchCommand implements Callable<Integer> {
         new TokenBenchmark.Options(keyCount, clientCount, keysPerCall, skew, duration);
     ScenarioOptions size =
         new ScenarioOptions(
-            officeCount, SHIPMENT_COUNT, 0, 0, 0, 0, 1, delayMs, 0, duration, duration);
-    PrintStream log = json.isEnabled() ? System.err : System.out;
+            officeCount,
+            SHIPMENT_COUNT,
+            0,
+            0,
+            0,
+            0,
+            1,
+            temporary.getDelayMs(),
+            0,
+            duration,
+            duration);
+    PrintStream log = json.getProgressStream();
     temporary.run(
         size,
         log,
         cluster -> {
-          for (LocalOffice office : cluster.getOffices()) {
-            if (delayMs > 0 && office.getId() != cluster.getHead().getId()) {
-              cluster.slowLink(office.getName(), delayMs, 0);
-            }
-          }
+          cluster.slowAllLinks(size.delayMs(), 0);
           TokenBenchmark.Result result =
               new TokenBenchmark(cluster, new FreightNetwork(size), options).run();
           json.print(result, result::formatText);
