@@ -19,6 +19,7 @@ import psycopg2
 
 ROWSHIP = Path(__file__).resolve().parent.parent / "bin" / "rowship"
 CLIENT_COUNT = 8
+FIRST_WRITE_KEY = 1_000_000_000
 NETWORK = "offices:\n  head: {id: 1}\n  depot: {id: 2, parent: head}\ntables:\n  shipment: {}\n"
 COLUMNS = "id, customer_id, tracking_code, origin_depot, destination_depot, status, weight_kg, price, note, updated_at"
 SCHEMA = """
@@ -126,14 +127,38 @@ def measure_catch_up(system: System, workload: str, arguments: argparse.Namespac
     return {"catch_up_s": round(elapsed_s, 1), "rows_per_s": round(arguments.backlog_rows / elapsed_s), "write_s": round(write_s, 1)}
 
 
-def measure_writes(system: System, row_count: int) -> dict:
-    """Native replication is stopped, so its table is the plain one. Rowship keeps running."""
+def measure_writes(system: System, arguments: argparse.Namespace, run_index: int, pause: Callable[[bool], object]) -> dict:
+    """Returns transactions per second for each statement."""
+    count = arguments.write_count // CLIENT_COUNT
+    # Each run inserts new keys, and deletes seeded rows that the earlier runs have left.
+    prefix = f"\\set index {run_index * arguments.write_count} + :client_id * {count} + :done\n\\set done :done + 1\n"
+    scripts = {
+        "update": f"\\set id random(1, {arguments.rows})\n{UPDATE} WHERE id = :id;\n",
+        "insert": f"{prefix}{INSERT}(SELECT {FIRST_WRITE_KEY} + :index::bigint AS n) s;\n",
+        "delete": f"{prefix}\\set id 1 + permute(:index, {arguments.rows}, 1)\nDELETE FROM shipment WHERE id = :id;\n",
+    }
+    rates = {}
+    for name, script in scripts.items():
+        system.wait_for_marker(system.write_marker())
+        pause(True)
+        rates[f"{name}s_per_s"] = round(run_pgbench(system.urls[0], script, "-t", count, "-D", "done=0"))
+        pause(False)
     system.wait_for_marker(system.write_marker())
-    system.set_enabled(system.name == "rowship")
-    rate = run_pgbench(system.urls[0], f"\\set id random(1, {row_count})\n{UPDATE} WHERE id = :id;\n", "-T", 5)
-    system.set_enabled(True)
-    system.wait_for_marker(system.write_marker())
-    return {"transactions_per_s": round(rate)}
+    system.check_copies()
+    return rates
+
+
+def compare_writes(systems: list[System], directory: Path, arguments: argparse.Namespace) -> None:
+    """Pauses Rowship's agents in turn, to separate their load on this machine from the cost of the triggers."""
+    def pause_agents(*offices: str) -> Callable[[bool], object]:
+        return lambda is_paused: [run_cluster(directory, "pause" if is_paused else "resume", office, "--process", "agent")
+                                  for office in offices]
+
+    variants = [("rowship", systems[0], pause_agents()), ("rowship, origin only", systems[0], pause_agents("depot")),
+                ("rowship, triggers only", systems[0], pause_agents("depot", "head"))]
+    variants += [("plain", native, lambda is_paused: systems[1].set_enabled(not is_paused)) for native in systems[1:]]
+    for run_index, (name, system, pause) in enumerate(variants * arguments.run_count):
+        print(json.dumps({"workload": "writes", "system": name, **measure_writes(system, arguments, run_index, pause)}), flush=True)
 
 
 def create_native(admin_urls: list[str], seed: str) -> System:
@@ -179,18 +204,25 @@ def main() -> None:
     parser.add_argument("workloads", nargs="+", choices=[*WORKLOADS, "writes"])
     parser.add_argument("--rows", type=int, default=4_000_000)
     parser.add_argument("--backlog-rows", type=int, default=2_000_000)
+    parser.add_argument("--write-count", type=int, default=32_000, help="transactions for each figure of 'writes'")
     parser.add_argument("--run-count", type=int, default=3)
     parser.add_argument("--skip-native", action="store_true")
     parser.add_argument("--cluster-option", action="append", default=[], help="an option of 'rowship cluster up'")
     arguments = parser.parse_args()
+    if "writes" in arguments.workloads[:-1]:
+        parser.error("'writes' deletes rows, so it must be the last workload")
+    if "writes" in arguments.workloads and 4 * arguments.run_count * arguments.write_count > arguments.rows:
+        parser.error("'writes' needs --rows of at least 4 * --run-count * --write-count")
     with tempfile.TemporaryDirectory() as work_directory:
         Path(work_directory).chmod(0o755)
         with create_systems(Path(work_directory), arguments) as systems:
             for workload in arguments.workloads:
+                if workload == "writes":
+                    compare_writes(systems, Path(work_directory) / "cluster", arguments)
+                    continue
                 for run_index in range(arguments.run_count):
                     for system in systems:
-                        result = (measure_writes(system, arguments.rows) if workload == "writes"
-                                  else measure_catch_up(system, workload, arguments, run_index))
+                        result = measure_catch_up(system, workload, arguments, run_index)
                         print(json.dumps({"workload": workload, "system": system.name, **result}), flush=True)
 
 

@@ -1,6 +1,6 @@
 -- The triggers of one replicated table. CaptureTriggers substitutes the variables.
 -- plpgsql initializes each expression again in each transaction, so each operator on the executed
--- path costs about as much as an index probe. See journal/write-cost.md.
+-- path costs about 2,000 instructions. See journal/write-cost.md.
 -- OLD is null in an insert and NEW in a delete, so only an update can have the same key.
 
 -- Stamps the row. It runs last among the BEFORE triggers, so it sees the final key.
@@ -22,11 +22,17 @@ BEGIN
       PERFORM rowship.check_first_copy(TG_RELID);
     END IF;
     ${position_guard}
-    tombstone := rowship.find_tombstone(${table_id}, ${new_key});
+    IF rowship.has_tombstone_entry(${table_id}, ${new_key}) THEN
+      tombstone := rowship.find_tombstone(${table_id}, ${new_key});
+      NEW._version := coalesce(tombstone.version, 0) + 1;
+      NEW._token_holder := coalesce(tombstone.token_holder, 0);
+      NEW._token_epoch := coalesce(tombstone.token_epoch, 0);
+    ELSE
+      NEW._version := 1;
+      NEW._token_holder := 0;
+      NEW._token_epoch := 0;
+    END IF;
     ${token_insert_stamp}
-    NEW._version := coalesce(tombstone.version, 0) + 1;
-    NEW._token_holder := coalesce(tombstone.token_holder, 0);
-    NEW._token_epoch := coalesce(tombstone.token_epoch, 0);
     NEW._counter := CASE WHEN pg_current_xact_id() IS NOT NULL THEN nextval('rowship.change_counter') END;
   END IF;
   NEW._origin_counter := NEW._counter;

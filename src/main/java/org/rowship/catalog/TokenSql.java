@@ -33,10 +33,10 @@ public final class TokenSql {
   private static final String INSERT_ASSIGNMENT =
       """
       IF NOT %2$s THEN
-            %3$s.token_holder := 0;
+            %3$stoken_holder := 0;
           ELSE
-            %3$s.token_epoch := coalesce(%3$s.token_epoch, 0) + (coalesce(%3$s.token_holder, 0) = 0)::int;
-            %3$s.token_holder := %1$s;
+            %3$stoken_epoch := %3$stoken_epoch + (%3$stoken_holder = 0)::int;
+            %3$stoken_holder := %1$s;
           END IF;""";
 
   private static final String TOKEN_QUERY =
@@ -119,9 +119,9 @@ public final class TokenSql {
         "token_insert_guard",
         INSERT_GUARD.formatted(
                 officeId, relation, getKeyJson(shape, "NEW"), isProtected, getHomeKey(shape, "NEW"))
-            + INSERT_ASSIGNMENT.formatted(officeId, isProtected, "base"),
+            + INSERT_ASSIGNMENT.formatted(officeId, isProtected, "base."),
         "token_insert_stamp",
-        INSERT_ASSIGNMENT.formatted(officeId, isProtected, "tombstone"));
+        INSERT_ASSIGNMENT.formatted(officeId, isProtected, "NEW._"));
   }
 
   /**

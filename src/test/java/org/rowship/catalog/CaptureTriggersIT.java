@@ -8,23 +8,73 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.database.Sql;
 import org.rowship.testing.TestCluster;
 
-/** The assumptions on which the capture triggers save work. */
+/** The assumptions on which the capture triggers save work, and the checks of restamped rows. */
 final class CaptureTriggersIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
           "head: {id: 1}\ndepot: {id: 2, parent: head}",
-          "item: {}",
+          "item: {}\nline: {}\nseat: {}",
           """
           CREATE TABLE item (id int PRIMARY KEY, has_transaction_id boolean);
           CREATE FUNCTION record_transaction_id() RETURNS trigger LANGUAGE plpgsql AS
             'BEGIN NEW.has_transaction_id := pg_current_xact_id_if_assigned() IS NOT NULL; RETURN NEW; END';
           CREATE TRIGGER record_transaction_id BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION record_transaction_id();
+          CREATE TABLE zone (id int, code text, PRIMARY KEY (id, code)) PARTITION BY RANGE (id);
+          CREATE TABLE zone_low PARTITION OF zone FOR VALUES FROM (0) TO (10);
+          CREATE TABLE zone_high PARTITION OF zone FOR VALUES FROM (10) TO (20);
+          INSERT INTO zone VALUES (1, 'a');
+          CREATE TABLE line (id int PRIMARY KEY, item_id bigint REFERENCES item, zone_id int, zone_code varchar(3),
+            FOREIGN KEY (zone_id, zone_code) REFERENCES zone MATCH FULL DEFERRABLE INITIALLY DEFERRED);
+          CREATE TABLE seat (id int PRIMARY KEY, seat_number int UNIQUE DEFERRABLE, padding text);
+          ALTER TABLE seat ALTER padding SET STORAGE PLAIN;
           """);
+
+  /** Its insert is stamped before its delete has a tombstone, so the row is restamped. */
+  private static final String REINSERT =
+      "WITH deleted AS (DELETE FROM line WHERE id = 1 RETURNING id) INSERT INTO line SELECT id, %s FROM deleted";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-1, NULL, NULL", "NULL, 1, 'b'", "NULL, 1, NULL"})
+  void restampedRowMustSatisfyItsForeignKeys(String values) throws SQLException {
+    cluster.execute("head", "INSERT INTO line VALUES (1) ON CONFLICT DO NOTHING");
+    assertThatThrownBy(() -> cluster.execute("head", REINSERT.formatted(values)))
+        .hasMessageContaining("violates the foreign key constraint line_");
+  }
+
+  /** Two versions of the longer row do not fit one page. */
+  @ParameterizedTest
+  @CsvSource({"1, duplicate key", "5000, cannot check the deferrable constraints"})
+  void restampedRowCannotBreakADeferrableConstraint(int paddingLength, String expectedError)
+      throws SQLException {
+    cluster.execute("head", "DELETE FROM seat; INSERT INTO seat VALUES (1, 1), (2, 2)");
+    String statement =
+        "WITH deleted AS (DELETE FROM seat WHERE id = 1 RETURNING id) INSERT INTO seat SELECT id, 2, repeat('x', %d) FROM deleted"
+            .formatted(paddingLength);
+    assertThatThrownBy(() -> cluster.execute("head", statement))
+        .hasMessageContaining(expectedError);
+  }
+
+  @Test
+  void restampedRowLocksTheRowsThatItReferences() throws SQLException {
+    cluster.execute(
+        "head", "INSERT INTO item VALUES (50); INSERT INTO line VALUES (1) ON CONFLICT DO NOTHING");
+    cluster.execute("head", REINSERT.formatted("NULL, NULL, NULL"));
+    try (Connection connection = cluster.connect("head")) {
+      connection.setAutoCommit(false);
+      Sql.execute(connection, REINSERT.formatted("50, 1, 'a'"));
+      assertThatThrownBy(
+              () -> cluster.execute("head", "SELECT FROM item WHERE id = 50 FOR UPDATE NOWAIT"))
+          .hasMessageContaining("could not obtain lock");
+      connection.commit();
+    }
+    cluster.waitUntilValue("depot", "SELECT item_id FROM line WHERE id = 1", 50);
+  }
 
   @Test
   void updateHasATransactionIdBeforeItIsStamped() throws SQLException {
