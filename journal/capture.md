@@ -65,7 +65,7 @@ machine with a load average near 100. Each variant is one edit of the generated 
 
 Edits that cannot affect updates moved that column by up to 3.7, and deletes by up to 7.8, so that is the noise. The
 guess that plpgsql's variables and `SET` clauses dominate was wrong: no safe edit gained clearly more than the noise,
-and none was adopted. The outbox insert is about half of an update's overhead. Inserts and deletes also write the
+and none was adopted then; `write-cost.md` has exact counts. The outbox insert is about half of an update's overhead. Inserts and deletes also write the
 tombstone table, which probably explains their higher cost.
 
 ## Quadratic inserts
@@ -75,7 +75,7 @@ session cached that plan. Each insert adds a placeholder, so single-row inserts 
 5.1 s for 10,000 and 78 s for 40,000, against 0.65 s and 2.5 s with `enable_seqscan = off`. `rowship.find_tombstone`
 now has that setting, and the 40,000 inserts take 2.6 s. The figures in `docs/performance.md` are from before this change.
 
-The setting must not cover the read of `local_state`, which is a sequential scan. With it off for the whole session,
+Inserts then also scanned `local_state`, which `write-cost.md` has removed. With the setting off for the whole session,
 PostgreSQL 15 took over 80 s for 2,000 inserts, probably because the disabled scan's cost starts the JIT for each row.
 
 ## Failed measurements
