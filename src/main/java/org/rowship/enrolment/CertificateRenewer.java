@@ -47,7 +47,7 @@ final class CertificateRenewer {
               .certificate()
               .getNotAfter()
               .toInstant()
-              .minus(CertificateAuthority.OFFICE_LIFETIME);
+              .minus(Certificates.OFFICE_LIFETIME);
       if (Instant.now().isAfter(issuedAt.plus(RENEWAL_AGE))) {
         byte[] response =
             rpc.call(headId, ENDPOINT, current.certificate().getEncoded(), CALL_TIMEOUT);

@@ -28,9 +28,6 @@ import org.rowship.core.topology.Office;
 
 /** The network's certificate authority, stored in one directory at the head office. */
 public final class CertificateAuthority {
-  /** The lifetime of an office's certificate. */
-  public static final Duration OFFICE_LIFETIME = Duration.ofDays(730);
-
   private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(36_500);
 
   /** Certificates are backdated, so that an office whose clock is behind accepts them. */
@@ -128,7 +125,7 @@ public final class CertificateAuthority {
                 subject,
                 publicKey,
                 issuedAt,
-                OFFICE_LIFETIME)
+                Certificates.OFFICE_LIFETIME)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
     return signCertificate(builder, privateKey);

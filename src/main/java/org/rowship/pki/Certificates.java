@@ -1,5 +1,6 @@
 package org.rowship.pki;
 
+import java.time.Duration;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -26,6 +27,11 @@ import org.rowship.config.PrivateFiles;
 
 /** The formats of keys (P-256, PKCS #8 DER) and certificates (X.509 PEM). */
 public final class Certificates {
+  /**
+   * The lifetime of an office's certificate. Every agent reads it, so it is not in {@link CertificateAuthority}, whose loading verifies and retains Bouncy Castle's signed manifests.
+   */
+  public static final Duration OFFICE_LIFETIME = Duration.ofDays(730);
+
   private static final String SUBJECT_PREFIX = "CN=rowship-office-";
   private static final Pattern OFFICE_SUBJECT =
       Pattern.compile(SUBJECT_PREFIX + "([1-9][0-9]{0,4})");

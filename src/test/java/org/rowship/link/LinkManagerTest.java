@@ -131,7 +131,7 @@ class LinkManagerTest {
 
   @Test
   void refusesAnExpiredCertificateAndLoadsItsReplacement() throws Exception {
-    writeCertificate(2, Instant.now().minus(CertificateAuthority.OFFICE_LIFETIME).minusSeconds(60));
+    writeCertificate(2, Instant.now().minus(Certificates.OFFICE_LIFETIME).minusSeconds(60));
     TestOffice head = network.startOffice(1);
     network.startOffice(2).waitForError(1, "certificate expired");
     assertThat(head.links).isEmpty();
