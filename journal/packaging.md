@@ -1,5 +1,7 @@
 # Launcher and JVM options
 
+The archive and the heap settings were revised later, in `startup.md`.
+
 ## Start time
 
 `rowship status` against a running agent, three alternating runs, JDK 17 on a shared 32-core machine under load:

@@ -6,7 +6,6 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import org.rowship.pki.CertificateAuthority;
 import org.rowship.pki.Certificates;
 import org.rowship.pki.OfficeCredentials;
 import org.rowship.routing.Endpoint;
@@ -43,11 +42,7 @@ final class CertificateRenewer {
     try {
       OfficeCredentials current = OfficeCredentials.read(tlsDirectory);
       Instant issuedAt =
-          current
-              .certificate()
-              .getNotAfter()
-              .toInstant()
-              .minus(Certificates.OFFICE_LIFETIME);
+          current.certificate().getNotAfter().toInstant().minus(Certificates.OFFICE_LIFETIME);
       if (Instant.now().isAfter(issuedAt.plus(RENEWAL_AGE))) {
         byte[] response =
             rpc.call(headId, ENDPOINT, current.certificate().getEncoded(), CALL_TIMEOUT);

@@ -1,6 +1,5 @@
 package org.rowship.pki;
 
-import java.time.Duration;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -19,6 +18,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.security.auth.x500.X500Principal;
@@ -28,7 +28,8 @@ import org.rowship.config.PrivateFiles;
 /** The formats of keys (P-256, PKCS #8 DER) and certificates (X.509 PEM). */
 public final class Certificates {
   /**
-   * The lifetime of an office's certificate. Every agent reads it, so it is not in {@link CertificateAuthority}, whose loading verifies and retains Bouncy Castle's signed manifests.
+   * The lifetime of an office's certificate. Every agent reads it, so it is not in {@link
+   * CertificateAuthority}, whose loading verifies and retains Bouncy Castle's signed manifests.
    */
   public static final Duration OFFICE_LIFETIME = Duration.ofDays(730);
 

@@ -76,10 +76,13 @@ class LinkManagerTest {
     hub.waitForError(1, "Connection refused");
     TestOffice head = network.startOffice(1);
     takeEvent(head.links);
+    takeEvent(hub.links);
     head.close();
     assertThat(head.closeReasons).containsExactly("the agent is stopping");
     assertThat(takeEvent(hub.closeReasons)).contains("the agent is stopping");
     takeEvent(network.startOffice(1).links);
+    // The child sends its hello before it opens its own end of the link.
+    takeEvent(hub.links);
     assertThat(hub.manager.getLastError(1)).isNull();
   }
 
