@@ -3,8 +3,6 @@ package org.rowship.apply;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +21,6 @@ import org.rowship.store.TombstoneStore;
 
 /** Locks rows, reads their heads, lets the caller merge into them, and stores the result. */
 public final class SlowPath {
-  /** In key order, consecutive index probes share pages. */
-  private static final Comparator<Change> KEY_ORDER =
-      Comparator.comparing(change -> change.key().image(), Arrays::compareUnsigned);
-
   private SlowPath() {}
 
   /** Changes the heads of one locked row. */
@@ -40,7 +34,6 @@ public final class SlowPath {
       throws SQLException {
     for (List<Change> tableChanges :
         changes.stream()
-            .sorted(KEY_ORDER)
             .collect(Collectors.groupingBy(change -> change.key().tableId()))
             .values()) {
       Shape shape = transaction.getCatalog().getTable(tableChanges.get(0).key().tableId()).shape();

@@ -43,7 +43,7 @@ class RandomCollisionIT {
       """;
   private static final String UNBLOCKED_EVICTIONS =
       """
-      SELECT v.row_key FROM rowship.violation v, jsonb_populate_record(NULL::item, v.losing_row) e
+      SELECT v.row_key FROM rowship.violation v, json_populate_record(NULL::item, v.losing_row) e
       WHERE v.cause = 'eviction' AND v.is_head AND NOT (v.is_reported AND EXISTS (
         SELECT FROM item t WHERE (t.code = e.code OR t.position = e.position OR t.span && e.span)
           AND (t._version, t._edited_at) > (v.version, v.edited_at)))
