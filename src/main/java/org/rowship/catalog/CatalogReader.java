@@ -17,8 +17,8 @@ public final class CatalogReader {
       SELECT t.table_id, t.relation::text, t.token, t.token_condition,
         EXISTS (SELECT FROM pg_trigger g WHERE g.tgenabled IN ('A', 'R') AND g.tgname <> 'rowship_nested_write'
           AND t.relation IN (g.tgrelid, pg_partition_root(g.tgrelid))),
-        greatest(c.reltuples, 0)::bigint, t.migration_id
-      FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation ORDER BY t.table_id
+        t.migration_id
+      FROM rowship.replicated_table t ORDER BY t.table_id
       """;
 
   private static final String COLUMNS =
@@ -61,8 +61,7 @@ public final class CatalogReader {
                         connection, row.getInt(1), row.getInt("migration_id"), row.getString(2)),
                     row.getBoolean(3),
                     row.getString(4),
-                    row.getBoolean(5),
-                    row.getLong(6))));
+                    row.getBoolean(5))));
   }
 
   private static Shape readShape(

@@ -7,14 +7,12 @@ import org.rowship.core.change.Change;
  * A replicated table.
  *
  * @param observesEachChange whether it has a trigger that fires for applied changes
- * @param estimatedRowCount from the planner's statistics when the catalog was read
  */
 public record Table(
     Shape shape,
     boolean token,
     @Nullable String tokenCondition,
-    boolean observesEachChange,
-    long estimatedRowCount) {
+    boolean observesEachChange) {
   public int id() {
     return shape.tableId();
   }

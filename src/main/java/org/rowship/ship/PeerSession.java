@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rowship.catalog.Table;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
@@ -38,12 +37,6 @@ final class PeerSession implements LinkListener {
   private static final int MAX_INBOX_BYTES = 48 << 20;
   private static final int MAX_ROUTED_EXTRA_BYTES = 4 << 20;
 
-  /** A state transfer handles a row about this many times more slowly than replay does a change. */
-  private static final int STATE_COST_FACTOR = 5;
-
-  /** Replay handles fewer in about two minutes, and unlike a state transfer it blocks no writer. */
-  private static final long MIN_DEEP_BACKLOG_ROWS = 15_000_000;
-
   private record Frame(byte[] bytes, long arrivedAtNanos) {}
 
   private record Checkpoint(Mark mark, long frameCount) {}
@@ -68,6 +61,7 @@ final class PeerSession implements LinkListener {
   private volatile boolean hasReceivedFrame;
 
   private @Nullable Shipper shipper;
+  private @Nullable CatchUpPlanner planner;
   private boolean peerHasRows;
   private boolean isPeerCaughtUp;
   private long receivedFrameCount;
@@ -171,6 +165,9 @@ final class PeerSession implements LinkListener {
         for (Runnable action = actions.poll(); action != null; action = actions.poll()) {
           action.run();
         }
+        if (planner != null) {
+ planner.reviseDecision();
+}
         if (shipper != null) {
           report(shipper, reporter);
           hasMoreWork |= shipper.ship(peerHasRows, System.nanoTime() + TIME_SLICE.toNanos());
@@ -235,18 +232,8 @@ final class PeerSession implements LinkListener {
       local.marks().set(link.getPeerId(), resumePoint);
     }
     Shipper started = new Shipper(local.log(), frames, peer, resumePoint, hello.partCounts());
-    long backlogRowCount =
-        Math.min(
-            resumePoint.getBacklog(local.log().getLaneEnds()).rowTotal(),
-            local.applied().get().subtract(hello.logged()).getCount());
-    if (!hello.observesEachChange()
-        && backlogRowCount > MIN_DEEP_BACKLOG_ROWS
-        && backlogRowCount
-            > STATE_COST_FACTOR
-                * local.catalogs().get().getTables().stream()
-                    .mapToLong(Table::estimatedRowCount)
-                    .sum()) {
-      started.withhold(local.applied().get());
+    if (!hello.observesEachChange()) {
+      planner = new CatchUpPlanner(local, started, frames.getWindow());
     }
     peer.applied = Knowledge.EMPTY;
     peerHasRows = hello.hasRows();

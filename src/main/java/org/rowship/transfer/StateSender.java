@@ -56,6 +56,19 @@ public final class StateSender {
         });
   }
 
+  /** Returns the number of replicated rows, from the server's statistics. */
+  public long estimateRowCount() throws SQLException {
+    try (Connection connection = database.connect(tasks)) {
+      return Sql.queryOne(
+          connection,
+          """
+          SELECT sum(greatest(c.reltuples::int8, pg_stat_get_live_tuples(c.oid)))::int8
+          FROM rowship.replicated_table t JOIN pg_class c ON t.relation IN (c.oid, pg_partition_root(c.oid)) WHERE c.relkind = 'r'
+          """,
+          row -> row.getLong(1));
+    }
+  }
+
   /** Deletes the states that are merged, or whose receiver is no longer a neighbor. */
   public void deleteFinishedStates(Connection connection, Marks marks, List<Integer> neighborIds)
       throws SQLException {

@@ -53,6 +53,10 @@ public final class SendWindow {
     return bytesInFlight;
   }
 
+  public long getAcknowledgedBytes() {
+ return acknowledgedBytes;
+}
+
   public long getSentFrameCount() {
     return acknowledgedFrameCount + frames.size();
   }
