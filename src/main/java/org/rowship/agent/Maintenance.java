@@ -82,7 +82,11 @@ record Maintenance(
     tasks.startPeriodic(
         "capture-maintenance",
         CAPTURE_MAINTENANCE_INTERVAL,
-        () -> captureMaintenance.run(connection));
+        () -> {
+          captureMaintenance.adjustStreaming(
+              connection, local.stateReceiver().isMergingLargeState());
+          captureMaintenance.run(connection);
+        });
   }
 
   private void startAdoption() throws SQLException {

@@ -1,5 +1,7 @@
 package org.rowship.capture;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -8,10 +10,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import org.postgresql.PGConnection;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
 import org.rowship.constraint.Constraints;
 import org.rowship.core.change.Change;
 import org.rowship.core.knowledge.Knowledge;
@@ -31,6 +31,8 @@ public final class Sealer {
   private final SegmentAssembler assembler;
   private final Map<Long, CompletableFuture<Void>> markers = new ConcurrentHashMap<>();
 
+  private volatile @Nullable OutboxStream outboxStream;
+
   public Sealer(int officeId, SegmentLog log, LogWriter writer, Constraints constraints) {
     this.log = log;
     assembler = new SegmentAssembler(officeId, writer, constraints);
@@ -43,23 +45,9 @@ public final class Sealer {
     if (!ReplicationSlot.isIntact(connection)) {
       new OutboxRecovery(log.getLogged(), assembler).replaceSlot(connection, replication);
     }
-    // The log's backpressure can keep this client silent for longer than the default timeout.
-    Sql.execute(replication, "SET wal_sender_timeout = 0");
-    // The driver ignores a timeout in the middle of a message and loses its position in the stream.
-    replication.setNetworkTimeout(Runnable::run, 0);
-    PGReplicationStream stream =
-        replication
-            .unwrap(PGConnection.class)
-            .getReplicationAPI()
-            .replicationStream()
-            .logical()
-            .withSlotName(ReplicationSlot.getName(connection))
-            .withSlotOption("proto_version", 1)
-            .withSlotOption("publication_names", "rowship_outbox")
-            .withSlotOption("binary", true)
-            .withAutomaticFlush(false)
-            .withStatusInterval(1, TimeUnit.SECONDS)
-            .start();
+    OutboxStream stream =
+        new OutboxStream(database, tasks, replication, ReplicationSlot.getName(connection));
+    outboxStream = stream;
     Knowledge sealedBefore = log.getLogged();
     tasks.start("sealer", () -> sealStream(stream, sealedBefore));
   }
@@ -81,10 +69,16 @@ public final class Sealer {
     return sealed;
   }
 
-  private void sealStream(PGReplicationStream stream, Knowledge sealedBefore)
+  /** See {@link OutboxStream#requestStreaming}. */
+  void requestStreaming(boolean isRequested) {
+    requireNonNull(outboxStream).requestStreaming(isRequested);
+  }
+
+  private void sealStream(OutboxStream stream, Knowledge sealedBefore)
       throws SQLException, InterruptedException {
     CompletableFuture<Void> marker = null;
-    for (ByteBuffer message = stream.read(); message != null; message = stream.read()) {
+    while (true) {
+      ByteBuffer message = stream.read();
       byte type = message.get();
       if (type == 'I') {
         Change change = OutboxRow.decodeInsert(message);
@@ -96,25 +90,20 @@ public final class Sealer {
       } else if (type == 'C') {
         assembler.commitTransaction();
         if (marker != null) {
-          // A Commit message has flags, the commit's LSN and then the LSN of its end.
-          confirmMarker(
-              stream,
-              LogSequenceNumber.valueOf(message.getLong(message.position() + 1 + Long.BYTES)),
-              marker);
+          confirmMarker(stream, marker);
           marker = null;
         }
       }
     }
-    throw new SQLException("the database ended the replication stream");
   }
 
-  private void confirmMarker(
-      PGReplicationStream stream, LogSequenceNumber end, CompletableFuture<Void> marker) {
+  private void confirmMarker(OutboxStream stream, CompletableFuture<Void> marker) {
+    LogSequenceNumber end = stream.getLastCommitEnd();
     assembler
         .appendAfterCommitted(List.of())
         .thenRun(
             () -> {
-              stream.setFlushedLSN(end);
+              stream.confirm(end);
               marker.complete(null);
             });
   }

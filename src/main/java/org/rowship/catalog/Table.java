@@ -9,10 +9,7 @@ import org.rowship.core.change.Change;
  * @param observesEachChange whether it has a trigger that fires for applied changes
  */
 public record Table(
-    Shape shape,
-    boolean token,
-    @Nullable String tokenCondition,
-    boolean observesEachChange) {
+    Shape shape, boolean token, @Nullable String tokenCondition, boolean observesEachChange) {
   public int id() {
     return shape.tableId();
   }

@@ -166,8 +166,8 @@ final class PeerSession implements LinkListener {
           action.run();
         }
         if (planner != null) {
- planner.reviseDecision();
-}
+          planner.reviseDecision();
+        }
         if (shipper != null) {
           report(shipper, reporter);
           hasMoreWork |= shipper.ship(peerHasRows, System.nanoTime() + TIME_SLICE.toNanos());

@@ -184,7 +184,9 @@ final class StateMerge implements ApplyJob {
     merges.addAll(
         isFirstCopy
             ? FastPath.appendRows(transaction, singleHeads)
-            : FastPath.replaceRows(transaction, singleHeads, covered));
+            // A head has no base, so those that replaced nothing are tried as inserts.
+            : FastPath.writeChanges(
+                transaction, FastPath.replaceRows(transaction, singleHeads, covered)));
     SlowPath.mergeRows(
         transaction,
         merges,

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class StateReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(StateReceiver.class);
   private static final Duration PARENT_PREFERENCE = Duration.ofMillis(1500);
+  private static final long LARGE_STATE_ROW_COUNT = 100_000;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final SegmentLog log;
@@ -109,6 +110,10 @@ public final class StateReceiver {
         Math.min(totalBytes, (long) incoming.getPartCount() * Parcel.PART_BYTES),
         header.rowCount(),
         merge == null ? 0 : merge.getMergedRowCount());
+  }
+
+  public synchronized boolean isMergingLargeState() {
+    return merge != null && merge.getMergedRowCount() > LARGE_STATE_ROW_COUNT;
   }
 
   /** Returns why the merge keeps failing, if it does. */

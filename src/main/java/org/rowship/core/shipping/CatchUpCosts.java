@@ -10,7 +10,9 @@ public record CatchUpCosts(long changeCount, long byteCount, double linkBytesPer
   private static final double REPLAY_SECONDS_PER_CHANGE = 15e-6;
   private static final double MERGE_SECONDS_PER_ROW = 20e-6;
 
-  /** Replay blocks no writer, so it is kept unless it is slower than this and than twice a state. */
+  /**
+   * Replay blocks no writer, so it is kept unless it is slower than this and than twice a state.
+   */
   private static final double MAX_REPLAY_SECONDS = 120;
 
   private static final double MIN_SPEEDUP = 2;
@@ -25,12 +27,13 @@ public record CatchUpCosts(long changeCount, long byteCount, double linkBytesPer
 
   /** Assumes that the backlog has touched as many of the {@code tableRowCount} rows as it can. */
   public boolean isStateMuchFaster(long tableRowCount) {
-    return MIN_SPEEDUP * estimateSeconds(Math.min(changeCount, tableRowCount), MERGE_SECONDS_PER_ROW)
+    return MIN_SPEEDUP
+            * estimateSeconds(Math.min(changeCount, tableRowCount), MERGE_SECONDS_PER_ROW)
         < estimateSeconds(changeCount, REPLAY_SECONDS_PER_CHANGE);
   }
 
   private double estimateSeconds(long rowCount, double applySecondsPerRow) {
-    double bytesPerRow = byteCount / Math.max(1.0, changeCount);
+    double bytesPerRow = byteCount / (double) Math.max(1, changeCount);
     return rowCount * Math.max(applySecondsPerRow, bytesPerRow / Math.max(1, linkBytesPerSecond));
   }
 }

@@ -54,8 +54,8 @@ public final class SendWindow {
   }
 
   public long getAcknowledgedBytes() {
- return acknowledgedBytes;
-}
+    return acknowledgedBytes;
+  }
 
   public long getSentFrameCount() {
     return acknowledgedFrameCount + frames.size();

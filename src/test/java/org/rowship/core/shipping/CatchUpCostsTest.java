@@ -21,6 +21,7 @@ class CatchUpCostsTest {
   void choosesStateOnlyIfReplayIsSlowAndStateIsMuchFaster(
       long changeCount, long tableRowCount, double mbitPerSecond, boolean expected) {
     CatchUpCosts costs = new CatchUpCosts(changeCount, changeCount * 30, mbitPerSecond * 1e6 / 8);
-    assertThat(costs.isReplayTooSlow() && costs.isStateMuchFaster(tableRowCount)).isEqualTo(expected);
+    assertThat(costs.isReplayTooSlow() && costs.isStateMuchFaster(tableRowCount))
+        .isEqualTo(expected);
   }
 }
