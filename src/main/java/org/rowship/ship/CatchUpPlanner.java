@@ -44,7 +44,8 @@ final class CatchUpPlanner {
     // After a restore or a move, the mark is far behind what the peer knows.
     long changeCount =
         Math.min(backlog.rowTotal(), local.applied().get().subtract(mark.knowledge()).getCount());
-    long byteCount = (long) (backlog.byteTotal() / (double) Math.max(1, backlog.rowTotal()) * changeCount);
+    long byteCount =
+        (long) (backlog.byteTotal() / (double) Math.max(1, backlog.rowTotal()) * changeCount);
     CatchUpCosts costs = new CatchUpCosts(changeCount, byteCount, linkBytesPerSecond);
     boolean isChosen =
         costs.isReplayTooSlow() && costs.isStateMuchFaster(local.stateSender().estimateRowCount());
