@@ -31,6 +31,6 @@ public record DemotedChanges(int officeId, LogWriter writer) {
               new byte[0],
               parcel.finish());
     }
-    writer.append(Office.NONE, List.of(), List.of(segment)).get();
+    writer.appendDurably(Office.NONE, segment).get();
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.apply.Applier;
 import org.rowship.apply.LaneStatus;
@@ -27,7 +28,9 @@ import org.rowship.link.EnrolmentHandler;
 import org.rowship.link.LinkConfig;
 import org.rowship.link.LinkManager;
 import org.rowship.log.AppliedKnowledge;
+import org.rowship.log.CommitTimer;
 import org.rowship.log.KnowledgeStore;
+import org.rowship.log.LogFlusher;
 import org.rowship.log.LogRetention;
 import org.rowship.log.LogWriter;
 import org.rowship.log.Marks;
@@ -83,10 +86,13 @@ final class Engine implements Replication {
             applied.get(),
             marks.get(officeId),
             KnowledgeStore.FLOOR.read(connection));
-    LogWriter writer = new LogWriter(officeId, log, applied);
+    IntSupplier parentId = () -> topology.get().getParentId(officeId);
+    LogWriter writer =
+        new LogWriter(officeId, log, applied, new CommitTimer(this::isCatchingUp, parentId));
     Constraints constraints = new Constraints(officeId, applied, connection, catalogs.get());
     constraintMonitor = new ConstraintMonitor(constraints, catalogs);
-    sealer = new Sealer(officeId, log, writer, constraints);
+    LogFlusher flusher = new LogFlusher(log);
+    sealer = new Sealer(officeId, log, writer, flusher, constraints);
     applier = new Applier(origin, database, catalogs, log, applied, constraints, marks, tasks);
     local =
         new LocalOffice(
@@ -94,11 +100,11 @@ final class Engine implements Replication {
             catalogs,
             log,
             writer,
+            flusher,
             applied,
             marks,
             new StateSender(officeId, database, writer, tasks),
-            new StateReceiver(
-                log, applied, applier, () -> topology.get().getParentId(officeId), tasks),
+            new StateReceiver(log, applied, applier, parentId, tasks),
             new HistoryGuard(origin, log, database.connect(tasks), this::sealCommitted));
     peers = new Peers(local, topology, topology::acceptsLateEdits, tasks);
     tasks.start("log-writer", () -> writer.run(database.connect(tasks)));
@@ -159,6 +165,10 @@ final class Engine implements Replication {
 
   private static @Nullable InetSocketAddress toSocketAddress(@Nullable HostAndPort address) {
     return address == null ? null : new InetSocketAddress(address.getHost(), address.getPort());
+  }
+
+  private boolean isCatchingUp() {
+    return applier.isCatchingUp();
   }
 
   Router getRouter() {

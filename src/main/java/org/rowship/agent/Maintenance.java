@@ -51,6 +51,7 @@ record Maintenance(
         "refresh",
         REFRESH_INTERVAL,
         () -> {
+          local.flusher().run(claimConnection);
           topology.refresh(claimConnection);
           local.catalogs().refresh(claimConnection);
           gapCloser.run(claimConnection);

@@ -1,5 +1,6 @@
 package org.rowship.apply;
 
+import com.google.common.primitives.Ints;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,12 +43,18 @@ import org.slf4j.LoggerFactory;
 public final class Applier {
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
   private static final int MAX_LIVE_BATCH_COUNT = 2;
+
+  /** One core is left for live changes and applications. */
   private static final int MAX_BACKLOG_BATCH_COUNT =
-      Math.min(8, Runtime.getRuntime().availableProcessors() + 1);
+      Ints.constrainToRange(Runtime.getRuntime().availableProcessors() - 1, 2, 8);
+
   private static final int BATCH_ROW_COUNT = 1000;
   private static final int BACKLOG_ROW_COUNT = 1000;
   private static final Duration RETRY_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** The log's commits already space the live batches, so this only bounds their rate. */
+  private static final double LIVE_INTERVAL_COUNT = 0.5;
 
   private record ExclusiveJob(ApplyJob job, int failureCount, CompletableFuture<Void> result) {}
 
@@ -57,7 +64,7 @@ public final class Applier {
   private final Marks marks;
   private final WorkerPool workers;
   private final Signal signal = new Signal();
-  private final Pacer pacer = new Pacer();
+  private final Pacer pacer = new Pacer(this::isCatchingUp, System.nanoTime());
   private final Map<Integer, ApplyLane> lanes = new ConcurrentHashMap<>();
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
   private final Queue<ExclusiveJob> exclusiveJobs = new ConcurrentLinkedQueue<>();
@@ -66,6 +73,7 @@ public final class Applier {
   /** The running batches in starting order, and whether each is live. */
   private final Map<SegmentBatch, Boolean> running = new LinkedHashMap<>();
 
+  private volatile boolean isCatchingUp;
   private boolean isExclusiveJobRunning;
   private int lastBacklogLane;
 
@@ -91,6 +99,11 @@ public final class Applier {
 
   public void addListener(Runnable listener) {
     listeners.add(listener);
+  }
+
+  /** Returns whether backlogs occupy all of their connections. */
+  public boolean isCatchingUp() {
+    return isCatchingUp;
   }
 
   public List<LaneStatus> getBlockedLanes() {
@@ -124,7 +137,8 @@ public final class Applier {
             lane,
             id -> new ApplyLane(new LaneCursor(log, id, marks.get(officeId).getPosition(id))));
       }
-      long pauseNanos = pacer.getRemainingNanos();
+      long pauseNanos =
+          pacer.getRemainingNanos(isCatchingUp ? 1 : LIVE_INTERVAL_COUNT, System.nanoTime());
       if (!exclusiveJobs.isEmpty()) {
         startExclusiveJob();
       } else if (!isExclusiveJobRunning) {
@@ -133,6 +147,7 @@ public final class Applier {
         }
         startBacklogBatches();
       }
+      isCatchingUp = countRunning(false) >= MAX_BACKLOG_BATCH_COUNT;
       updateMark();
       boolean hasFailures = lanes.values().stream().anyMatch(lane -> lane.getFailureCount() > 0);
       signal.await(
@@ -155,6 +170,7 @@ public final class Applier {
       }
     }
     if (!entries.isEmpty()) {
+      pacer.recordStart(System.nanoTime());
       startBatch(entries, true, LockPolicy.forBatch(0));
     }
   }
@@ -225,12 +241,9 @@ public final class Applier {
     running.put(batch, isLive);
     workers.submit(
         worker -> {
-          long startNanos = System.nanoTime();
           Exception failure = tryJob(worker, batch, lockPolicy, overlapsStream);
           batch.finish(failure == null);
-          if (isLive) {
-            pacer.recordWork(startNanos);
-          }
+
           return () -> complete(() -> recordResult(batch, failure));
         });
   }

@@ -69,6 +69,6 @@ public final class GapCloser {
 
   private CompletableFuture<Void> closeUnsealed(CounterSet ended) {
     CounterSet dead = ended.subtract(log.getLogged().getCounters(origin));
-    return writer.append(officeId, List.of(), List.of(Segment.ofChanges(origin, dead, List.of())));
+    return writer.appendDurably(officeId, Segment.ofChanges(origin, dead, List.of()));
   }
 }

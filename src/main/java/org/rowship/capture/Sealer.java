@@ -17,6 +17,7 @@ import org.rowship.core.change.Change;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.database.Database;
 import org.rowship.database.Sql;
+import org.rowship.log.LogFlusher;
 import org.rowship.log.LogWriter;
 import org.rowship.log.SegmentLog;
 import org.rowship.task.TaskGroup;
@@ -28,12 +29,15 @@ import org.rowship.task.TaskGroup;
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 public final class Sealer {
   private final SegmentLog log;
+  private final LogFlusher flusher;
   private final SegmentAssembler assembler;
   private final Map<Long, CompletableFuture<Void>> markers = new ConcurrentHashMap<>();
 
   private volatile @Nullable OutboxStream outboxStream;
 
-  public Sealer(int officeId, SegmentLog log, LogWriter writer, Constraints constraints) {
+  public Sealer(
+      int officeId, SegmentLog log, LogWriter writer, LogFlusher flusher, Constraints constraints) {
+    this.flusher = flusher;
     this.log = log;
     assembler = new SegmentAssembler(officeId, writer, constraints);
     writer.setBeforeCommit(assembler::flush);
@@ -103,7 +107,7 @@ public final class Sealer {
         .appendAfterCommitted(List.of())
         .thenRun(
             () -> {
-              stream.confirm(end);
+              flusher.runAfterFlush(() -> stream.confirm(end));
               marker.complete(null);
             });
   }

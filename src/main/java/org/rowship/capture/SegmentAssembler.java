@@ -96,7 +96,7 @@ final class SegmentAssembler {
     }
   }
 
-  /** Completes once each committed transaction, and then {@code segments}, are durable. */
+  /** Completes once each committed transaction, and then {@code segments}, are in the log. */
   synchronized CompletableFuture<Void> appendAfterCommitted(List<Segment> segments) {
     flush();
     return writer.append(officeId, List.of(), segments);

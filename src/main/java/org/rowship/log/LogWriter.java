@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.locks.LockSupport;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.LanePosition;
@@ -18,11 +17,10 @@ import org.rowship.core.shipping.Message.Part;
 import org.rowship.database.BinaryArray;
 import org.rowship.database.Sql;
 import org.rowship.database.WireType;
-import org.rowship.task.Pacer;
 
 /**
  * The log's only writer. It re-stamps segments, drops those that the office already has and commits
- * many at once. Callers bound what they have queued.
+ * many at once. The {@link LogFlusher} makes them durable. Callers bound what they have queued.
  */
 public final class LogWriter {
   private static final int MAX_COMMIT_BYTES = 1 << 20;
@@ -35,10 +33,20 @@ public final class LogWriter {
       """;
 
   private record Request(
-      int sourceId, List<Part> parts, List<Segment> segments, CompletableFuture<Void> durable) {
+      int sourceId,
+      List<Part> parts,
+      List<Segment> segments,
+      boolean needsFlush,
+      CompletableFuture<Void> logged) {
     long getByteCount() {
-      return parts.stream().mapToLong(part -> part.bytes().length).sum()
-          + segments.stream().mapToLong(segment -> segment.block().length).sum();
+      long byteCount = 0;
+      for (Part part : parts) {
+        byteCount += part.bytes().length;
+      }
+      for (Segment segment : segments) {
+        byteCount += segment.block().length;
+      }
+      return byteCount;
     }
   }
 
@@ -46,11 +54,12 @@ public final class LogWriter {
   private final SegmentLog log;
   private final AppliedKnowledge applied;
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
-  private final Pacer pacer = new Pacer();
+  private final CommitTimer timer;
   private volatile Runnable beforeCommit = () -> {};
   private long position;
 
-  public LogWriter(int officeId, SegmentLog log, AppliedKnowledge applied) {
+  public LogWriter(int officeId, SegmentLog log, AppliedKnowledge applied, CommitTimer timer) {
+    this.timer = timer;
     this.officeId = officeId;
     this.log = log;
     this.applied = applied;
@@ -64,9 +73,21 @@ public final class LogWriter {
    * @param sourceId the peer that sent them, or this office for what it has sealed
    */
   public CompletableFuture<Void> append(int sourceId, List<Part> parts, List<Segment> segments) {
-    Request request = new Request(sourceId, parts, segments, new CompletableFuture<>());
+    return queueRequest(new Request(sourceId, parts, segments, false, new CompletableFuture<>()));
+  }
+
+  /**
+   * Appends a segment that no source could deliver again, so it is flushed before it is shipped.
+   */
+  public CompletableFuture<Void> appendDurably(int sourceId, Segment segment) {
+    return queueRequest(
+        new Request(sourceId, List.of(), List.of(segment), true, new CompletableFuture<>()));
+  }
+
+  private CompletableFuture<Void> queueRequest(Request request) {
     requests.add(request);
-    return request.durable();
+    timer.recordQueued(request.sourceId(), request.getByteCount());
+    return request.logged();
   }
 
   /** Runs {@code action} just before each commit, so that it can append as late as possible. */
@@ -75,20 +96,23 @@ public final class LogWriter {
   }
 
   public void run(Connection connection) throws SQLException, InterruptedException {
+    // The previous agent can have ended between a durable append and its flush.
+    LogFlusher.flushWal(connection);
+    Sql.execute(connection, "SET synchronous_commit = off");
     while (true) {
+      timer.awaitCommitTime();
       List<Request> batch = new ArrayList<>(List.of(requests.take()));
       long byteCount = batch.get(0).getByteCount();
-      if (byteCount < MAX_COMMIT_BYTES / 64) {
-        LockSupport.parkNanos(pacer.getRemainingNanos());
-      }
       beforeCommit.run();
+      timer.reset();
       for (Request next; byteCount < MAX_COMMIT_BYTES && (next = requests.poll()) != null; ) {
         batch.add(next);
         byteCount += next.getByteCount();
       }
+      timer.recordTaken(byteCount);
       writeParts(connection, batch);
       writeSegments(connection, batch);
-      batch.forEach(request -> request.durable().complete(null));
+      batch.forEach(request -> request.logged().complete(null));
       if (requests.isEmpty()) {
         // The batch can include the request that was to start the commit of later changes.
         beforeCommit.run();
@@ -126,6 +150,7 @@ public final class LogWriter {
     Knowledge.Builder sealed = new Knowledge.Builder();
     Map<Integer, LanePosition> ends = new HashMap<>(log.getLaneEnds());
     List<LogEntry> entries = new ArrayList<>();
+    boolean needsFlush = false;
     for (Request request : batch) {
       for (Segment segment : request.segments()) {
         if (logged.getCounters(segment.origin()).containsAll(segment.counters())) {
@@ -142,14 +167,18 @@ public final class LogWriter {
                 position,
                 start.rowTotal() + segment.rowCount(),
                 start.byteTotal() + segment.getPayloadBytes());
+        needsFlush |= request.needsFlush();
         ends.put(segment.getLane(), end);
         entries.add(new LogEntry(segment, request.sourceId(), end));
       }
     }
     if (!entries.isEmpty()) {
-      long startNanos = System.nanoTime();
+      timer.recordCommit();
       insertEntries(connection, entries, sealed.build());
-      pacer.recordWork(startNanos);
+
+      if (needsFlush) {
+        LogFlusher.flushWal(connection);
+      }
       applied.add(sealed.build());
       log.publish(entries, logged.build());
     }

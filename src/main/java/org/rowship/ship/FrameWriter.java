@@ -11,10 +11,20 @@ import org.rowship.link.Link;
 final class FrameWriter {
   private static final int TARGET_FRAME_BYTES = 16 << 10;
 
+  /** Less than this is acknowledged together with the next frame, which saves a packet. */
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 12 << 10;
+
+  private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = 100_000_000;
+
   private final Link link;
   private final Peer peer;
   private final SendWindow window = new SendWindow();
   private Encoder frame = new Encoder();
+
+  private long loggedFrameCount;
+  private long loggedFrameArrivedAtNanos;
+  private long unacknowledgedBytes;
+  private long acknowledgedAtNanos = System.nanoTime();
 
   FrameWriter(Link link, Peer peer) {
     this.link = link;
@@ -39,19 +49,39 @@ final class FrameWriter {
   void flush() {
     if (frame.getSize() > 0) {
       window.recordSend(frame.getSize(), System.nanoTime());
+      acknowledge();
       send(frame);
       frame = new Encoder();
+    } else if (isAcknowledgementOverdue()) {
+      acknowledge();
     }
   }
 
-  /**
-   * Sends an acknowledgement in a frame of its own, which is not acknowledged. It is thread-safe.
-   */
-  void acknowledge(long frameCount, long arrivedAtNanos) {
-    int handlingMicros = Ints.saturatedCast((System.nanoTime() - arrivedAtNanos) / 1000);
-    send(
-        MessageCodec.encode(
-            new Message.Acknowledgement(frameCount, handlingMicros), new Encoder(32)));
+  /** Records that the peer's frame number {@code frameCount} is in the log. It is thread-safe. */
+  synchronized void recordLogged(long frameCount, int byteCount, long arrivedAtNanos) {
+    loggedFrameCount = frameCount;
+    loggedFrameArrivedAtNanos = arrivedAtNanos;
+    unacknowledgedBytes += byteCount;
+    if (unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES || isAcknowledgementOverdue()) {
+      acknowledge();
+    }
+  }
+
+  private synchronized boolean isAcknowledgementOverdue() {
+    return System.nanoTime() - acknowledgedAtNanos > MAX_ACKNOWLEDGEMENT_DELAY_NANOS;
+  }
+
+  /** An acknowledgement has a frame of its own, which is not acknowledged. */
+  private synchronized void acknowledge() {
+    if (unacknowledgedBytes > 0) {
+      unacknowledgedBytes = 0;
+      acknowledgedAtNanos = System.nanoTime();
+      int handlingMicros =
+          Ints.saturatedCast((acknowledgedAtNanos - loggedFrameArrivedAtNanos) / 1000);
+      send(
+          MessageCodec.encode(
+              new Message.Acknowledgement(loggedFrameCount, handlingMicros), new Encoder(32)));
+    }
   }
 
   private void send(Encoder encoded) {

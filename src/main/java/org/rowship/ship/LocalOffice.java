@@ -2,6 +2,7 @@ package org.rowship.ship;
 
 import org.rowship.catalog.CatalogCache;
 import org.rowship.log.AppliedKnowledge;
+import org.rowship.log.LogFlusher;
 import org.rowship.log.LogWriter;
 import org.rowship.log.Marks;
 import org.rowship.log.SegmentLog;
@@ -15,6 +16,7 @@ public record LocalOffice(
     CatalogCache catalogs,
     SegmentLog log,
     LogWriter writer,
+    LogFlusher flusher,
     AppliedKnowledge applied,
     Marks marks,
     StateSender stateSender,

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.segment.Mark;
 
 /** What is known about one neighbor across its links. */
 final class Peer {
@@ -23,6 +24,9 @@ final class Peer {
 
   /** What the peer has applied, by its last report. */
   volatile Knowledge applied = Knowledge.EMPTY;
+
+  /** What the peer has acknowledged since the agent started. It runs ahead of the mark. */
+  volatile @Nullable Mark acknowledged;
 
   boolean isConnected() {
     PeerSession current = session;

@@ -33,13 +33,10 @@ final class PeerSession implements LinkListener {
   /** Receiving and sending take turns, or a backlog in one direction would starve the other. */
   private static final Duration TIME_SLICE = Duration.ofMillis(2);
 
-  private static final Duration MARK_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_INBOX_BYTES = 48 << 20;
   private static final int MAX_ROUTED_EXTRA_BYTES = 4 << 20;
 
   private record Frame(byte[] bytes, long arrivedAtNanos) {}
-
-  private record Checkpoint(Mark mark, long frameCount) {}
 
   private final LocalOffice local;
   private final Link link;
@@ -48,6 +45,7 @@ final class PeerSession implements LinkListener {
   private final BooleanSupplier isCaughtUp;
   private final Consumer<Message.Routed> router;
   private final FrameWriter frames;
+  private final MarkTracker markTracker;
   private final Signal signal = new Signal();
   private final Queue<Frame> inbox = new ConcurrentLinkedQueue<>();
 
@@ -64,9 +62,9 @@ final class PeerSession implements LinkListener {
   private @Nullable CatchUpPlanner planner;
   private boolean peerHasRows;
   private boolean isPeerCaughtUp;
+
   private long receivedFrameCount;
-  private @Nullable Checkpoint checkpoint;
-  private long checkpointAtNanos = System.nanoTime();
+
   private long reportAtNanos = System.nanoTime();
 
   PeerSession(
@@ -83,6 +81,7 @@ final class PeerSession implements LinkListener {
     this.isCaughtUp = isCaughtUp;
     this.router = router;
     frames = new FrameWriter(link, peer);
+    markTracker = new MarkTracker(peer, mark -> local.marks().set(link.getPeerId(), mark));
   }
 
   boolean isOpen() {
@@ -171,7 +170,7 @@ final class PeerSession implements LinkListener {
         if (shipper != null) {
           report(shipper, reporter);
           hasMoreWork |= shipper.ship(peerHasRows, System.nanoTime() + TIME_SLICE.toNanos());
-          updateMark(shipper);
+          markTracker.update(shipper, frames.getWindow());
         }
         frames.flush();
         signal.await(hasMoreWork ? Duration.ZERO : REPORT_INTERVAL);
@@ -208,7 +207,7 @@ final class PeerSession implements LinkListener {
         .thenRun(
             () -> {
               inboxBytes.addAndGet(-byteCount);
-              frames.acknowledge(frameCount, arrivedAtNanos);
+              frames.recordLogged(frameCount, byteCount, arrivedAtNanos);
             });
   }
 
@@ -231,6 +230,7 @@ final class PeerSession implements LinkListener {
         .containsAll(hello.logged().filterOffice(ChangeId.getOfficeId(local.origin())))) {
       local.marks().set(link.getPeerId(), resumePoint);
     }
+    peer.acknowledged = resumePoint;
     Shipper started = new Shipper(local.log(), frames, peer, resumePoint, hello.partCounts());
     if (!hello.observesEachChange()) {
       planner = new CatchUpPlanner(local, started, frames.getWindow());
@@ -254,6 +254,7 @@ final class PeerSession implements LinkListener {
       peer.receivedRows.add(data.segment().rowCount());
     } else if (message instanceof Message.Progress progress) {
       shipper.recordStated(progress.logged());
+      markTracker.recordFlushed(progress.flushed());
       peer.applied = peer.applied.union(progress.applied());
       peerHasRows = progress.hasRows();
       recordCaughtUp(peerHasRows && progress.isCaughtUp(), shipper);
@@ -299,18 +300,6 @@ final class PeerSession implements LinkListener {
     Knowledge withheld = shipper.getWithheld();
     if (local.applied().hasRows() && !withheld.isEmpty()) {
       frames.write(new Message.StateOffer(withheld));
-    }
-  }
-
-  private void updateMark(Shipper shipper) {
-    if (checkpoint == null && System.nanoTime() - checkpointAtNanos >= 0) {
-      checkpointAtNanos = System.nanoTime() + MARK_INTERVAL.toNanos();
-      checkpoint = new Checkpoint(shipper.getMark(), frames.getWindow().getSentFrameCount());
-    }
-    if (checkpoint != null
-        && checkpoint.frameCount() <= frames.getWindow().getAcknowledgedFrameCount()) {
-      local.marks().set(link.getPeerId(), checkpoint.mark());
-      checkpoint = null;
     }
   }
 

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
@@ -127,7 +128,7 @@ public final class Peers implements LinkAcceptor {
     List<PeerStatus> statuses = new ArrayList<>();
     for (int peerId : topology.get().getNeighborIds(officeId)) {
       Peer peer = getPeer(peerId);
-      LanePosition backlog = local.marks().get(peerId).getBacklog(local.log().getLaneEnds());
+      LanePosition backlog = getAcknowledged(peerId).getBacklog(local.log().getLaneEnds());
       String linkError = linkErrors.apply(peerId);
       statuses.add(
           new PeerStatus(
@@ -150,7 +151,7 @@ public final class Peers implements LinkAcceptor {
   /** Looks up when the oldest entry beyond each neighbor's mark was logged. */
   public void refreshBacklogAges(Connection connection) throws SQLException {
     for (int peerId : topology.get().getNeighborIds(officeId)) {
-      Mark mark = local.marks().get(peerId);
+      Mark mark = getAcknowledged(peerId);
       int[] lanes =
           local.log().getLaneEnds().keySet().stream().mapToInt(Integer::intValue).toArray();
       long[] positions =
@@ -172,6 +173,10 @@ public final class Peers implements LinkAcceptor {
       getPeer(peerId).backlogAge =
           times.isEmpty() ? Duration.ZERO : Duration.between(times.get(0), Instant.now());
     }
+  }
+
+  private Mark getAcknowledged(int peerId) {
+    return Objects.requireNonNullElse(getPeer(peerId).acknowledged, local.marks().get(peerId));
   }
 
   private void forward(int peerId, Message.Routed message) {

@@ -10,6 +10,7 @@ final class ProgressReporter {
   private boolean reportedHasRows;
   private boolean reportedCaughtUp;
   private Knowledge reportedLogged;
+  private Knowledge reportedFlushed = Knowledge.EMPTY;
   private Knowledge reportedApplied = Knowledge.EMPTY;
 
   ProgressReporter(LocalOffice local, Message.Hello hello) {
@@ -21,6 +22,7 @@ final class ProgressReporter {
   /** Only a child needs the applied knowledge, to confirm version numbers. */
   Message.@Nullable Progress createReport(boolean includesApplied, boolean isCaughtUp) {
     boolean hasRows = local.applied().hasRows();
+    Knowledge flushed = local.flusher().getFlushed();
     Knowledge logged = local.log().getLogged();
     Knowledge applied = includesApplied ? local.applied().get() : reportedApplied;
     Message.Progress report =
@@ -28,16 +30,19 @@ final class ProgressReporter {
             hasRows,
             isCaughtUp,
             logged.subtract(reportedLogged),
+            flushed.subtract(reportedFlushed),
             applied.subtract(reportedApplied));
     if (hasRows == reportedHasRows
         && isCaughtUp == reportedCaughtUp
         && report.logged().isEmpty()
+        && report.flushed().isEmpty()
         && report.applied().isEmpty()) {
       return null;
     }
     reportedHasRows = hasRows;
     reportedCaughtUp = isCaughtUp;
     reportedLogged = logged;
+    reportedFlushed = flushed;
     reportedApplied = applied;
     return report;
   }

@@ -40,17 +40,17 @@ final class Receiver {
         state = start.header();
       }
     }
-    CompletableFuture<Void> durable = local.writer().append(peerId, parts, segments);
+    CompletableFuture<Void> logged = local.writer().append(peerId, parts, segments);
     StateHeader header = state;
     if (header == null) {
-      return durable;
+      return logged;
     }
     int partCount = partCounts.getOrDefault(header.parcel().id(), 0);
     if (header.isComplete() && partCount >= header.parcel().partCount()) {
       state = null;
       partCounts.remove(header.parcel().id());
     }
-    return durable.thenRun(
+    return logged.thenRun(
         () -> {
           if (!isClosed) {
             local.stateReceiver().recordParts(peerId, header, partCount);

@@ -49,6 +49,9 @@ final class Shipper {
   private @Nullable StateHeader state;
   private int lastTurn;
 
+  /** The lane ends at which every lane was last found completely sent. */
+  private Map<Integer, LanePosition> shippedEnds = Map.of();
+
   Shipper(
       SegmentLog log,
       FrameWriter frames,
@@ -99,24 +102,28 @@ final class Shipper {
    *
    * @return whether it stopped because {@code deadlineNanos} passed
    */
+  @SuppressWarnings("ReferenceEquality") // The lane ends are replaced at each commit.
   boolean ship(boolean replays, long deadlineNanos) throws SQLException {
     List<LaneCursor> backlogs = new ArrayList<>();
-    if (replays) {
-      log.getLaneEnds()
+    Map<Integer, LanePosition> laneEnds = log.getLaneEnds();
+    if (replays && laneEnds != shippedEnds) {
+      laneEnds
           .keySet()
           .forEach(
               lane ->
                   cursors.computeIfAbsent(
                       lane, id -> new LaneCursor(log, id, resumePoint.getPosition(id))));
       for (LaneCursor cursor : cursors.values()) {
-        while (peekUnsent(cursor) != null
-            && isLive(cursor)
-            && frames.hasRoom(LIVE_EXTRA_WINDOW_BYTES)) {
+        while (peekUnsent(cursor) != null) {
+          if (!isLive(cursor) || !frames.hasRoom(LIVE_EXTRA_WINDOW_BYTES)) {
+            backlogs.add(cursor);
+            break;
+          }
           sendNext(cursor);
         }
-        if (peekUnsent(cursor) != null) {
-          backlogs.add(cursor);
-        }
+      }
+      if (backlogs.isEmpty() && pausedLanes.isEmpty()) {
+        shippedEnds = laneEnds;
       }
     }
     frames.flush();
@@ -183,9 +190,13 @@ final class Shipper {
     if (first.parcel() != null) {
       sentPartCounts.remove(first.parcel().id());
     }
+    // Encoding again costs each relay CPU, which only a lane that waits for the link repays.
+    boolean isLive = isLive(cursor);
     List<Segment> segments = takeSegments(cursor, first);
     for (Segment segment :
-        segments.size() < MIN_CONCATENATED_COUNT ? segments : Segment.concatenate(segments)) {
+        isLive || segments.size() < MIN_CONCATENATED_COUNT
+            ? segments
+            : Segment.concatenate(segments)) {
       frames.write(new Message.SegmentData(segment));
       peerKnowledge.add(segment);
       peer.sentRows.add(segment.rowCount());

@@ -1,23 +1,47 @@
 package org.rowship.task;
 
+import com.google.common.primitives.Longs;
+import java.util.function.BooleanSupplier;
+
 /**
- * Spaces small transactions in proportion to their cost. An idle office handles a change at once,
- * and a loaded one collects larger batches instead of spending its CPU on commits.
+ * Limits the rate of small transactions, as a token bucket. An idle office handles a few changes at
+ * once, and a loaded one collects batches instead of spending its CPU on commits. It belongs to one
+ * thread.
  */
 public final class Pacer {
-  private static final long MAX_PAUSE_NANOS = 8_000_000;
-  private static final int PAUSE_PER_WORK = 2;
+  static final long INTERVAL_NANOS = 8_000_000;
 
-  private volatile long nextStartNanos = System.nanoTime();
+  /** During a catch-up, the backlog needs the CPU and live changes may take longer. */
+  static final long CATCH_UP_INTERVAL_NANOS = 24_000_000;
 
-  /** Records a transaction that started at {@code startNanos} and has just ended. */
-  public void recordWork(long startNanos) {
-    long now = System.nanoTime();
-    nextStartNanos = now + Math.min(MAX_PAUSE_NANOS, PAUSE_PER_WORK * (now - startNanos));
+  static final int BURST_COUNT = 4;
+
+  private final BooleanSupplier isCatchingUp;
+
+  /** When the last transaction started, less the intervals that went unused before it. */
+  private long scheduledAtNanos;
+
+  public Pacer(BooleanSupplier isCatchingUp, long nowNanos) {
+    this.isCatchingUp = isCatchingUp;
+    scheduledAtNanos = nowNanos - BURST_COUNT * CATCH_UP_INTERVAL_NANOS;
   }
 
-  /** Returns the time until the next transaction may start, which is not positive if it may now. */
-  public long getRemainingNanos() {
-    return nextStartNanos - System.nanoTime();
+  public void recordStart(long nowNanos) {
+    long intervalNanos = getIntervalNanos();
+    long unusedNanos = nowNanos - scheduledAtNanos - intervalNanos;
+    scheduledAtNanos =
+        nowNanos - Longs.constrainToRange(unusedNanos, 0, BURST_COUNT * intervalNanos);
+  }
+
+  /**
+   * Returns the time until {@code intervalCount} intervals have passed since the last transaction
+   * was scheduled, which is not positive if they have.
+   */
+  public long getRemainingNanos(double intervalCount, long nowNanos) {
+    return scheduledAtNanos + (long) (intervalCount * getIntervalNanos()) - nowNanos;
+  }
+
+  private long getIntervalNanos() {
+    return isCatchingUp.getAsBoolean() ? CATCH_UP_INTERVAL_NANOS : INTERVAL_NANOS;
   }
 }

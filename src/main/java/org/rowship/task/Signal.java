@@ -14,6 +14,10 @@ public final class Signal {
     }
   }
 
+  public void clear() {
+    permits.drainPermits();
+  }
+
   public void await(Duration timeout) throws InterruptedException {
     if (permits.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
       permits.drainPermits();

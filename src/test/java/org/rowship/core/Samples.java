@@ -104,7 +104,8 @@ public final class Samples {
         new Message.Hello(
             ORIGIN, true, false, createKnowledge(random), Map.of(random.nextLong(), 3)),
         new Message.Acknowledgement(random.nextLong(Long.MAX_VALUE), random.nextInt(1_000_000)),
-        new Message.Progress(false, true, createKnowledge(random), createKnowledge(random)),
+        new Message.Progress(
+            false, true, createKnowledge(random), createKnowledge(random), createKnowledge(random)),
         new Message.SegmentData(createSegment(random)),
         new Message.SegmentData(
             new Segment(ORIGIN, createCounters(random), 5, 500, new byte[0], parcel)),

@@ -20,7 +20,12 @@ class LogWriterTest {
     Connection connection = (Connection) createEmptyDatabase(Connection.class);
     SegmentLog log =
         new SegmentLog(new SegmentStore(connection), Knowledge.EMPTY, Mark.START, Knowledge.EMPTY);
-    LogWriter writer = new LogWriter(1, log, new AppliedKnowledge(Knowledge.EMPTY, true));
+    LogWriter writer =
+        new LogWriter(
+            1,
+            log,
+            new AppliedKnowledge(Knowledge.EMPTY, true),
+            new CommitTimer(() -> false, () -> 0));
     AtomicReference<CompletableFuture<Void>> lateRequest = new AtomicReference<>();
     CompletableFuture<Boolean> repeated = new CompletableFuture<>();
     writer.setBeforeCommit(

@@ -66,7 +66,8 @@ final class LinkEnd {
       return;
     }
     Message.Progress progress =
-        new Message.Progress(local.disk.hasRows, true, local.disk.logged, Knowledge.EMPTY);
+        new Message.Progress(
+            local.disk.hasRows, true, local.disk.logged, local.disk.logged, Knowledge.EMPTY);
     if (!progress.equals(reported)) {
       reported = progress;
       sendMessage(progress);

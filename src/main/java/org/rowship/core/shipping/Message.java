@@ -8,7 +8,7 @@ import org.rowship.core.segment.StateHeader;
 /**
  * The replication protocol between neighbors, which is the same in both directions. A frame holds
  * one or more messages. Each frame that does not start with {@link Acknowledgement} is acknowledged
- * once its content is durable.
+ * once its content is in the log.
  */
 public sealed interface Message {
   int PROTOCOL_VERSION = 1;
@@ -40,7 +40,7 @@ public sealed interface Message {
     }
   }
 
-  /** The sender has durably handled the first {@code frameCount} frames, the last in this time. */
+  /** The sender has logged the first {@code frameCount} frames, the last in this time. */
   record Acknowledgement(long frameCount, int handlingMicros) implements Message {}
 
   /**
@@ -48,8 +48,10 @@ public sealed interface Message {
    *
    * @param isCaughtUp whether the sender has all that an old disk could lack from its side of the
    *     link
+   * @param flushed the part of the logged knowledge that a crash of the database cannot lose
    */
-  record Progress(boolean hasRows, boolean isCaughtUp, Knowledge logged, Knowledge applied)
+  record Progress(
+      boolean hasRows, boolean isCaughtUp, Knowledge logged, Knowledge flushed, Knowledge applied)
       implements Message {}
 
   /** A segment. The parts of its parcel precede it. */

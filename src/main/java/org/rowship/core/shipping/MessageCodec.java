@@ -50,6 +50,7 @@ public final class MessageCodec {
           .writeBoolean(progress.hasRows())
           .writeBoolean(progress.isCaughtUp())
           .writeKnowledge(progress.logged())
+          .writeKnowledge(progress.flushed())
           .writeKnowledge(progress.applied());
     } else if (message instanceof SegmentData data) {
       data.segment().encode(output.writeUnsigned(SEGMENT));
@@ -105,6 +106,7 @@ public final class MessageCodec {
           new Progress(
               input.readBoolean(),
               input.readBoolean(),
+              input.readKnowledge(),
               input.readKnowledge(),
               input.readKnowledge());
       case SEGMENT -> decodeSegment(input);

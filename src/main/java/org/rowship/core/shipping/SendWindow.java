@@ -15,10 +15,12 @@ public final class SendWindow {
   /** The window grows at once but shrinks over this time, so that one pause does not close it. */
   private static final double SHRINK_NANOS = 500e6;
 
-  private static final long QUEUE_NANOS = 30_000_000L;
+  private static final long QUEUE_NANOS = 15_000_000L;
 
   /** A slower peer gets less in flight, since live changes would wait behind it there. */
-  private static final long MAX_HANDLING_NANOS = 40_000_000L;
+  private static final long MAX_HANDLING_NANOS = 60_000_000L;
+
+  private static final int AVERAGED_HANDLING_COUNT = 16;
 
   /** The minimum round trip expires after this many of itself, in case the path has slowed. */
   private static final long PROBE_ROUND_TRIPS = 50;
@@ -37,6 +39,7 @@ public final class SendWindow {
   private long probedAtNanos;
   private long lastRoundTripNanos;
   private long adjustedAtNanos;
+  private long averageHandlingNanos;
 
   /** While set, no backlog is sent, so that the next round trip is measured without a queue. */
   private boolean isDraining;
@@ -80,7 +83,7 @@ public final class SendWindow {
   }
 
   /**
-   * Records that the peer has durably handled the first {@code frameCount} frames of the link.
+   * Records that the peer has logged the first {@code frameCount} frames of the link.
    *
    * @param handlingNanos the part of the round trip that the two agents spent, which is no queue on
    *     the link
@@ -94,6 +97,9 @@ public final class SendWindow {
               + getSentFrameCount()
               + " were sent");
     }
+    averageHandlingNanos +=
+        (Math.min(handlingNanos, MAX_HANDLING_NANOS) - averageHandlingNanos)
+            / AVERAGED_HANDLING_COUNT;
     while (acknowledgedFrameCount < frameCount) {
       Frame frame = frames.remove();
       acknowledgedFrameCount++;
@@ -109,10 +115,7 @@ public final class SendWindow {
       double bytesPerNano =
           (double) (acknowledgedBytes - frame.acknowledgedBytesAtSend) / roundTripNanos;
       double targetBytes =
-          bytesPerNano
-              * (1.25 * minRoundTripNanos
-                  + QUEUE_NANOS
-                  + Math.min(handlingNanos, MAX_HANDLING_NANOS));
+          bytesPerNano * (1.25 * minRoundTripNanos + QUEUE_NANOS + averageHandlingNanos);
       double weight =
           targetBytes > limitBytes
               ? 0.5

@@ -1,0 +1,54 @@
+package org.rowship.log;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.rowship.core.knowledge.Knowledge;
+import org.rowship.database.Sql;
+
+/**
+ * Flushes the log to disk behind its writer, so that no change waits for a disk on its way. A crash
+ * of the database can lose the entries since the last flush. Their source still has them: the mark
+ * of a neighbor and the replication slot advance only after the flush.
+ */
+public final class LogFlusher {
+  private final SegmentLog log;
+  private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
+  private volatile Knowledge flushed = Knowledge.EMPTY;
+
+  public LogFlusher(SegmentLog log) {
+    this.log = log;
+  }
+
+  /** Returns the part of the log's knowledge that is known to survive a crash. */
+  public Knowledge getFlushed() {
+    return flushed;
+  }
+
+  /** Runs {@code action} once everything that is in the log now is on disk. */
+  public void runAfterFlush(Runnable action) {
+    actions.add(action);
+  }
+
+  /** Flushes if the log has grown. {@code connection} is in auto-commit mode. */
+  public void run(Connection connection) throws SQLException {
+    List<Runnable> dueActions = new ArrayList<>();
+    actions.drainTo(dueActions);
+    Knowledge logged = log.getLogged();
+    if (!logged.equals(flushed)) {
+      flushWal(connection);
+      flushed = logged;
+    }
+    dueActions.forEach(Runnable::run);
+  }
+
+  /** A commit waits for all earlier WAL, but only if its transaction has written some itself. */
+  static void flushWal(Connection connection) throws SQLException {
+    Sql.execute(
+        connection,
+        "SELECT set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, 'rowship', '')");
+  }
+}
