@@ -82,14 +82,14 @@ def write_probes(host: str, end_time: float) -> list[tuple[int, float]]:
     return commits
 
 
-def read_probes(host: str, end_time: float) -> list[tuple[int, float]]:
+def read_probes(host: str, end_time: float, interval_s: float) -> list[tuple[int, float]]:
     cursor, observations = connect(host), [(0, 0.0)]
     while time.time() < end_time:
         cursor.execute("SELECT note FROM shipment WHERE id = 0")
         note = cursor.fetchone()[0]
         if note.isdigit() and int(note) > observations[-1][0]:
             observations.append((int(note), time.time()))
-        time.sleep(0.0005)
+        time.sleep(interval_s)
     return observations
 
 
@@ -111,13 +111,16 @@ def run_live_traffic(host: str, index: int, arguments: argparse.Namespace) -> fl
 
 def record(arguments: argparse.Namespace) -> None:
     hosts, end_time = arguments.hosts, time.time() + arguments.duration_s
-    with multiprocessing.Pool(2) as pool, ThreadPoolExecutor(2 * len(hosts)) as executor:
+    with multiprocessing.Pool(5) as pool, ThreadPoolExecutor(2 * len(hosts)) as executor:
         # The probe starts under the returning depot's hub, so it shares every further link with the backlog.
         commits = pool.apply_async(write_probes, (hosts[-1 - arguments.hubs], end_time))
-        observations = pool.apply_async(read_probes, (hosts[-2], end_time))
+        observations = pool.apply_async(read_probes, (hosts[-2], end_time, 0.0005))
+        relay_hosts = [hosts[1], hosts[0], hosts[2]] if arguments.reads_relays else []
+        relays = [pool.apply_async(read_probes, (host, end_time, 0.003)) for host in relay_hosts]
         rates = [executor.submit(run_live_traffic, host, index, arguments) for index, host in enumerate(hosts)]
         markers = [executor.submit(track_markers, host, index, end_time) for index, host in enumerate(hosts)]
         arguments.file.write_text(json.dumps({"commits": commits.get(), "observations": observations.get(),
+                                              "relays": [relay.get() for relay in relays],
                                               "rate": sum(rate.result() for rate in rates),
                                               "markers": [marker.result() for marker in markers]}))
 
@@ -128,11 +131,15 @@ def summarize_delays(delays: list[tuple[float, float]], start_time: float, end_t
             for name, share in [("p50_ms", 0.5), ("p99_ms", 0.99), ("max_ms", 1)] if values}
 
 
+def compute_delays(commits: list, observations: list) -> list[tuple[float, float]]:
+    values, times = zip(*observations, (float("inf"), float("inf")))
+    return [(commit_time, times[bisect.bisect_left(values, value)] - commit_time) for value, commit_time in commits]
+
+
 def read_record(arguments: argparse.Namespace) -> tuple[dict, list[tuple[float, float]], list[float]]:
     """Returns the record, each probe's commit time and delay, and each office's catch-up seconds."""
     data, event_time = json.loads(arguments.file.read_text()), arguments.event_time
-    values, times = zip(*data["observations"], (float("inf"), float("inf")))
-    delays = [(commit_time, times[bisect.bisect_left(values, value)] - commit_time) for value, commit_time in data["commits"]]
+    delays = compute_delays(data["commits"], data["observations"])
     seconds = [next((at for at, oldest in samples if oldest >= event_time), float("inf")) - event_time for samples in data["markers"]]
     return data, delays, seconds
 
@@ -157,6 +164,7 @@ def report(arguments: argparse.Namespace) -> None:
                       "returning_depot_s": round(seconds[-1], 1), "head_s": round(seconds[0], 1),
                       "edits_per_s": round(data["rate"]), "before": summarize_delays(delays, delays[0][0] + 3, event_time),
                       "during": summarize_delays(delays, event_time, end_time), "after": summarize_delays(delays, end_time + 2, float("inf")),
+                      "during_at_relays": [summarize_delays(compute_delays(data["commits"], relay), event_time, end_time) for relay in data["relays"]],
                       "max_ms_by_second": [summarize_delays(delays, event_time + second, event_time + second + 1).get("max_ms")
                                            for second in range(min(40, int(min(max(seconds), 40)) + 4))]}))
 
@@ -180,6 +188,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1, help="selects the backlog's rows")
     parser.add_argument("--rate", type=int, default=3000)
     parser.add_argument("--duration-s", type=int, default=60)
+    parser.add_argument("--reads-relays", action="store_true", help="also records the probe's delay at the three offices on its path")
     parser.add_argument("--file", type=Path, default=Path("record.json"))
     parser.add_argument("--event-time", type=float)
     arguments = parser.parse_args()
