@@ -52,3 +52,7 @@ Not tried: returning the stored row from the failed `UPDATE`, which would save t
 
 With a million open conflicts, the log has 558 MB of rows and 124 MB of indexes. `status` took 0.8 to 1.1 s and
 `conflict list` 0.9 s, the JVM's start included. Counting `rowship.conflict`, or filtering it by `row_key`, takes 1 s.
+
+In the second minute without traffic (`benchmarks/conflicts.py conflict idle idle --edit-count 1000000`), PostgreSQL used
+0.9% of a core and the agent 1.9%, and the log was not counted. In the first minute PostgreSQL used 7 to 9%. One count
+is 0.5% of that minute; the remainder is probably autovacuum and the checkpoint, but was not profiled.
