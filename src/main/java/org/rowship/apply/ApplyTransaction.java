@@ -30,6 +30,10 @@ public final class ApplyTransaction {
   private final boolean overlapsStream;
   private final TransactionChecks checks;
   private Knowledge.Builder written = new Knowledge.Builder();
+
+  /** Beyond 64 subtransactions in one transaction, every snapshot on the server gets slower. */
+  private int freeSavepointCount = 8;
+
   private Pipeline.Turn turn = () -> {};
 
   /**
@@ -60,6 +64,7 @@ public final class ApplyTransaction {
             orderedConnection, catalog, applied, localOrigin, arrivals, overlapsStream, checks);
     step.written = written;
     step.turn = stepTurn;
+    step.freeSavepointCount = 0;
     return step;
   }
 
@@ -81,6 +86,15 @@ public final class ApplyTransaction {
 
   boolean overlapsStream() {
     return overlapsStream;
+  }
+
+  /** Returns whether the caller may create one savepoint that only saves time. */
+  boolean tryReserveSavepoint() {
+    if (freeSavepointCount == 0) {
+      return false;
+    }
+    freeSavepointCount--;
+    return true;
   }
 
   /** Records changes that this transaction has merged, if later ones can have the same keys. */

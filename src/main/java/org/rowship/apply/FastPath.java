@@ -21,6 +21,9 @@ import org.rowship.store.TombstoneStore;
  * winner that it replaces, so the row's losers and missing bases stay as they are.
  */
 public final class FastPath {
+  /** For fewer inserts, a savepoint costs about as much as {@code ON CONFLICT}. */
+  private static final int MIN_APPENDED_ROW_COUNT = 200;
+
   private FastPath() {}
 
   /** Takes changes with distinct keys, and returns those that need the {@link SlowPath}. */
@@ -69,7 +72,12 @@ public final class FastPath {
       skipped.addAll(rows.updateRows(updates, transaction.getArrivals()));
     }
     if (!inserts.isEmpty()) {
-      List<Change> skippedInserts = rows.insertRows(inserts, transaction.getArrivals());
+      boolean isAppended =
+          inserts.size() >= MIN_APPENDED_ROW_COUNT
+              && transaction.tryReserveSavepoint()
+              && rows.tryAppendRows(inserts, transaction.getArrivals());
+      List<Change> skippedInserts =
+          isAppended ? List.of() : rows.insertRows(inserts, transaction.getArrivals());
       skipped.addAll(skippedInserts);
       skipped.addAll(
           undoInsertsOverTombstones(rows, tombstones, excludeKeys(inserts, skippedInserts)));

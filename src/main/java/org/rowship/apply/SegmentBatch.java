@@ -37,6 +37,14 @@ final class SegmentBatch implements ApplyJob {
 
   private static final Arrival NO_ARRIVAL = new Arrival(0, 0);
 
+  /** Fewer edits are not worth an additional statement. */
+  private static final int MIN_STAGE_EDIT_COUNT = 32;
+
+  /**
+   * A batch that must end before this one commits, and the indexes of the edits that wait for it.
+   */
+  private record Blocker(SegmentBatch batch, BitSet sharedEdits) {}
+
   private final SegmentStore store;
   private final List<LogEntry> entries;
   private final Knowledge alreadyKnown;
@@ -114,30 +122,63 @@ final class SegmentBatch implements ApplyJob {
   public void apply(ApplyTransaction transaction)
       throws SQLException, InterruptedException, ExecutionException {
     if (isStreamed()) {
-      awaitPredecessors(predecessors);
+      for (SegmentBatch predecessor : predecessors) {
+        awaitPredecessor(predecessor);
+      }
       applyStream(transaction, entries.get(0).segment());
       return;
     }
     List<Change> changes = transaction.getCatalog().upgradeChanges(readChanges());
     List<RowEdit> edits = RowEdit.groupByRow(changes);
     keys.complete(new KeyHashes(edits));
-    List<SegmentBatch> blockers = new ArrayList<>();
-    BitSet isDependent = findDependentEdits(edits, blockers);
+    List<Blocker> blockers = findBlockers(edits);
     Set<Integer> orderedTableIds = ChangeApplier.findOrderedTableIds(transaction);
-    List<RowEdit> independent = new ArrayList<>(edits.size());
-    List<RowEdit> dependent = new ArrayList<>();
+    BitSet pending = new BitSet(edits.size());
     for (int index = 0; index < edits.size(); index++) {
-      RowEdit edit = edits.get(index);
-      if (orderedTableIds.isEmpty() || !orderedTableIds.contains(edit.getKey().tableId())) {
-        (isDependent.get(index) ? dependent : independent).add(edit);
-      }
+      pending.set(
+          index,
+          orderedTableIds.isEmpty()
+              || !orderedTableIds.contains(edits.get(index).getKey().tableId()));
     }
-    ChangeApplier.applyEdits(transaction, independent);
-    awaitPredecessors(blockers);
-    ChangeApplier.applyEdits(transaction, dependent);
+    applyInStages(transaction, edits, pending, blockers);
     if (!orderedTableIds.isEmpty()) {
       applyOrdered(transaction, changes, orderedTableIds);
     }
+  }
+
+  /**
+   * Writes the {@code pending} edits while it waits for {@code blockers} in turn. With skewed keys,
+   * the stage after the last blocker is the lane's serial part, so it gets as few edits as
+   * possible.
+   */
+  private void applyInStages(
+      ApplyTransaction transaction, List<RowEdit> edits, BitSet pending, List<Blocker> blockers)
+      throws SQLException, InterruptedException, ExecutionException {
+    int minEditCount = 1;
+    for (int index = 0; index < blockers.size(); index++) {
+      SegmentBatch next = blockers.get(index).batch();
+      if (!next.committed.isDone()) {
+        BitSet ready = (BitSet) pending.clone();
+        blockers
+            .subList(index, blockers.size())
+            .forEach(blocker -> ready.andNot(blocker.sharedEdits()));
+        if (ready.cardinality() >= minEditCount) {
+          ChangeApplier.applyEdits(transaction, selectEdits(edits, ready));
+          pending.andNot(ready);
+          minEditCount = MIN_STAGE_EDIT_COUNT;
+        }
+      }
+      awaitPredecessor(next);
+    }
+    ChangeApplier.applyEdits(transaction, selectEdits(edits, pending));
+  }
+
+  private static List<RowEdit> selectEdits(List<RowEdit> edits, BitSet indexes) {
+    List<RowEdit> selected = new ArrayList<>(indexes.cardinality());
+    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      selected.add(edits.get(index));
+    }
+    return selected;
   }
 
   private static void applyOrdered(
@@ -155,33 +196,25 @@ final class SegmentBatch implements ApplyJob {
     ChangeApplier.applyInOrder(transaction, ordered);
   }
 
-  /**
-   * Returns the indexes of the edits whose keys a predecessor has, and adds the batches to wait
-   * for.
-   */
-  private BitSet findDependentEdits(List<RowEdit> edits, List<SegmentBatch> blockers)
+  private List<Blocker> findBlockers(List<RowEdit> edits)
       throws InterruptedException, ExecutionException {
-    BitSet dependent = new BitSet();
+    List<Blocker> blockers = new ArrayList<>();
     for (SegmentBatch predecessor : predecessors) {
       KeyHashes predecessorKeys = predecessor.keys.get();
-      boolean blocks = sharesLane(predecessor);
-      if (!predecessor.committed.isDone()) {
-        blocks |= predecessorKeys.markMatches(edits, dependent);
-      }
-      if (blocks) {
-        blockers.add(predecessor);
+      BitSet sharedEdits =
+          predecessor.committed.isDone() ? new BitSet() : predecessorKeys.findMatches(edits);
+      if (sharesLane(predecessor) || !sharedEdits.isEmpty()) {
+        blockers.add(new Blocker(predecessor, sharedEdits));
       }
     }
     predecessors = List.of();
-    return dependent;
+    return blockers;
   }
 
-  private void awaitPredecessors(List<SegmentBatch> blockers)
+  private void awaitPredecessor(SegmentBatch predecessor)
       throws InterruptedException, ExecutionException, SQLException {
-    for (SegmentBatch blocker : blockers) {
-      if (!blocker.committed.get() && sharesLane(blocker)) {
-        throw new RetryException("an earlier batch of the same lane rolled back");
-      }
+    if (!predecessor.committed.get() && sharesLane(predecessor)) {
+      throw new RetryException("an earlier batch of the same lane rolled back");
     }
   }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 public final class SqlStates {
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String DEADLOCK_DETECTED = "40P01";
+  private static final String UNIQUE_VIOLATION = "23505";
 
   private SqlStates() {}
 
@@ -18,6 +19,10 @@ public final class SqlStates {
   /** Returns whether {@code failure} is an unavailable lock or a deadlock. */
   public static boolean isLockFailure(@Nullable Throwable failure) {
     return isLockNotAvailable(failure) || hasState(failure, DEADLOCK_DETECTED);
+  }
+
+  public static boolean isUniqueViolation(@Nullable Throwable failure) {
+    return hasState(failure, UNIQUE_VIOLATION);
   }
 
   private static boolean hasState(@Nullable Throwable failure, String state) {

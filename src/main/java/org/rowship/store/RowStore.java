@@ -14,6 +14,7 @@ import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.database.Sql;
+import org.rowship.database.SqlStates;
 import org.rowship.database.WireType;
 
 /**
@@ -129,6 +130,25 @@ public final class RowStore {
     }
     ChangeRelation relation = createRowRelation(changes, arrivals);
     Sql.update(connection, getInsert(relation), relation.getParameters());
+  }
+
+  /** Like {@link #appendRows}, but has no effect and returns false if a key is not free. */
+  public boolean tryAppendRows(List<Change> changes, Function<Change, Arrival> arrivals)
+      throws SQLException {
+    ChangeRelation relation = createRowRelation(changes, arrivals);
+    try {
+      Sql.update(
+          connection,
+          "SAVEPOINT append; " + getInsert(relation) + "; RELEASE append",
+          relation.getParameters());
+      return true;
+    } catch (SQLException e) {
+      if (!SqlStates.isUniqueViolation(e)) {
+        throw e;
+      }
+      Sql.execute(connection, "ROLLBACK TO append; RELEASE append");
+      return false;
+    }
   }
 
   /** Inserts the rows whose keys are free. The caller deals with tombstones. */

@@ -126,6 +126,21 @@ class ApplyIT {
   }
 
   @Test
+  void manyInsertsWithOneOccupiedKeyReportOneConflict() throws Exception {
+    cluster.cutLink("left");
+    cluster.execute("left", "INSERT INTO item SELECT generate_series(30000, 30999)");
+    cluster.execute("head", "INSERT INTO item (id, amount) VALUES (30900, 7)");
+    String conflictCount = "SELECT count(*) FROM rowship.conflict_entry WHERE is_head";
+    long expectedCount = cluster.queryLong("head", conflictCount) + 1;
+    cluster.healLink("left");
+    cluster.waitUntilConverged();
+    assertThat(
+            cluster.queryLong("head", "SELECT count(*) FROM item WHERE id BETWEEN 30000 AND 30999"))
+        .isEqualTo(1000);
+    assertThat(cluster.queryLong("head", conflictCount)).isEqualTo(expectedCount);
+  }
+
+  @Test
   void contendedInsertsUpdatesAndDeletesConvergeWithEqualConflicts() throws Exception {
     List<Future<Long>> writers = new ArrayList<>();
     for (String office : cluster.getOfficeNames()) {

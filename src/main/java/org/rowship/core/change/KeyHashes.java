@@ -25,16 +25,15 @@ public final class KeyHashes {
     return Integer.highestOneBit(3 * keyCount + 1) * 2;
   }
 
-  /** Sets the index of each edit whose key may be in this set, and returns whether there is one. */
-  public boolean markMatches(List<RowEdit> edits, BitSet indexes) {
-    boolean hasMatch = false;
+  /** Returns the indexes of the edits whose keys may be in this set. */
+  public BitSet findMatches(List<RowEdit> edits) {
+    BitSet indexes = new BitSet();
     for (int index = 0; index < edits.size(); index++) {
       if (slots[findSlot(edits.get(index))] != 0) {
         indexes.set(index);
-        hasMatch = true;
       }
     }
-    return hasMatch;
+    return indexes;
   }
 
   private int findSlot(RowEdit edit) {

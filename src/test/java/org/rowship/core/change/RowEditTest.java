@@ -31,7 +31,7 @@ class RowEditTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 50, 5000})
-  void marksTheEditsWhoseKeysAnotherBatchHas(int changeCount) {
+  void findsTheEditsWhoseKeysAnotherBatchHas(int changeCount) {
     List<Change> earlier = createChanges(changeCount);
     Set<RowKey> earlierKeys = earlier.stream().map(Change::key).collect(Collectors.toSet());
     List<RowEdit> edits = RowEdit.groupByRow(createChanges(changeCount));
@@ -39,10 +39,7 @@ class RowEditTest {
     for (int index = 0; index < edits.size(); index++) {
       expected.set(index, earlierKeys.contains(edits.get(index).getKey()));
     }
-    BitSet matches = new BitSet();
-    assertThat(new KeyHashes(RowEdit.groupByRow(earlier)).markMatches(edits, matches))
-        .isEqualTo(!expected.isEmpty());
-    assertThat(matches).isEqualTo(expected);
+    assertThat(new KeyHashes(RowEdit.groupByRow(earlier)).findMatches(edits)).isEqualTo(expected);
   }
 
   private List<Change> createChanges(int changeCount) {
