@@ -60,5 +60,4 @@ did not help: the depot's CPU was the limit, not the round trip. It now uses 100
   them. Each connection needs its own origin, and PostgreSQL 15 cannot filter.
 - A `fillfactor` below 100 roughly doubles the apply rate in plain SQL. Rowship leaves the user's table settings alone,
   and after a few million updates 92% were heap-only anyway.
-- Sorting a batch by key: 1,000 random keys of 12 million share no leaf pages.
 - Parallel apply of one large transaction or state: PostgreSQL cannot make several transactions visible at once.
