@@ -25,8 +25,10 @@ import org.slf4j.LoggerFactory;
 public final class LossDetector {
   private static final Logger LOG = LoggerFactory.getLogger(LossDetector.class);
 
-  /** Also the age below which an unreported entry causes no periodic probe. */
   private static final Duration INTERVAL = Duration.ofSeconds(5);
+
+  /** Younger unreported entries are normal in a catch-up, so they cause no periodic probe. */
+  private static final Duration MIN_ENTRY_AGE = Duration.ofSeconds(20);
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
@@ -62,7 +64,8 @@ public final class LossDetector {
         requests.drainTo(batch);
       }
       boolean isComplete =
-          !UnreportedConflicts.hasEntries(connection, batch.isEmpty() ? INTERVAL : Duration.ZERO)
+          !UnreportedConflicts.hasEntries(
+                  connection, batch.isEmpty() ? MIN_ENTRY_AGE : Duration.ZERO)
               || tryReport(new UnreportedConflicts(connection), probes);
       batch.forEach(request -> request.complete(isComplete));
     }

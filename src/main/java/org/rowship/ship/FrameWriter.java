@@ -48,9 +48,10 @@ final class FrameWriter {
 
   void flush() {
     if (frame.getSize() > 0) {
-      window.recordSend(frame.getSize(), System.nanoTime());
+      byte[] bytes = MessageCodec.encodeFrame(frame);
+      window.recordSend(bytes.length, System.nanoTime());
       acknowledge();
-      send(frame);
+      send(bytes);
       frame = new Encoder();
     } else if (isAcknowledgementOverdue()) {
       acknowledge();
@@ -80,12 +81,13 @@ final class FrameWriter {
           Ints.saturatedCast((acknowledgedAtNanos - loggedFrameArrivedAtNanos) / 1000);
       send(
           MessageCodec.encode(
-              new Message.Acknowledgement(loggedFrameCount, handlingMicros), new Encoder(32)));
+                  new Message.Acknowledgement(loggedFrameCount, handlingMicros), new Encoder(32))
+              .toByteArray());
     }
   }
 
-  private void send(Encoder encoded) {
-    peer.sentBytes.add(encoded.getSize());
-    link.send(encoded.toByteArray());
+  private void send(byte[] bytes) {
+    peer.sentBytes.add(bytes.length);
+    link.send(bytes);
   }
 }

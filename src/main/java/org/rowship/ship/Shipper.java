@@ -208,17 +208,16 @@ final class Shipper {
     List<Segment> segments = new ArrayList<>(List.of(first));
     cursor.advance();
     long imageBytes = first.imageBytes();
-    long payloadBytes = first.getPayloadBytes();
-    long maxPayloadBytes = Math.max(Parcel.PART_BYTES, 2 * frames.getWindow().getLimitBytes());
+
+    // On a slow link, live changes wait behind all that one turn sends.
+    long maxImageBytes = Math.min(BlockCodec.TARGET_BYTES, frames.getWindow().getLimitBytes());
+
     for (Segment next = peekUnsent(cursor);
         first.parcel() == null && next != null;
         next = peekUnsent(cursor)) {
       imageBytes += next.imageBytes();
-      payloadBytes += next.getPayloadBytes();
-      if (next.parcel() != null
-          || next.origin() != first.origin()
-          || imageBytes > BlockCodec.TARGET_BYTES
-          || payloadBytes > maxPayloadBytes) {
+
+      if (next.parcel() != null || next.origin() != first.origin() || imageBytes > maxImageBytes) {
         break;
       }
       segments.add(next);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -49,12 +50,24 @@ class CodecTest {
   }
 
   @Test
+  void similarMessagesOfAFrameAreCompressedTogether() {
+    List<Message> messages =
+        Collections.nCopies(
+            20, new Message.Routed(1, 2, 0, "a topic that each message repeats", new byte[0]));
+    Encoder plain = new Encoder();
+    messages.forEach(message -> MessageCodec.encode(message, plain));
+    byte[] frame = MessageCodec.encodeFrame(plain);
+    assertThat(frame).hasSizeLessThan(plain.getSize() / 4);
+    assertThat(MessageCodec.decodeFrame(frame)).usingRecursiveComparison().isEqualTo(messages);
+  }
+
+  @Test
   void messagesAndMarksRoundTrip() {
     for (int round = 0; round < 50; round++) {
       List<Message> messages = Samples.createMessages(random);
       Encoder frame = new Encoder();
       messages.forEach(message -> MessageCodec.encode(message, frame));
-      assertThat(MessageCodec.decodeFrame(frame.toByteArray()))
+      assertThat(MessageCodec.decodeFrame(MessageCodec.encodeFrame(frame)))
           .usingRecursiveComparison()
           .isEqualTo(messages);
       Mark mark = Samples.createMark(random);

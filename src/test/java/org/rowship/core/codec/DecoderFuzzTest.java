@@ -37,6 +37,17 @@ class DecoderFuzzTest {
               .toByteArray();
         },
         MessageCodec::decodeFrame),
+    COMPRESSED_FRAME(
+        random -> {
+          List<Message> messages = Samples.createMessages(random);
+          Message message = messages.get(random.nextInt(messages.size()));
+          Encoder frame = new Encoder();
+          while (frame.getSize() < 1000) {
+            MessageCodec.encode(message, frame);
+          }
+          return MessageCodec.encodeFrame(frame);
+        },
+        MessageCodec::decodeFrame),
     BLOCK(
         random -> BlockCodec.encode(Samples.createChanges(random, random.nextInt(20))),
         BlockCodec::decode),
