@@ -44,6 +44,15 @@ public final class SendWindow {
   /** While set, no backlog is sent, so that the next round trip is measured without a queue. */
   private boolean isDraining;
 
+  /**
+   * The bytes sent before the last drain began. Live changes keep flowing, so they do not prolong
+   * it.
+   */
+  private long drainedBytes;
+
+  /** The shortest round trip since the last drain began. */
+  private long probedRoundTripNanos = Long.MAX_VALUE;
+
   public long getLimitBytes() {
     return limitBytes;
   }
@@ -69,11 +78,15 @@ public final class SendWindow {
   }
 
   public boolean hasRoomForBacklog() {
-    return bytesInFlight < (isDraining ? MIN_BYTES / 2 : limitBytes);
+    return isDraining ? isDrained() : bytesInFlight < limitBytes;
+  }
+
+  private boolean isDrained() {
+    return drainedBytes - acknowledgedBytes < MIN_BYTES / 2;
   }
 
   public void recordSend(int byteCount, long nowNanos) {
-    boolean isProbe = isDraining && bytesInFlight < MIN_BYTES / 2;
+    boolean isProbe = isDraining && isDrained();
     if (isProbe) {
       isDraining = false;
       probedAtNanos = nowNanos;
@@ -108,8 +121,9 @@ public final class SendWindow {
       long roundTripNanos = Math.max(1, nowNanos - frame.sentAtNanos);
       lastRoundTripNanos = roundTripNanos;
       long linkNanos = Math.max(1, roundTripNanos - handlingNanos);
+      probedRoundTripNanos = Math.min(probedRoundTripNanos, linkNanos);
       if (frame.isProbe || linkNanos < minRoundTripNanos) {
-        minRoundTripNanos = linkNanos;
+        minRoundTripNanos = probedRoundTripNanos;
         probedAtNanos = nowNanos;
       }
       double bytesPerNano =
@@ -125,9 +139,13 @@ public final class SendWindow {
           Math.max(
               MIN_BYTES,
               Math.min(MAX_BYTES, (long) (limitBytes + weight * (targetBytes - limitBytes))));
-      isDraining |=
-          nowNanos - probedAtNanos
-              > Math.max(MIN_PROBE_INTERVAL_NANOS, PROBE_ROUND_TRIPS * minRoundTripNanos);
+    }
+    if (!isDraining
+        && nowNanos - probedAtNanos
+            > Math.max(MIN_PROBE_INTERVAL_NANOS, PROBE_ROUND_TRIPS * minRoundTripNanos)) {
+      isDraining = true;
+      drainedBytes = acknowledgedBytes + bytesInFlight;
+      probedRoundTripNanos = Long.MAX_VALUE;
     }
   }
 }

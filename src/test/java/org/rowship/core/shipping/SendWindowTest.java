@@ -53,6 +53,21 @@ class SendWindowTest {
   }
 
   @Test
+  void liveTrafficDoesNotStarveABacklogWhileTheRoundTripIsMeasured() {
+    int roundTripCount = 600;
+    int openCount = 0;
+    for (int index = 0; index < roundTripCount; index++) {
+      // Each round trip ends with 20 KiB of live changes in flight.
+      long frameCount = window.getSentFrameCount();
+      window.recordSend(20 << 10, nowNanos);
+      window.recordAcknowledgement(frameCount, 0, nowNanos);
+      openCount += window.hasRoomForBacklog() ? 1 : 0;
+      nowNanos += SECOND / 10;
+    }
+    assertThat(openCount).isGreaterThan(roundTripCount * 9 / 10);
+  }
+
+  @Test
   void acknowledgementOfUnsentFramesIsRefused() {
     window.recordSend(10, 0);
     assertThatThrownBy(() -> window.recordAcknowledgement(2, 0, 1))
