@@ -23,6 +23,7 @@ def find_violations(history: History, seeded_item_keys: Collection[int], counter
         *tokens.check_editable(history, counter_row_count),
         *conflicts.check_items(history, seeded_item_keys),
         *conflicts.check_labels(history),
+        *conflicts.check_losing_offices(history),
     ]
 
 

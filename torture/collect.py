@@ -19,9 +19,12 @@ T = TypeVar("T")
 
 CONVERGENCE_TIMEOUT_SECONDS = 300
 QUIET_SECONDS = 5
+# Equal copies can still change: a conflict behind a destroyed change is reported about 25 seconds after its detection.
+FINAL_QUIET_SECONDS = 40
 PROBE_TIMEOUT_SECONDS = 30
 PROBE_STREAMS_PER_OFFICE = 4
 FIRST_PROBE_STREAM_ID = 10**9
+PROBED_TABLES = ("stream", "counter")
 
 DIGEST_SOURCES = {
     "stream": ("stream", "id, sequence"),
@@ -70,8 +73,8 @@ def query_digests(urls: dict[str, str], sql: str) -> dict[str, str | None]:
     return query_offices(urls, lambda cursor: query_rows(cursor, sql)[0][0])
 
 
-def wait_until_equal(urls: dict[str, str]) -> tuple[float | None, dict[str, str | None]]:
-    """Returns the time from which all copies were equal for QUIET_SECONDS, or None, and the last digests."""
+def wait_until_equal(urls: dict[str, str], quiet_seconds: float) -> tuple[float | None, dict[str, str | None]]:
+    """Returns the time from which all copies were equal for quiet_seconds, or None, and the last digests."""
     deadline = time.time() + CONVERGENCE_TIMEOUT_SECONDS
     equal_since = None
     previous_digests = None
@@ -81,7 +84,7 @@ def wait_until_equal(urls: dict[str, str]) -> tuple[float | None, dict[str, str 
             equal_since = None
         elif digests != previous_digests:
             equal_since = time.time()
-        if equal_since and time.time() > equal_since + QUIET_SECONDS:
+        if equal_since and time.time() > equal_since + quiet_seconds:
             return equal_since, digests
         if time.time() > deadline:
             return None, digests
@@ -134,12 +137,28 @@ def read_contents(cursor: Cursor) -> Contents:
     )
 
 
+def get_convergence_time(
+    first_equal_at: float, first_digests: dict[str, str | None], last_equal_at: float | None, last_digests: dict[str, str | None]
+) -> float | None:
+    """The probes change only PROBED_TABLES, so another change shows that the copies were not final at first_equal_at."""
+
+    def get_unprobed_fields(digests: dict[str, str | None]) -> set[str]:
+        fields = {field for digest in digests.values() for field in (digest or "").split()}
+        return {field for field in fields if field.partition("=")[0] not in PROBED_TABLES}
+
+    if last_equal_at and get_unprobed_fields(first_digests) == get_unprobed_fields(last_digests):
+        return first_equal_at
+    return last_equal_at
+
+
 def collect_results(urls: dict[str, str], record_directory: Path) -> None:
-    converged_at, digests = wait_until_equal(urls)
+    converged_at, digests = wait_until_equal(urls, QUIET_SECONDS)
     rewriting_offices = find_rewriting_offices(urls) if converged_at else []
     probe_started_at = time.time()
     if converged_at:
         probe_counters(urls, record_directory)
-        _, digests = wait_until_equal(urls)
+        first_digests = digests
+        last_equal_at, digests = wait_until_equal(urls, FINAL_QUIET_SECONDS)
+        converged_at = get_convergence_time(converged_at, first_digests, last_equal_at, digests)
     contents = {office: rows for office, rows in query_offices(urls, read_contents).items() if rows}
     write_results(record_directory, Settlement(converged_at, digests, rewriting_offices, probe_started_at), contents)

@@ -9,10 +9,10 @@ from psycopg2.extensions import cursor as Cursor
 RECONNECT_DELAY_SECONDS = 0.3
 
 
-def read_office_urls(path: Path) -> dict[str, str]:
+def read_office_urls(path: Path, url_field: str = "url") -> dict[str, str]:
     """Reads a file in the format of a local cluster's cluster.json."""
     offices = json.loads(path.read_text(encoding="utf-8-sig"))["offices"]
-    return {office: fields["url"] for office, fields in offices.items()}
+    return {office: fields[url_field] for office, fields in offices.items()}
 
 
 def open_cursor(url: str) -> Cursor:

@@ -3,7 +3,10 @@
 from pathlib import Path
 from typing import NamedTuple
 
-KINDS = ("kill", "pause", "cut", "one_way_cut", "slow", "power_loss", "move", "restore", "wipe")
+KINDS = (
+    "kill", "pause", "cut", "one_way_cut", "slow", "power_loss", "move", "restore", "wipe", "terminate_backend",
+    "kill_backend", "clock_skew",
+)
 
 
 class FaultEvent(NamedTuple):

@@ -3,7 +3,10 @@
 import random
 from dataclasses import dataclass
 
-WEIGHTS = {"kill": 4, "pause": 2, "cut": 3, "one_way_cut": 2, "slow": 1, "restore": 2, "wipe": 1, "move": 1}
+WEIGHTS = {
+    "kill": 4, "pause": 2, "cut": 3, "one_way_cut": 2, "slow": 1, "restore": 2, "wipe": 1, "move": 1,
+    "terminate_backend": 2, "kill_backend": 2,
+}
 MIN_DURATION_SECONDS = 2
 MAX_DURATION_SECONDS = 20
 CORRELATED_LOSS_PROBABILITY = 0.75

@@ -1,5 +1,6 @@
 """Injects faults into a local cluster through the rowship command."""
 
+import random
 import shutil
 import subprocess
 import sys
@@ -7,6 +8,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .backends import SIGNALS, signal_backends
+from .connection import read_office_urls
 from .fault_events import FaultEvent
 from .fault_plan import PlannedFault
 from .schema import SCHEMA, SEED, format_network
@@ -63,6 +66,10 @@ class LocalCluster:
                 self.run_command("office", "move", fault.office, "--parent", fault.option)
             except CommandError as error:  # The head office may be down.
                 print(f"skipped a move: {error}", file=sys.stderr)
+                return []
+        elif fault.kind in SIGNALS:
+            admin_url = read_office_urls(self.directory / "cluster.json", "admin_url")[fault.office]
+            if not signal_backends(admin_url, fault.kind, fault.duration_seconds, random.Random(fault.offset_seconds)):
                 return []
         else:
             process = [] if fault.option == "both" else ["--process", fault.option]

@@ -106,6 +106,19 @@ def check_items(history: History, seeded_keys: Collection[int]) -> Iterator[Viol
                 yield Violation(promise, f"item {key} at {office} {message}")
 
 
+def check_losing_offices(history: History) -> Iterator[Violation]:
+    """Each logged edit names the row and the office that it was saved at."""
+    writes = {write.edit.edit_id: write for table in ("item", "label") for write in history.iterate_writes(table)}
+    for office, contents in history.record.contents.items():
+        for conflict in contents.conflicts:
+            write = writes.get(conflict.edit_id)
+            if write and (conflict.key, conflict.office) != (write.edit.key, write.transaction.office):
+                yield Violation(
+                    "conflict_logged",
+                    f"{office} logs {conflict}, expected key {write.edit.key} and office {write.transaction.office}",
+                )
+
+
 def check_labels(history: History) -> Iterator[Violation]:
     """Each label's last edit is in the table, or is logged while another row has its code."""
     last_edits = {write.edit.key: write.edit for write in history.iterate_writes("label") if write.has_survived}

@@ -194,6 +194,11 @@ class CheckerTest(unittest.TestCase):
         del self.record.contents["a"].conflicts[0]
         self.assert_violated("conflict_logged")
 
+    def test_catches_conflict_with_wrong_office(self) -> None:
+        conflicts = self.record.contents["a"].conflicts
+        conflicts[0] = conflicts[0]._replace(office="a")
+        self.assert_violated("conflict_logged")
+
     def test_catches_unlogged_unique_collision(self) -> None:
         del self.record.contents["b"].conflicts[1]
         self.assert_violated("conflict_logged")

@@ -1,0 +1,16 @@
+import unittest
+
+from ..collect import get_convergence_time
+
+FIRST_DIGESTS: dict[str, str | None] = {"a": "stream=1/5 counter=1/5 conflict=0/"}
+
+
+class ConvergenceTimeTest(unittest.TestCase):
+    def test_ignores_changes_of_probes(self) -> None:
+        self.assertEqual(get_convergence_time(10, FIRST_DIGESTS, 30, {"a": "stream=2/6 counter=1/7 conflict=0/"}), 10)
+
+    def test_counts_until_late_conflict_report(self) -> None:
+        self.assertEqual(get_convergence_time(10, FIRST_DIGESTS, 30, {"a": "stream=2/6 counter=1/7 conflict=1/3"}), 30)
+
+    def test_returns_none_if_copies_differ_after_probes(self) -> None:
+        self.assertIsNone(get_convergence_time(10, FIRST_DIGESTS, None, FIRST_DIGESTS))
