@@ -114,5 +114,4 @@ a shared disk. A real network does not put that load on the origin's host.
 Reading the insert path showed an older fault. A restamp replaces the row version for which PostgreSQL has queued its
 checks, and the replica role queues no new ones. One statement that deleted and inserted a key could store a row
 without its parent, and in 16 of 301 tries a duplicate in a `DEFERRABLE` unique column: each time, presumably, the
-restamp left the page. `restamp_row` now checks foreign keys itself. It cannot see another transaction's uncommitted
-duplicate, so on a table with a deferrable index it refuses a restamp that is not a heap-only update.
+restamp left the page. `restamp.md` describes the fix.

@@ -99,62 +99,26 @@ END $$;
 CREATE FUNCTION rowship.is_own_uncommitted_row(row_xmin xid) RETURNS boolean LANGUAGE sql
 RETURN pg_xact_status((pg_current_xact_id()::text::bigint - age(row_xmin))::text::xid8) = 'in progress';
 
--- Checks the foreign keys of a restamped row, and locks the rows that it references. PostgreSQL
--- skips the checks that it queued for the insert, because the restamp has replaced that row version.
-CREATE FUNCTION rowship.check_foreign_keys(relation regclass, new_row anyelement) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  foreign_key record;
-  is_satisfied boolean;
-BEGIN
-  FOR foreign_key IN
-    SELECT k.conname, k.condeferrable, format(
-      'SELECT num_nulls(%s) >= %s OR EXISTS (SELECT FROM %s %s p WHERE %s FOR KEY SHARE)',
-      string_agg(format('($1).%I', own.attname), ', '), CASE k.confmatchtype WHEN 'f' THEN count(*) ELSE 1 END,
-      CASE WHEN pg_partition_root(k.confrelid) IS NULL THEN 'ONLY' END, k.confrelid::regclass,
-      string_agg(format('p.%I OPERATOR(%s.%s) ($1).%I', referenced.attname, o.oprnamespace::regnamespace, o.oprname, own.attname), ' AND ')) AS query
-    FROM pg_trigger g JOIN pg_constraint k ON k.oid = g.tgconstraint
-      CROSS JOIN unnest(k.conkey, k.confkey, k.conpfeqop) pair (own_number, referenced_number, operator_oid)
-      JOIN pg_attribute own ON own.attrelid = relation AND own.attnum = pair.own_number
-      JOIN pg_attribute referenced ON referenced.attrelid = k.confrelid AND referenced.attnum = pair.referenced_number
-      JOIN pg_operator o ON o.oid = pair.operator_oid
-    WHERE g.tgrelid = relation AND g.tgfoid = '"RI_FKey_check_ins"'::regproc AND g.tgenabled IN ('O', 'A')
-    GROUP BY k.conname, k.condeferrable, k.confmatchtype, k.confrelid
-  LOOP
-    EXECUTE foreign_key.query INTO is_satisfied USING new_row;
-    IF NOT is_satisfied THEN
-      RAISE foreign_key_violation USING CONSTRAINT = foreign_key.conname,
-        MESSAGE = format('a re-inserted row of %s violates the foreign key constraint %I', relation, foreign_key.conname),
-        HINT = CASE WHEN foreign_key.condeferrable THEN 'This check cannot be deferred. ' ELSE '' END
-          || 'Insert the referenced row first.';
-    END IF;
-  END LOOP;
-END $$;
-
--- Corrects the stamp of a row whose key was deleted while the insert ran. No trigger fires for it.
+-- Corrects the stamp of a row whose key was deleted while the insert ran. The replica role suppresses
+-- ordinary triggers, and restamp_triggers.sql exempts PostgreSQL's constraint checks from that.
 CREATE FUNCTION rowship.restamp_row(relation regclass, key_condition text, new_row anyelement) RETURNS void
 LANGUAGE plpgsql SET session_replication_role = replica AS $$
 DECLARE
   row_count bigint;
-  heap_only_count bigint := pg_stat_get_xact_tuples_hot_updated(relation);
 BEGIN
+  -- Only a superuser may name this parameter in the function's SET clause.
+  SET LOCAL rowship.is_restamping = on;
   EXECUTE format('UPDATE %s t SET _version = ($1)._version, _token_holder = ($1)._token_holder,
     _token_epoch = ($1)._token_epoch WHERE %s AND t._origin = ($1)._origin AND t._origin_counter = ($1)._origin_counter',
     relation, key_condition) USING new_row;
   GET DIAGNOSTICS row_count = ROW_COUNT;
+  SET LOCAL rowship.is_restamping = off;
   IF row_count <> 1 THEN
     RAISE triggered_data_change_violation USING
       MESSAGE = format('a trigger changed a re-inserted row of %s while the statement that inserted it was running', relation),
       HINT = 'Change the row in a later statement, or from a deferred trigger.';
   END IF;
-  -- The queued check of a deferrable constraint finds the row only after a heap-only update.
-  IF pg_stat_get_xact_tuples_hot_updated(relation) = heap_only_count
-      AND EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND NOT indimmediate) THEN
-    RAISE serialization_failure USING
-      MESSAGE = format('cannot check the deferrable constraints of %s for a row whose key was deleted while it was inserted', relation),
-      HINT = 'Retry the transaction. If one statement deletes and inserts the key, use two statements.';
-  END IF;
-  PERFORM rowship.check_foreign_keys(relation, new_row);
 END $$;
 
 REVOKE ALL ON FUNCTION rowship.redefine_has_rows, rowship.check_first_copy, rowship.find_tombstone, rowship.has_tombstone_entry,
-  rowship.capture_delete, rowship.refuse_row, rowship.is_own_uncommitted_row, rowship.check_foreign_keys, rowship.restamp_row FROM PUBLIC;
+  rowship.capture_delete, rowship.refuse_row, rowship.is_own_uncommitted_row, rowship.restamp_row FROM PUBLIC;

@@ -31,7 +31,9 @@ BEGIN
       FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY 1),
     'partitions', ARRAY(SELECT member::regclass::text COLLATE "C" FROM unnest(tree) member ORDER BY 1),
     'replication triggers', ARRAY(
-      SELECT concat_ws(' ', tgrelid::regclass, tgname, tgfoid::regproc, tgenabled, tgtype, tgattr, tgqual IS NULL)
+      SELECT concat_ws(' ', tgrelid::regclass, tgname, tgfoid::regproc, tgenabled, tgtype, tgqual IS NULL,
+        -- A restored dump can have other column numbers.
+        ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = tgrelid AND attnum = ANY (tgattr) ORDER BY 1))
       FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
       WHERE (tgrelid = ANY (tree) OR tgfoid = ANY (row_functions)) AND p.pronamespace = 'rowship'::regnamespace ORDER BY 1),
     'unique or exclusion constraints', ARRAY(

@@ -30,6 +30,12 @@ public final class CaptureTriggers {
       "NEW._origin <> rowship.get_origin() OR NEW._counter <> NEW._origin_counter OR length(values_image) > "
           + Change.MAX_IMAGE_BYTES;
 
+  /**
+   * PostgreSQL's triggers that check foreign keys, and deferrable unique or exclusion constraints.
+   */
+  private static final List<String> CONSTRAINT_TRIGGER_PREFIXES =
+      List.of("RI_ConstraintTrigger_c", "Unique_ConstraintTrigger");
+
   private CaptureTriggers() {}
 
   static void installSupport(Connection connection) throws SQLException {
@@ -72,6 +78,10 @@ public final class CaptureTriggers {
     variables.put("append_insert", getRowAppend(shape, "base.origin, base.counter"));
     variables.putAll(TokenSql.install(connection, table, officeId, variables));
     Sql.execute(connection, SqlTemplate.render("capture.sql", variables));
+    for (String prefix : CONSTRAINT_TRIGGER_PREFIXES) {
+      variables.put("prefix", prefix);
+      Sql.execute(connection, SqlTemplate.render("restamp_triggers.sql", variables));
+    }
     DdlGuard.installStatementTriggers(connection, table.name());
     grantFunctionsToPartitionOwner(connection, table);
   }

@@ -15,7 +15,8 @@ public final class CatalogReader {
   private static final String TABLES =
       """
       SELECT t.table_id, t.relation::text, t.token, t.token_condition,
-        EXISTS (SELECT FROM pg_trigger g WHERE g.tgenabled IN ('A', 'R') AND g.tgname <> 'rowship_nested_write'
+        EXISTS (SELECT FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
+          WHERE g.tgenabled IN ('A', 'R') AND p.pronamespace <> 'rowship'::regnamespace
           AND t.relation IN (g.tgrelid, pg_partition_root(g.tgrelid))),
         t.migration_id
       FROM rowship.replicated_table t ORDER BY t.table_id

@@ -19,7 +19,7 @@ final class CaptureTriggersIT {
   static final TestCluster cluster =
       new TestCluster(
           "head: {id: 1}\ndepot: {id: 2, parent: head}",
-          "item: {}\nline: {}\nseat: {}",
+          "item: {}\nline: {}\nseat: {}\nbooking: {}",
           """
           CREATE TABLE item (id int PRIMARY KEY, has_transaction_id boolean);
           CREATE FUNCTION record_transaction_id() RETURNS trigger LANGUAGE plpgsql AS
@@ -31,33 +31,95 @@ final class CaptureTriggersIT {
           INSERT INTO zone VALUES (1, 'a');
           CREATE TABLE line (id int PRIMARY KEY, item_id bigint REFERENCES item, zone_id int, zone_code varchar(3),
             FOREIGN KEY (zone_id, zone_code) REFERENCES zone MATCH FULL DEFERRABLE INITIALLY DEFERRED);
-          CREATE TABLE seat (id int PRIMARY KEY, seat_number int UNIQUE DEFERRABLE, padding text);
+          CREATE TABLE seat (id int PRIMARY KEY, seat_number int UNIQUE DEFERRABLE, padding text,
+            span int4range, EXCLUDE USING gist (span WITH &&) DEFERRABLE);
           ALTER TABLE seat ALTER padding SET STORAGE PLAIN;
+          CREATE TABLE booking (id int PRIMARY KEY, item_id int REFERENCES item) PARTITION BY RANGE (id);
+          CREATE TABLE booking_low PARTITION OF booking FOR VALUES FROM (0) TO (10);
+          CREATE FUNCTION refuse_update() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''% fired'', TG_NAME; END';
+          CREATE TRIGGER before_row BEFORE UPDATE ON seat FOR EACH ROW WHEN (NEW.id = 1) EXECUTE FUNCTION refuse_update();
+          CREATE TRIGGER "After_row" AFTER UPDATE ON line FOR EACH ROW EXECUTE FUNCTION refuse_update();
+          CREATE TRIGGER "Second_after_row" AFTER UPDATE ON line FOR EACH ROW EXECUTE FUNCTION refuse_update();
+          CREATE TRIGGER third_after_row AFTER UPDATE ON line FOR EACH ROW EXECUTE FUNCTION refuse_update();
+          CREATE TRIGGER after_statement AFTER UPDATE ON line EXECUTE FUNCTION refuse_update();
           """);
 
   /** Its insert is stamped before its delete has a tombstone, so the row is restamped. */
   private static final String REINSERT =
       "WITH deleted AS (DELETE FROM line WHERE id = 1 RETURNING id) INSERT INTO line SELECT id, %s FROM deleted";
 
+  /** With a padding of 5000 bytes, the restamp moves the row to another page. */
+  private static final String REINSERT_SEAT =
+      "WITH deleted AS (DELETE FROM seat WHERE id = 1 RETURNING id) INSERT INTO seat SELECT id, %d, repeat('x', %d), %s FROM deleted";
+
+  private static final String RESET_SEATS =
+      "DELETE FROM seat; INSERT INTO seat VALUES (1, 1, '', NULL), (2, 2, '', '[1,5)')";
+
   @ParameterizedTest
   @ValueSource(strings = {"-1, NULL, NULL", "NULL, 1, 'b'", "NULL, 1, NULL"})
   void restampedRowMustSatisfyItsForeignKeys(String values) throws SQLException {
     cluster.execute("head", "INSERT INTO line VALUES (1) ON CONFLICT DO NOTHING");
     assertThatThrownBy(() -> cluster.execute("head", REINSERT.formatted(values)))
-        .hasMessageContaining("violates the foreign key constraint line_");
+        .hasMessageContaining("violates foreign key constraint \"line_");
   }
 
-  /** Two versions of the longer row do not fit one page. */
+  @Test
+  void restampedRowOfAPartitionMustSatisfyItsForeignKeys() throws SQLException {
+    cluster.execute("head", "INSERT INTO booking VALUES (1), (2)");
+    assertThatThrownBy(
+            () ->
+                cluster.execute(
+                    "head",
+                    "WITH deleted AS (DELETE FROM booking RETURNING id) INSERT INTO booking SELECT id, -1 FROM deleted"))
+        .hasMessageContaining("violates foreign key constraint");
+  }
+
+  @Test
+  void deferredForeignKeyOfARestampedRowIsCheckedAtCommit() throws SQLException {
+    cluster.execute("head", "INSERT INTO line VALUES (1) ON CONFLICT DO NOTHING");
+    try (Connection connection = cluster.connect("head")) {
+      connection.setAutoCommit(false);
+      Sql.execute(connection, REINSERT.formatted("NULL, 12, 'c'"));
+      assertThatThrownBy(connection::commit)
+          .hasMessageContaining("violates foreign key constraint");
+      Sql.execute(connection, REINSERT.formatted("NULL, 12, 'c'"));
+      Sql.execute(connection, "INSERT INTO zone VALUES (12, 'c')");
+      connection.commit();
+    }
+    assertThat(cluster.queryLong("head", "SELECT zone_id FROM line WHERE id = 1")).isEqualTo(12);
+  }
+
   @ParameterizedTest
-  @CsvSource({"1, duplicate key", "5000, cannot check the deferrable constraints"})
-  void restampedRowCannotBreakADeferrableConstraint(int paddingLength, String expectedError)
-      throws SQLException {
-    cluster.execute("head", "DELETE FROM seat; INSERT INTO seat VALUES (1, 1), (2, 2)");
-    String statement =
-        "WITH deleted AS (DELETE FROM seat WHERE id = 1 RETURNING id) INSERT INTO seat SELECT id, 2, repeat('x', %d) FROM deleted"
-            .formatted(paddingLength);
-    assertThatThrownBy(() -> cluster.execute("head", statement))
+  @CsvSource({
+    "2, 1, NULL, duplicate key",
+    "2, 5000, NULL, duplicate key",
+    "1, 1, 'int4range(2, 3)', exclusion constraint",
+    "1, 5000, 'int4range(2, 3)', exclusion constraint"
+  })
+  void restampedRowCannotBreakADeferrableConstraint(
+      int seatNumber, int paddingLength, String span, String expectedError) throws SQLException {
+    cluster.execute("head", RESET_SEATS);
+    assertThatThrownBy(
+            () -> cluster.execute("head", REINSERT_SEAT.formatted(seatNumber, paddingLength, span)))
         .hasMessageContaining(expectedError);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5000})
+  void deferredDuplicateOfARestampedRowIsCheckedAtCommit(int paddingLength) throws SQLException {
+    cluster.execute("head", RESET_SEATS);
+    String statement =
+        "SET CONSTRAINTS ALL DEFERRED; " + REINSERT_SEAT.formatted(2, paddingLength, "NULL");
+    try (Connection connection = cluster.connect("head")) {
+      connection.setAutoCommit(false);
+      Sql.execute(connection, statement);
+      assertThatThrownBy(connection::commit).hasMessageContaining("duplicate key");
+      Sql.execute(connection, statement);
+      Sql.execute(
+          connection, "UPDATE seat SET seat_number = 1, _token_epoch = _token_epoch WHERE id = 2");
+      connection.commit();
+    }
+    cluster.waitUntilValue("depot", "SELECT count(*) FROM seat WHERE id + seat_number = 3", 2);
   }
 
   @Test
