@@ -10,13 +10,15 @@ import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Paces encrypted bytes in slices of 20 ms. Netty's traffic shaper delays whole TLS records, which
+ * Paces encrypted bytes in slices of 5 ms. Netty's traffic shaper delays whole TLS records, which
  * at a low cap are bursts with pauses that the peer takes for an outage.
  */
 final class BandwidthLimiter extends ChannelOutboundHandlerAdapter {
-  private static final int SLICES_PER_SECOND = 50;
+  private static final int SLICES_PER_SECOND = 200;
   private static final int MIN_SLICE_BYTES = 256;
-  private static final long MAX_CREDIT_NANOS = TimeUnit.SECONDS.toNanos(1) / SLICES_PER_SECOND;
+
+  /** Makes up for an event loop that runs late. */
+  private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final CoalescingBufferQueue queue;
   private final long bytesPerSecond;

@@ -15,7 +15,7 @@ public final class SendWindow {
   /** The window grows at once but shrinks over this time, so that one pause does not close it. */
   private static final double SHRINK_NANOS = 500e6;
 
-  private static final long QUEUE_NANOS = 15_000_000L;
+  private static final long QUEUE_NANOS = 12_000_000L;
 
   /** A slower peer gets less in flight, since live changes would wait behind it there. */
   private static final long MAX_HANDLING_NANOS = 60_000_000L;
