@@ -4,6 +4,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 import org.rowship.apply.RetryException;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.database.Sql;
@@ -12,9 +14,12 @@ import org.rowship.database.Sql;
 public final class AppliedKnowledge {
   private static final String NOT_NULL_VIOLATION = "23502";
 
-  /** Another catalog version makes the value null, so that the server skips the COMMIT. */
+  /**
+   * Another catalog version makes the value null, so that the server skips the COMMIT. Deferred
+   * triggers run first, because a failed COMMIT restarts the agent.
+   */
   private static final String INSERT_AND_COMMIT =
-      "INSERT INTO rowship.knowledge SELECT 'applied', CASE count(*) WHEN ? THEN ? END FROM rowship.catalog_change; COMMIT";
+      "SET CONSTRAINTS ALL IMMEDIATE; INSERT INTO rowship.knowledge SELECT 'applied', CASE count(*) WHEN ? THEN ? END FROM rowship.catalog_change; COMMIT";
 
   private final Object commitLock = new Object();
   private volatile Knowledge knowledge;
@@ -55,18 +60,24 @@ public final class AppliedKnowledge {
       try {
         Sql.update(connection, INSERT_AND_COMMIT, catalogVersion, encoded);
       } catch (SQLException e) {
-        // Only a failed INSERT leaves the transaction open. A failed COMMIT ends it.
+        // A failed statement leaves the transaction open. A failed COMMIT ends it.
         if (session.getTransactionState() != TransactionState.FAILED) {
           isInDoubt = true;
           throw new IllegalStateException(
               "committing an apply transaction failed: " + e.getMessage(), e);
         }
-        throw NOT_NULL_VIOLATION.equals(e.getSQLState())
-            ? new RetryException("a table's definition changed")
-            : e;
+        throw isCatalogMismatch(e) ? new RetryException("a table's definition changed") : e;
       }
       add(addition);
     }
+  }
+
+  private static boolean isCatalogMismatch(SQLException failure) {
+    ServerErrorMessage message =
+        failure instanceof PSQLException cause ? cause.getServerErrorMessage() : null;
+    return message != null
+        && NOT_NULL_VIOLATION.equals(message.getSQLState())
+        && "rowship".equals(message.getSchema());
   }
 
   public synchronized void add(Knowledge addition) {

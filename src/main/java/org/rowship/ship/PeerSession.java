@@ -221,7 +221,10 @@ final class PeerSession implements LinkListener {
               + ChangeId.getOfficeId(hello.origin()));
     }
     local.historyGuard().checkHello(link.getPeerId(), hello, local.marks().get(link.getPeerId()));
-    Mark resumePoint = local.marks().get(link.getPeerId()).getResumePoint(hello.logged());
+    // The peer has its current origin's changes, even those that it must seal again after a crash.
+    Knowledge ownChanges = local.log().getLogged().filterOrigins(id -> id == hello.origin());
+    Mark resumePoint =
+        local.marks().get(link.getPeerId()).getResumePoint(hello.logged().union(ownChanges));
     // A peer with changes that this office has lost can still dispute its history, which is then
     // checked against the old mark. The peer's first acknowledgement replaces that mark.
     if (local

@@ -321,6 +321,28 @@ final class GuardIT {
   }
 
   @Test
+  void holdsBackOnlyTheLaneWhoseDeferredReplicaTriggerFails() throws Exception {
+    cluster.execute(
+        "head",
+        """
+        CREATE FUNCTION refuse_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE not_null_violation USING MESSAGE = ''refused at commit''; END';
+        CREATE CONSTRAINT TRIGGER refuse_row AFTER INSERT ON item INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION refuse_row();
+        ALTER TABLE item ENABLE REPLICA TRIGGER refuse_row
+        """);
+    try {
+      cluster.execute("depot", "INSERT INTO item (id, name) VALUES (7003, 'refused')");
+      Waits.waitUntilAsserted(
+          () -> assertThat(cluster.readAgentLog("head")).contains("refused at commit"));
+      cluster.execute("head", "INSERT INTO item (id, name) VALUES (7004, 'shipped')");
+      cluster.waitUntilValue("depot", "SELECT name FROM item WHERE id = 7004", "shipped");
+    } finally {
+      cluster.execute("head", "DROP TRIGGER refuse_row ON item");
+    }
+    cluster.waitUntilConverged();
+    assertThat(cluster.readAgentLog("head")).doesNotContain("committing an apply");
+  }
+
+  @Test
   void restoresADumpWithTheGuardIntact() throws Exception {
     Database copy = createDatabase("");
     var server = cluster.getOffice("depot").getServer();

@@ -45,11 +45,27 @@ class AppliedKnowledgeIT {
   }
 
   @Test
-  void failedCommitIsNotRetried() throws SQLException {
+  void failedDeferredCheckCanBeRetried() throws SQLException {
     long version = readCatalogVersion();
     try (Connection connection = cluster.connectAsAdmin("head")) {
       connection.setAutoCommit(false);
       Sql.execute(connection, "INSERT INTO probe VALUES (3), (3)");
+      assertThatThrownBy(() -> applied.commit(connection, ADDITION, version))
+          .isInstanceOf(SQLException.class)
+          .hasMessageContaining("duplicate key");
+      assertThat(applied.getAfterCommits()).isEqualTo(Knowledge.EMPTY);
+    }
+  }
+
+  /** The COMMIT itself runs the query of a held cursor. */
+  @Test
+  void failedCommitIsNotRetried() throws SQLException {
+    long version = readCatalogVersion();
+    try (Connection connection = cluster.connectAsAdmin("head")) {
+      connection.setAutoCommit(false);
+      Sql.execute(
+          connection,
+          "DECLARE held CURSOR WITH HOLD FOR SELECT 1 / i FROM generate_series(0, 0) i");
       assertThatThrownBy(() -> applied.commit(connection, ADDITION, version))
           .isInstanceOf(IllegalStateException.class);
       assertThatThrownBy(applied::getAfterCommits).hasMessageContaining("unknown");
