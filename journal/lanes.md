@@ -15,7 +15,7 @@ by change ID. Restores, moves and echo suppression are then one rule, and a mark
 | Relay from memory, before it is durable | A crashed hub comes back behind its children, which looks like a restore and starts state transfers |
 | Make it durable in the log, then relay and apply independently (chosen) | One flush for each hop. Apply commits asynchronously, since the log can replay it |
 
-These were compared by reasoning, not by measurement.
+These were compared by reasoning, not by measurement. The flush later moved behind the relay (`live-path.md`).
 
 A transaction larger than one block is stored as parts, and its segment follows the last part. A half-received
 transaction is then not in the log at all, so a lane never has a dangling one. State transfers use the same parts.

@@ -42,13 +42,15 @@ public final class ParcelWriter {
     awaitQueuedParts(MAX_QUEUED_PART_COUNT);
   }
 
-  /** Returns the first parts of the unfinished parcel, as far as they are known to be durable. */
-  public Parcel getDurablePrefix() {
-    int durableCount = partCount - queuedParts.size();
-    return new Parcel(parcelId, durableCount, (long) durableCount * Parcel.PART_BYTES);
+  /**
+   * Returns the first parts of the unfinished parcel, as far as they are known to be in the log.
+   */
+  public Parcel getLoggedPrefix() {
+    int loggedCount = partCount - queuedParts.size();
+    return new Parcel(parcelId, loggedCount, (long) loggedCount * Parcel.PART_BYTES);
   }
 
-  /** Returns once all parts are durable. */
+  /** Returns once all parts are in the log. */
   public Parcel finish() throws InterruptedException {
     Parcel parcel = queueLastPart();
     awaitQueuedParts(0);

@@ -31,10 +31,10 @@ final class IncomingState {
     }
   }
 
-  IncomingState(StateHeader header, int durablePartCount) {
+  IncomingState(StateHeader header, int loggedPartCount) {
     this.header = header;
-    initialPartCount = durablePartCount;
-    partCount = durablePartCount;
+    initialPartCount = loggedPartCount;
+    partCount = loggedPartCount;
   }
 
   synchronized StateHeader getHeader() {
@@ -45,10 +45,10 @@ final class IncomingState {
     return partCount;
   }
 
-  synchronized void recordParts(StateHeader latest, int durablePartCount) {
+  synchronized void recordParts(StateHeader latest, int loggedPartCount) {
     if (latest.parcel().id() == header.parcel().id() && !isLinkClosed && !hasAllParts()) {
       header = latest;
-      partCount = durablePartCount;
+      partCount = loggedPartCount;
       notifyAll();
     }
   }
@@ -72,7 +72,8 @@ final class IncomingState {
   }
 
   /**
-   * Waits until the part {@code index} is durable, and returns false if the state ends before it.
+   * Waits until the part {@code index} is in the log, and returns false if the state ends before
+   * it.
    */
   synchronized boolean awaitPart(int index) throws StalledException {
     long deadlineNanos = System.nanoTime() + PART_TIMEOUT.toNanos();

@@ -183,7 +183,7 @@ final class StateBuilder {
   }
 
   private void reportProgress(long rowTotal) {
-    Parcel prefix = output.getDurablePrefix();
+    Parcel prefix = output.getLoggedPrefix();
     if (prefix.partCount() >= reportedPartCount + PARTS_PER_REPORT) {
       reportedPartCount = prefix.partCount();
       progress.accept(new StateHeader(since, covered, rowTotal, prefix, false));

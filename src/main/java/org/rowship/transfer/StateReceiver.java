@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * unnecessary. Neighbors repeat their offers, and the parent's is preferred.
  *
  * <p>Idle, then receiving once an offer is accepted, then also merging when {@link IncomingState}
- * allows it, then idle. A closed link ends the transfer, unless all parts are durable.
+ * allows it, then idle. A closed link ends the transfer, unless all parts are in the log.
  */
 public final class StateReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(StateReceiver.class);
@@ -72,16 +72,16 @@ public final class StateReceiver {
     return true;
   }
 
-  /** Records that the first {@code durablePartCount} parts of a requested state are durable. */
-  public synchronized void recordParts(int peerId, StateHeader state, int durablePartCount) {
+  /** Records that the first {@code loggedPartCount} parts of a requested state are in the log. */
+  public synchronized void recordParts(int peerId, StateHeader state, int loggedPartCount) {
     if (peerId != activePeerId || !applied.get().containsAll(state.since())) {
       return;
     }
     if (incoming != null) {
-      incoming.recordParts(state, durablePartCount);
+      incoming.recordParts(state, loggedPartCount);
       return;
     }
-    IncomingState started = new IncomingState(state, durablePartCount);
+    IncomingState started = new IncomingState(state, loggedPartCount);
     StateMerge job = new StateMerge(started, peerId, log, !applied.hasRows());
     incoming = started;
     merge = job;
