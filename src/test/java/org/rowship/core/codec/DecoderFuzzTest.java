@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -14,10 +16,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.rowship.capture.OutboxRow;
 import org.rowship.core.Samples;
 import org.rowship.core.change.Change;
+import org.rowship.core.knowledge.ChangeId;
+import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
 
@@ -61,6 +67,11 @@ class DecoderFuzzTest {
           return output.toByteArray();
         },
         bytes -> Segment.decode(new Decoder(bytes)).validateBlock()),
+    HELLO_WITH_HISTORY(
+        random -> MessageCodec.encode(createHello(random), new Encoder()).toByteArray(),
+        MessageCodec::decodeFrame),
+    OUTBOX_ROW(
+        DecoderFuzzTest::createOutboxRow, bytes -> OutboxRow.decodeInsert(ByteBuffer.wrap(bytes))),
     MARK(random -> Samples.createMark(random).encode(), Mark::decode);
 
     @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
@@ -126,6 +137,26 @@ class DecoderFuzzTest {
                 MessageCodec.encode(message, new Encoder()).toByteArray(),
                 1 << 20))
         .isTrue();
+  }
+
+  private static Message createHello(Random random) {
+    History history =
+        new History(
+            List.of(new History.Witness(new ChangeId(Samples.ORIGIN, 1), random.nextLong())),
+            List.of(Samples.ORIGIN + 1),
+            List.of(new History.Fork(3, Samples.createKnowledge(random))));
+    return new Message.Hello(Samples.ORIGIN, true, false, Knowledge.EMPTY, Map.of(), history);
+  }
+
+  /** Returns a pgoutput Insert message after its type. */
+  private static byte[] createOutboxRow(Random random) {
+    ByteBuffer message = ByteBuffer.allocate(400).putInt(1).put((byte) 'N').putShort((short) 12);
+    for (int length : new int[] {8, 8, 8, 8, 8, 4, 4, 8, 8, 4, 20, random.nextInt(100)}) {
+      byte[] column = new byte[length];
+      random.nextBytes(column);
+      message.put((byte) 'b').putInt(length).put(column);
+    }
+    return Arrays.copyOf(message.array(), message.position());
   }
 
   private static boolean isRefused(
