@@ -75,3 +75,31 @@ Three runs used the same workload and fault schedule, which `docs/fault-testing.
 
 A first version of the fix also moved observed changes to the end of a streamed transaction. `ApplyIT` depends on their
 order there and hung, so streams keep it.
+
+## After the speed work
+
+The log is now relayed before it is flushed, so the test gained faults of single backends. A killed backend loses
+unwritten WAL without a new postmaster, which no other fault does. The two new kinds change each seed's default plan;
+`--faults kill,pause,cut,one_way_cut,slow,restore,wipe,move` gives the earlier one.
+
+The checker read the final rows about 15 s after the copies were equal, but a conflict behind a destroyed change is
+reported after 20 to 25 s. That could raise a false `conflict_logged`, miss a late false conflict and understate the
+convergence time. The last quiet period is now 40 s, and a change during it moves the convergence time.
+
+All runs had 12 cores, shared with each other, and PostgreSQL 15. None had a violation. Seeds 21 and 22 used the short
+quiet period. Seed 25 has a low edit rate, so that few commits flush the log before a crash.
+
+| Seed | Commit | Offices | Seconds | Kill, pause, cut, one-way, slow | Restore, wipe, move | Periods of backend kills, terminations | Edits | Token requests | Lost | Convergence |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 21 | fc36071 | 7 | 91 | 11, 2, 6, 3, 1 | 2, 2, 2 | 0, 0 | 336,126 | 3,396 | 2,171 | 0.4 s |
+| 22 | fc36071 | 7 | 90 | 25, 0, 3, 0, 0 | 6, 3, 0 | 0, 0 | 54,591 | 2,998 | 3,081 | 0.1 s |
+| 23 | fc36071 | 7 | 90 | 0, 0, 15, 0, 0 | 0, 0, 0 | 9, 11 | 70,421 | 4,493 | 0 | 1.2 s |
+| 24 | 0065b41 | 7 | 102 | 16, 5, 7, 3, 2 | 4, 3, 2 | 3, 3 | 404,880 | 4,088 | 830 | 3.6 s |
+| 25 | 0065b41 | 5 | 100 | 25, 0, 0, 0, 0 | 0, 0, 0 | 12, 0 | 13,059 | 668 | 0 | 4.0 s |
+| 26 | b8afdc6 | 7 | 81 | 18, 0, 2, 0, 0 | 7, 4, 2 | 4, 0 | 248,325 | 3,856 | 450 | 8.1 s |
+
+A loss, a duplicate, a reordering, a second writer and an unlogged conflict were each planted in the record of seed 23,
+and each was caught.
+
+The checker does not test when tokens are available: that the holder writes offline, that a restart of only the agent
+suspends nothing, or that a token stays for a second. It checks only that every counter is editable after the run.
