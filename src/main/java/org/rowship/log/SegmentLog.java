@@ -16,7 +16,7 @@ import org.rowship.core.segment.Mark;
 import org.rowship.task.Signal;
 
 /**
- * The durable segments of all lanes. The newest are also in memory, so live traffic reads no table.
+ * The logged segments of all lanes. The newest are also in memory, so live traffic reads no table.
  */
 public final class SegmentLog {
   private static final int TAIL_BYTES = 4 << 20;
