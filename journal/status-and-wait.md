@@ -14,6 +14,16 @@ office's changes may exist only at a neighbor. The second probe waits until each
 
 An idle 7-office network answers in 0.18 to 0.23 s. The first call after a start took 1.7 s.
 
+## A migration creates changes after the first probe
+
+`MigrationIT.addsAndRemovesATable` failed at random: after `table add` and `wait`, a depot had 2 of 3 rows. No row was
+lost. The hub had answered the first probe before it ran the migration, which then captured its existing row, so the
+union lacked that row. The values that a dropped column or a removed table discards had the same race.
+
+Each office now reads its schema versions before it seals. If one had not run the last migration that any had
+received, both probes are repeated. Always running two rounds would be simpler, but would double each wait under load.
+The required version is that of the first round, so later migrations cannot prolong the wait without limit.
+
 ## Status is pulled
 
 Pushing each report to each office costs a depot 199 reports in each interval, whether anyone looks or not.

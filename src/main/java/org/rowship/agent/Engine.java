@@ -37,6 +37,7 @@ import org.rowship.log.Marks;
 import org.rowship.log.SegmentLog;
 import org.rowship.log.SegmentStore;
 import org.rowship.membership.ParentFinder;
+import org.rowship.migration.SchemaVersions;
 import org.rowship.recovery.Halt;
 import org.rowship.recovery.HistoryGuard;
 import org.rowship.routing.Router;
@@ -61,7 +62,8 @@ final class Engine implements Replication {
   private final Applier applier;
   private final ConstraintMonitor constraintMonitor;
   private final Peers peers;
-  private final BlockingQueue<CompletableFuture<Void>> sealRequests = new LinkedBlockingQueue<>();
+  private final BlockingQueue<CompletableFuture<SchemaVersions>> sealRequests =
+      new LinkedBlockingQueue<>();
   private final CompletableFuture<LinkManager> links = new CompletableFuture<>();
 
   /** Claims the database and starts all threads. */
@@ -144,8 +146,10 @@ final class Engine implements Replication {
 
   private void serveSealRequests(Connection connection) throws SQLException, InterruptedException {
     while (true) {
-      CompletableFuture<Void> request = sealRequests.take();
-      sealer.writeMarker(connection).thenRun(() -> request.complete(null));
+      CompletableFuture<SchemaVersions> request = sealRequests.take();
+      // Read before the marker, so that the marker follows the commit of each applied migration.
+      SchemaVersions versions = SchemaVersions.read(connection);
+      sealer.writeMarker(connection).thenRun(() -> request.complete(versions));
     }
   }
 
@@ -218,8 +222,8 @@ final class Engine implements Replication {
   }
 
   @Override
-  public CompletableFuture<Void> sealCommitted() {
-    CompletableFuture<Void> request = new CompletableFuture<>();
+  public CompletableFuture<SchemaVersions> sealCommitted() {
+    CompletableFuture<SchemaVersions> request = new CompletableFuture<>();
     sealRequests.add(request);
     return request;
   }

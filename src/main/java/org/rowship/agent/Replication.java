@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.rowship.apply.LaneStatus;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.topology.Topology;
+import org.rowship.migration.SchemaVersions;
 import org.rowship.ship.PeerStatus;
 
 /** The progress of one office's replication. All methods are thread-safe and do not block. */
@@ -27,8 +28,11 @@ public interface Replication {
     return getAppliedKnowledge();
   }
 
-  /** Completes once each local transaction that committed before the call is in the log. */
-  CompletableFuture<Void> sealCommitted();
+  /**
+   * Completes once each local transaction that committed before the call is in the log. So are the
+   * changes of each migration that the result states as applied.
+   */
+  CompletableFuture<SchemaVersions> sealCommitted();
 
   /** Returns false until a new or rebuilt office has its first copy of the rows. */
   boolean hasRows();

@@ -12,6 +12,7 @@ import org.rowship.database.WireType;
 public final class CatalogReader {
   private static final Set<WireType> INTEGER_TYPES = Set.of(WireType.INT2, WireType.INT4);
 
+  /** The join with pg_class omits a dropped table, whose columns cannot be read. */
   private static final String TABLES =
       """
       SELECT t.table_id, t.relation::text, t.token, t.token_condition,
@@ -19,7 +20,7 @@ public final class CatalogReader {
           WHERE g.tgenabled IN ('A', 'R') AND p.pronamespace <> 'rowship'::regnamespace
           AND t.relation IN (g.tgrelid, pg_partition_root(g.tgrelid))),
         t.migration_id
-      FROM rowship.replicated_table t ORDER BY t.table_id
+      FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation ORDER BY t.table_id
       """;
 
   private static final String COLUMNS =

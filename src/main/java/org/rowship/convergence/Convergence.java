@@ -17,6 +17,7 @@ import org.rowship.admin.AdminClient;
 import org.rowship.admin.AdminException;
 import org.rowship.config.OfficeDirectory;
 import org.rowship.core.knowledge.Knowledge;
+import org.rowship.migration.SchemaVersions;
 import org.rowship.status.NetworkStatus;
 import org.rowship.status.OfficeStatus;
 import org.rowship.status.ProblemFinder;
@@ -27,7 +28,9 @@ import org.rowship.text.Units;
 
 /**
  * Waits until each active office has applied everything that was saved anywhere before the call.
- * Later edits do not delay it. It works through any one agent, and outlasts that agent's restarts.
+ * That includes the rows that an earlier migration captures at an office that runs it after the
+ * call. Later edits do not delay it. It works through any one agent, and outlasts that agent's
+ * restarts.
  */
 public final class Convergence {
   private static final Duration MIN_PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -42,6 +45,11 @@ public final class Convergence {
   private final Set<Integer> appliedIds = new HashSet<>();
   private Set<Integer> activeIds = Set.of();
   private Knowledge target = Knowledge.EMPTY;
+  private SchemaVersions sealedVersions = SchemaVersions.EMPTY;
+
+  /** The last migration that the first round found. A later one does not start another round. */
+  private int requiredVersion = Integer.MAX_VALUE;
+
   private @Nullable AdminException unavailability;
 
   /** {@code behind} is empty if {@code converged}. */
@@ -96,10 +104,22 @@ public final class Convergence {
       sendProbe(Comparators.min(probeTimeout, remaining));
       double elapsedSeconds = stopwatch.elapsed().toMillis() / 1000.0;
       if (isSealed() && appliedIds.containsAll(activeIds)) {
-        return new Result(true, elapsedSeconds, List.of());
+        requiredVersion = Math.min(requiredVersion, sealedVersions.maxReceived());
+        if (sealedVersions.minApplied() >= requiredVersion) {
+          return new Result(true, elapsedSeconds, List.of());
+        }
+        // An office sealed before it ran a migration, so target lacks the changes of that
+        // migration.
+        sealedIds.clear();
+        sealedVersions = SchemaVersions.EMPTY;
+        if (stopwatch.elapsed().compareTo(timeout) < 0) {
+          Thread.sleep(RETRY_DELAY_MILLIS);
+          continue;
+        }
       } else if (isSealed() && !wasSealed) {
         continue;
-      } else if (stopwatch.elapsed().compareTo(timeout) >= 0) {
+      }
+      if (stopwatch.elapsed().compareTo(timeout) >= 0) {
         return new Result(false, elapsedSeconds, explainDelays());
       }
       try {
@@ -131,6 +151,7 @@ public final class Convergence {
       } else {
         sealedIds.addAll(result.doneIds());
         target = target.union(result.sealed());
+        sealedVersions = sealedVersions.merge(result.versions());
         appliedIds.clear();
       }
     } catch (AdminException e) {

@@ -3,6 +3,7 @@ package org.rowship.convergence;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.knowledge.Knowledge;
+import org.rowship.migration.SchemaVersions;
 import org.rowship.routing.Endpoint;
 
 /**
@@ -18,8 +19,10 @@ record Probe(@Nullable Knowledge target, long timeoutMillis, Set<Integer> visite
 
   /**
    * @param sealed the union of what the offices had logged after sealing
+   * @param versions the migrations that the offices had before sealing
    * @param activeIds the offices that any of the offices counts as a neighbor
    * @param doneIds the offices that have done the step
    */
-  record Result(Knowledge sealed, Set<Integer> activeIds, Set<Integer> doneIds) {}
+  record Result(
+      Knowledge sealed, SchemaVersions versions, Set<Integer> activeIds, Set<Integer> doneIds) {}
 }

@@ -15,6 +15,7 @@ import org.rowship.admin.AdminException;
 import org.rowship.admin.AdminServer;
 import org.rowship.agent.Replication;
 import org.rowship.core.knowledge.Knowledge;
+import org.rowship.migration.SchemaVersions;
 import org.rowship.routing.Rpc;
 import org.rowship.ship.PeerStatus;
 import org.rowship.task.TaskGroup;
@@ -66,12 +67,13 @@ public final class ProbeService {
   private final class Visit {
     private final Probe probe;
     private final long startNanos = System.nanoTime();
-    private final CompletableFuture<Void> seal;
+    private final CompletableFuture<SchemaVersions> seal;
     private final Map<Integer, Call> calls = new HashMap<>();
     private final Set<Integer> answeredIds = new HashSet<>();
     private final Knowledge.Builder sealed = new Knowledge.Builder();
     private final Set<Integer> activeIds = new HashSet<>();
     private final Set<Integer> doneIds = new HashSet<>();
+    private SchemaVersions versions = SchemaVersions.EMPTY;
     private @Nullable CompletableFuture<Boolean> lossCheck;
 
     private record Call(long startNanos, CompletableFuture<Probe.Result> result) {}
@@ -81,7 +83,7 @@ public final class ProbeService {
       seal =
           probe.target() == null
               ? replication.sealCommitted()
-              : CompletableFuture.completedFuture(null);
+              : CompletableFuture.completedFuture(SchemaVersions.EMPTY);
       answeredIds.addAll(probe.visitedIds());
     }
 
@@ -98,6 +100,7 @@ public final class ProbeService {
       } else if (target == null) {
         // All of it: this office may hold the only copy of a retired or restored office's changes.
         sealed.add(replication.getLoggedKnowledge());
+        versions = versions.merge(seal.join());
       } else if (!replication.getCheckedKnowledge().containsAll(target)
           || !replication.getUnmergedNeighborIds().isEmpty()
           || !pollLossCheck()) {
@@ -130,6 +133,7 @@ public final class ProbeService {
       if (call != null && call.result().isDone() && !call.result().isCompletedExceptionally()) {
         Probe.Result result = call.result().join();
         sealed.add(result.sealed());
+        versions = versions.merge(result.versions());
         activeIds.addAll(result.activeIds());
         doneIds.addAll(result.doneIds());
         answeredIds.add(peer.peerId());
@@ -162,7 +166,7 @@ public final class ProbeService {
       if (probe.visitedIds().isEmpty()) {
         replication.getTopology().getActiveOffices().forEach(office -> activeIds.add(office.id()));
       }
-      return new Probe.Result(sealed.build(), activeIds, doneIds);
+      return new Probe.Result(sealed.build(), versions, activeIds, doneIds);
     }
 
     private List<Integer> getNeighborIds() {

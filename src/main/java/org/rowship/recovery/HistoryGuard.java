@@ -41,14 +41,14 @@ public final class HistoryGuard {
   private final long origin;
   private final SegmentLog log;
   private final Connection connection;
-  private final Supplier<CompletableFuture<Void>> sealCommitted;
+  private final Supplier<CompletableFuture<?>> sealCommitted;
 
   /** Takes over the auto-commit {@code connection}. */
   public HistoryGuard(
       long origin,
       SegmentLog log,
       Connection connection,
-      Supplier<CompletableFuture<Void>> sealCommitted) {
+      Supplier<CompletableFuture<?>> sealCommitted) {
     this.origin = origin;
     this.log = log;
     this.connection = connection;

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import org.rowship.apply.LaneStatus;
 import org.rowship.convergence.Convergence.Delay;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
+import org.rowship.migration.SchemaVersions;
 import org.rowship.routing.InMemoryNetwork;
 import org.rowship.routing.Rpc;
 import org.rowship.status.FakeReplication;
@@ -70,6 +72,33 @@ class ConvergenceTest {
     offices.values().forEach(office -> office.applied = createChanges(5, 2));
     assertThat(Convergence.tryAwait(client, Duration.ZERO).converged()).isFalse();
     offices.values().forEach(office -> office.applied = createChanges(5, 3));
+    assertThat(Convergence.tryAwait(client, LONG_TIMEOUT).converged()).isTrue();
+  }
+
+  @Test
+  void waitsForChangesOfMigrationThatRunsAfterTheFirstSeal() throws Exception {
+    FakeReplication depot = offices.get(5);
+    AtomicInteger sealCount = new AtomicInteger();
+    offices.values().forEach(office -> office.versionSupplier = () -> new SchemaVersions(1, 1));
+    depot.versionSupplier =
+        () -> {
+          if (sealCount.getAndIncrement() == 0) {
+            return new SchemaVersions(0, 0);
+          }
+          depot.unsealed = createChanges(5, 3);
+          return new SchemaVersions(1, 1);
+        };
+    assertThat(Convergence.tryAwait(client, Duration.ofSeconds(2)).converged()).isFalse();
+    offices.values().forEach(office -> office.applied = createChanges(5, 3));
+    assertThat(Convergence.tryAwait(client, LONG_TIMEOUT).converged()).isTrue();
+  }
+
+  @Test
+  void ignoresMigrationsThatAreIssuedAfterTheCall() throws Exception {
+    for (FakeReplication office : offices.values()) {
+      AtomicInteger version = new AtomicInteger();
+      office.versionSupplier = () -> new SchemaVersions(version.get(), version.incrementAndGet());
+    }
     assertThat(Convergence.tryAwait(client, LONG_TIMEOUT).converged()).isTrue();
   }
 

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rowship.admin.AdminClient;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.config.OfficeDirectory;
+import org.rowship.convergence.Convergence;
 import org.rowship.database.Sql;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -24,6 +28,7 @@ final class MigrationOrderIT {
               CREATE TABLE backfill_a (id int PRIMARY KEY);
               CREATE TABLE backfill_b (id int PRIMARY KEY);
               CREATE TABLE gate (id int PRIMARY KEY);
+              CREATE TABLE added (id int PRIMARY KEY);
               CREATE DOMAIN required_text AS text NOT NULL;
               CREATE TABLE claim (id int PRIMARY KEY, note required_text);
               CREATE TABLE weight (id int PRIMARY KEY, kg int);
@@ -99,6 +104,25 @@ final class MigrationOrderIT {
       cluster.runCommand("wait", "--timeout", "2s").assertFailure("not converged");
     }
     waitUntilEqual("node");
+  }
+
+  /** The depot's lock delays the migration, which captures its rows, until it has been probed. */
+  @Test
+  void waitsForRowsThatATableAddCapturesAfterTheCall() throws Exception {
+    cluster.execute("depot-1", "INSERT INTO added SELECT generate_series(1, 50000)");
+    AdminClient head =
+        new AdminClient(OfficeDirectory.open(cluster.getOffice("head").getDirectory()));
+    FutureTask<Convergence.Result> wait =
+        new FutureTask<>(() -> Convergence.tryAwait(head, TestCluster.TIMEOUT));
+    try (var blocker = cluster.connect("depot-1")) {
+      blocker.setAutoCommit(false);
+      Sql.execute(blocker, "LOCK TABLE added IN ACCESS SHARE MODE");
+      cluster.runCommand("table", "add", "added").assertSuccess();
+      new Thread(wait).start();
+      cluster.runCommand("wait", "--timeout", "2s").assertFailure("not converged");
+    }
+    assertThat(wait.get().converged()).isTrue();
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM added")).isEqualTo(50000);
   }
 
   @Test

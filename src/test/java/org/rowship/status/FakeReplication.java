@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.rowship.agent.Replication;
 import org.rowship.apply.LaneStatus;
 import org.rowship.core.knowledge.CounterSet;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
+import org.rowship.migration.SchemaVersions;
 import org.rowship.routing.InMemoryNetwork;
 import org.rowship.ship.PeerStatus;
 
@@ -20,6 +22,7 @@ public final class FakeReplication implements Replication {
   public volatile Knowledge unsealed = Knowledge.EMPTY;
   public volatile Knowledge logged = Knowledge.EMPTY;
   public volatile Knowledge applied = Knowledge.EMPTY;
+  public volatile Supplier<SchemaVersions> versionSupplier = () -> new SchemaVersions(0, 0);
   public volatile boolean hasRows = true;
   public volatile List<Integer> unmergedNeighborIds = List.of();
   public volatile List<LaneStatus> blockedLanes = List.of();
@@ -79,9 +82,10 @@ public final class FakeReplication implements Replication {
   }
 
   @Override
-  public CompletableFuture<Void> sealCommitted() {
+  public CompletableFuture<SchemaVersions> sealCommitted() {
+    SchemaVersions versions = versionSupplier.get();
     logged = logged.union(unsealed);
-    return CompletableFuture.completedFuture(null);
+    return CompletableFuture.completedFuture(versions);
   }
 
   @Override
