@@ -54,6 +54,41 @@ row, but it blocked a local writer for 22 and 43 s, against 0.6 s at most. The f
 The first driver wrote the backlog in transactions of 5 rows from another host, and reached 14,000 rows/s. More clients
 did not help: the depot's CPU was the limit, not the round trip. It now uses 100 rows, and reaches 40,000.
 
+## After the work on each stage
+
+`replay-cpu.md`, `conflict-cost.md`, `state-transfer.md`, `startup.md` and `live-path.md` have the single changes.
+
+| Code | Slowest / median office, s | Live p99 during, ms |
+|---|---|---|
+| Before, fresh tables | 51 / 34 | 686 |
+| After, fresh tables | 58 / 34 | 243 |
+| After, three later runs | 49 / 32, 44 / 31, 50 / 32 | 450, 267, 266 |
+| After, with mixed JVM options | over 52 / 35 | 257 |
+| In between, with four backlog connections and no checkpoint | over 47 / 27 | 353 |
+
+Old and new ran on different hosts and were not alternated, because the stored format differs and a new copy takes 5 to 10 minutes.
+**The catch-up did not get measurably shorter.** The agent fell from 0.85 to 0.5 cores at a depot, but the backends' time for each
+row did not change, and the core that is now left for live changes is partly idle. A fourth connection on half of the hosts
+gained 3%. What improved is the live delay.
+
+A depot during a catch-up, in cores: apply backends 2.1 (live batches included), the WAL sender 0.3, the agent 0.5, and 0.5 for
+the rest. The backends mostly wait for memory: index descents, the buffer table and page pruning. The same statement takes 14 µs a
+row on a machine with more cores and about 30 here, so it alone needs 15 s of all four cores at the median host, and 25 s at
+the slowest. Page faults for new WAL pages took up to 13% of a host during a checkpoint.
+
+The deep outage took 446 s on these hosts. The merge took 386 s and began a minute after the heal; why it did not overlap with
+the transfer, as it did on one machine, was not examined.
+
+Memory options at the depots, a quarter of the hosts each in one run:
+
+| Options | Peak MiB | Full collections |
+|---|---|---|
+| `-Xmn48m -Xms104m` | 228 to 245 | 5 to 11 |
+| `-Xmn36m -Xms84m` | 208 to 219 | 9 to 20 |
+| A smaller old generation that shrinks at once | 212 to 227 | 11 to 24 |
+| One `malloc` arena and low thresholds | 222 to 236 | 5 to 12 |
+| `-Xmn40m -Xms98m` with those `malloc` settings (chosen; the next run, all hosts) | 216 to 228 | 5 to 15 |
+
 ## Not tried
 
 - A replication origin on the apply connections would let PostgreSQL 16 and later skip applied rows before it decodes

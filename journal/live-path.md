@@ -34,6 +34,7 @@ At 10 Mbit/s:
 | After the changes above | 86 s | 229 / 345 |
 | Live frames are compressed, to 85 bytes an edit with TLS; a turn sends at most a window of row images | 71 s | 175 / 328 |
 | The round trip probe ignores live frames in flight | 68 s | 179 / 315 |
+| The cap sends slices of 5 ms instead of 20, and the window's queue is 12 ms instead of 15 | 67 s | 180 / 264 |
 
 ## Relaying before the flush
 

@@ -42,7 +42,7 @@ Peak MiB at a depot that sends and receives 270,000 to 300,000 rows, a tenth of 
 | The new archive, not relocated (with native memory tracking) | 215 | 93 | 1,198 and 210 |
 | Less inlining (with tracking): the compiler's arenas peak at 12 MiB instead of 27, and the CPU time is no higher | 206 | 97 | 1,102 and 287 |
 | No Bouncy Castle, together with less allocation in apply | 181 | 77 | 904 and 233 |
-| `-Xms104m -XX:MinHeapFreeRatio=25`, the present options (on a faster machine) | 201 | 94 | 539 and 0 |
+| `-Xms104m -XX:MinHeapFreeRatio=25` (`full-scale.md` has the later options) (on a faster machine) | 201 | 94 | 539 and 0 |
 
 - The certificate renewer read one constant of `CertificateAuthority`. Verifying that class loaded Bouncy Castle, and the JVM
   then verified and retained the manifests of its signed jars, about 8,000 entries, 5 s after each start.
