@@ -164,9 +164,15 @@ def compare_writes(systems: list[System], directory: Path, arguments: argparse.N
 def create_native(admin_urls: list[str], seed: str) -> System:
     run_at_all(admin_urls, "CREATE DATABASE native")
     urls = [url.rsplit("/", 1)[0] + "/native" for url in admin_urls]
-    run_at_all(urls, f"{SCHEMA} SELECT setseed(0.5); {seed}")
+    run_at_all(urls, SCHEMA)
+    run_sql(urls[0], f"SELECT setseed(0.5); {seed}")
     run_sql(urls[0], "CREATE PUBLICATION native FOR TABLE shipment")
-    run_sql(urls[1], f"CREATE SUBSCRIPTION native CONNECTION '{urls[0]}' PUBLICATION native WITH (binary, copy_data = false)")
+    run_sql(urls[1], f"CREATE SUBSCRIPTION native CONNECTION '{urls[0]}' PUBLICATION native "
+                     "WITH (binary, copy_data = false, enabled = false)")
+    # With track_commit_timestamp on, PostgreSQL 18 logs a conflict for each changed row of another replication origin.
+    run_sql(urls[1], "SELECT pg_replication_origin_session_setup('pg_' || oid) FROM pg_subscription WHERE subname = 'native'; "
+                     f"SELECT setseed(0.5); {seed}")
+    run_sql(urls[1], "ALTER SUBSCRIPTION native ENABLE")
 
     def set_enabled(enabled: bool) -> None:
         run_sql(urls[1], f"ALTER SUBSCRIPTION native {'ENABLE' if enabled else 'DISABLE'}")
