@@ -28,3 +28,9 @@ The earlier run shared the machine with more test clusters, and its writers fell
 34 s of CPU, of which 16.5 s were the JIT compilers (12.8 s C2, 3.7 s C1), against about 10 s in its server's
 long-lived backends. So a two-minute run of 40 JVMs on one machine measures warm-up and CPU contention to a large part.
 With 7 offices, 20,000 shipments and 1,000 edits/s, shortly before cb7b80f, live p50 / p99 were 24 / 76 ms.
+
+## A false ratio of 7
+
+With `track_commit_timestamp` on, which Rowship now requires, native replication on PostgreSQL 18 took 32 to 37 s for a
+million rows instead of 15 to 20. The likely cause is a logged conflict for each row that the subscriber had seeded itself. The
+benchmark now seeds it under its replication origin, which restored the native rate.
