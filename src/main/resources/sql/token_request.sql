@@ -5,6 +5,8 @@ CREATE UNLOGGED TABLE rowship.token_request (
   request_id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
   requested_at timestamptz NOT NULL DEFAULT clock_timestamp(),
   expires_at timestamptz NOT NULL DEFAULT clock_timestamp() + interval '2 seconds',
+  -- These two identify the call in pg_stat_activity.
+  statement_started_at timestamptz NOT NULL DEFAULT statement_timestamp(),
   pid int NOT NULL DEFAULT pg_backend_pid(),
   is_granted boolean NOT NULL DEFAULT false,
   -- The agent writes these two: the index into the arrays of the key that it waits for, and why.

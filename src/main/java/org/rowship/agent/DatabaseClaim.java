@@ -1,7 +1,9 @@
 package org.rowship.agent;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.rowship.catalog.Installer;
 import org.rowship.database.Database;
@@ -37,7 +39,7 @@ final class DatabaseClaim {
             row -> true,
             Database.AGENT_APPLICATION_NAME)
         .isEmpty()) {
-      Sql.execute(connection, "SELECT pg_sleep(0.01)");
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
     return Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
   }

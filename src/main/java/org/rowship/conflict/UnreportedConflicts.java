@@ -26,7 +26,7 @@ public final class UnreportedConflicts {
       SELECT (least(
           (SELECT detected_at FROM rowship.conflict_entry e WHERE %s ORDER BY 1 LIMIT 1),
           (SELECT detected_at FROM rowship.violation WHERE is_head AND NOT is_reported ORDER BY 1 LIMIT 1))
-        <= now() - ? * interval '1 ms') IS TRUE
+        NOT BETWEEN now() - ? * interval '1 ms' AND clock_timestamp()) IS TRUE
       """
           .formatted(IS_UNREPORTED_LOSER);
 
@@ -66,7 +66,10 @@ public final class UnreportedConflicts {
             row -> row.getBytes(1));
   }
 
-  /** Returns whether an unreported entry was logged at least {@code minAge} ago. */
+  /**
+   * Returns whether an unreported entry was logged more than {@code minAge} ago. An entry from before
+   * a backward step of the clock has an unknown age, and counts.
+   */
   public static boolean hasEntries(Connection connection, Duration minAge) throws SQLException {
     return Sql.queryBoolean(connection, EXISTS, minAge.toMillis());
   }

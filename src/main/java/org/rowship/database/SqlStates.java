@@ -8,6 +8,7 @@ public final class SqlStates {
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String DEADLOCK_DETECTED = "40P01";
   private static final String UNIQUE_VIOLATION = "23505";
+  private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
   private SqlStates() {}
 
@@ -23,6 +24,10 @@ public final class SqlStates {
 
   public static boolean isUniqueViolation(@Nullable Throwable failure) {
     return hasState(failure, UNIQUE_VIOLATION);
+  }
+
+  public static boolean isInsufficientPrivilege(@Nullable Throwable failure) {
+    return hasState(failure, INSUFFICIENT_PRIVILEGE);
   }
 
   private static boolean hasState(@Nullable Throwable failure, String state) {

@@ -14,9 +14,14 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Answer;
 import org.rowship.core.topology.Topology;
 import org.rowship.database.Sql;
+import org.rowship.database.SqlStates;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The agent's side of {@code rowship.token_request}. */
 final class RequestStore {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestStore.class);
+
   private final Connection connection;
 
   /** The stored index and text of what each request waits for. */
@@ -116,6 +121,41 @@ final class RequestStore {
         },
         Sets.symmetricDifference(waitingIds, lockedIds).toArray(Long[]::new),
         waitingIds.toArray(Long[]::new));
+  }
+
+  /**
+   * Expires the requests from before a backward step of the clock, and cancels their calls. {@code
+   * pg_sleep} and PostgreSQL's timeouts follow the wall clock, so such a call would otherwise block
+   * until the clock regains its old value.
+   */
+  void cancelRequestsAfterClockStep() throws SQLException {
+    List<Integer> pids =
+        Sql.query(
+            connection,
+            """
+            WITH expired AS (
+              UPDATE rowship.token_request SET expires_at = now() WHERE request_id = ANY (ARRAY(
+                SELECT request_id FROM rowship.token_request
+                WHERE expires_at > (SELECT clock_timestamp() + interval '3 seconds') FOR NO KEY UPDATE SKIP LOCKED))
+              RETURNING pid, statement_started_at)
+            SELECT pid FROM expired e JOIN pg_stat_activity a USING (pid)
+            WHERE a.state = 'active' AND a.query_start = e.statement_started_at
+            """,
+            row -> row.getInt(1));
+    for (int pid : pids) {
+      try {
+        Sql.queryBoolean(connection, "SELECT pg_cancel_backend(?)", pid);
+        LOG.warn("The clock stepped back, so the token call of backend {} was cancelled", pid);
+      } catch (SQLException e) {
+        if (!SqlStates.isInsufficientPrivilege(e)) {
+          throw e;
+        }
+        LOG.warn(
+            "The clock stepped back, and the token call of backend {} may block until pg_cancel_backend ends it: {}",
+            pid,
+            e.getMessage());
+      }
+    }
   }
 
   /** Deletes what cancelled calls have left. */

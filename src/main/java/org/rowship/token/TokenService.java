@@ -89,6 +89,7 @@ public final class TokenService {
     while (true) {
       signal.await(runStep());
       if (getMonotonicMillis() - cleanedAtMillis > IDLE_INTERVAL.toMillis()) {
+        requests.cancelRequestsAfterClockStep();
         requests.deleteAbandonedRequests();
         cleanedAtMillis = getMonotonicMillis();
       }
