@@ -67,8 +67,8 @@ public final class UnreportedConflicts {
   }
 
   /**
-   * Returns whether an unreported entry was logged more than {@code minAge} ago. An entry from before
-   * a backward step of the clock has an unknown age, and counts.
+   * Returns whether an unreported entry was logged more than {@code minAge} ago. An entry from
+   * before a backward step of the clock has an unknown age, and counts.
    */
   public static boolean hasEntries(Connection connection, Duration minAge) throws SQLException {
     return Sql.queryBoolean(connection, EXISTS, minAge.toMillis());
