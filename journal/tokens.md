@@ -143,3 +143,9 @@ time for each handoff, across all offices and clients. A run with the default JI
 115 s during its load; opening 1,280 connections one at a time took about 30 s of that. Ten keys for each call gave a
 p99 of 12.5 s. The likely cause, not confirmed, is that calls pin hot keys while they wait for others, and then stall.
 Next: offices on several machines, a long run with the default compilers, and that tail.
+
+## After the live path was paced
+
+On 40 offices with C1 alone and 32 clients, handoffs rose from 1,721 to 3,045 a second, and the uncontended p99 fell from 53
+to 35 ms (`live-path.md`; one run each). Before that, 3 keys for each call gave 2,012 and 2,043 a second, and 10 keys gave 1,900
+with a p99 of 12.5 s. The machine was 97% busy.
