@@ -60,7 +60,7 @@ driver finished about 4 minutes after the workload, so most of those faults met 
 In seed 8 the clients used 21.6 s of CPU time in 20 s, for 3,000 edits/s, the backlog and 188 token requests a second.
 ## On 40 hosts
 
-Three runs used the same workload and fault schedule, which `docs/fault-testing.md` lists.
+Three runs used the same workload and a schedule of 46 faults.
 
 1. **The first broke the 2-minute promise.** Nine offices were still up to 3 million rows behind after 2 minutes, and
    `hub-6` applied about 2,000 rows/s. Its 39 lanes each had a backlog with unique collisions, and each collision waited
@@ -71,7 +71,7 @@ Three runs used the same workload and fault schedule, which `docs/fault-testing.
    The price is that a row can be absent for a while when it collides only because one backlog overtook another.
 2. The second was up to date within seconds of the last edit, but a host was lost before its final rows were read, so
    it could not be checked.
-3. The third, on the final code, had no violation.
+3. The third had no violation in 2,680,845 edits and 63,786 token requests, and converged in 11.6 s.
 
 A first version of the fix also moved observed changes to the end of a streamed transaction. `ApplyIT` depends on their
 order there and hung, so streams keep it.
@@ -103,3 +103,30 @@ and each was caught.
 
 The checker does not test when tokens are available: that the holder writes offline, that a restart of only the agent
 suspends nothing, or that a token stays for a second. It checks only that every counter is editable after the run.
+
+## On 40 hosts, after the speed work
+
+`docs/fault-testing.md` lists the faults and the options.
+
+| Seed | Commit | Committed transactions | Lost | Edits | Edits/s | Token requests | Granted | Requests/s | Convergence | Finding |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | a609583 | 158,562 | 404 | 3,317,530 | Not measured | 43,725 | 9,428 | Not measured | Not measured | Six token calls hung |
+| 1 | a12915e | 158,838 | 395 | 3,208,238 | 15,886 | 44,009 | 10,614 | 218 | 18.5 s | None |
+
+**A backward step of the clock blocked token calls.** When clocks that were 2 or 5 days ahead were reset, six calls with a
+1 s timeout stayed in `pg_sleep`, although their tokens were granted. `statement_timeout` did not fire either: both
+compare with the wall clock. The calls were cancelled manually after 450 s. The checker then found no violation, but
+that run's rates and convergence time are invalid. The checker has no check of a call's duration; the workload hung.
+
+SQL has no monotonic sleep, so the agent now cancels the calls whose requests expire too far in the future. It cancelled
+seven in the repeated run of seed 1. Granting `pg_signal_backend` to every agent was rejected, as it would let the agent end
+any application's session; `docs/tokens.md` states the limit. Reading the other uses of the clock found two more
+cases: an unreported conflict from before the step was not reported until the clock caught up, and a starting agent
+slept in `pg_sleep`. `ClockStepIT` covers the calls and the conflict by writing future timestamps.
+
+Open: a call is not cancelled while the agent is down, and the branch for an agent without the privilege has no test.
+About three quarters of the token requests of seed 1 timed out, against 38% under the earlier, lighter schedule. The
+timeouts were not attributed to single faults.
+
+A loss, a duplicate, a reordering, a second writer and an unlogged conflict were each planted in both records of seed 1,
+and each was caught.
