@@ -112,6 +112,7 @@ suspends nothing, or that a token stays for a second. It checks only that every 
 |---|---|---|---|---|---|---|---|---|---|---|
 | 1 | a609583 | 158,562 | 404 | 3,317,530 | Not measured | 43,725 | 9,428 | Not measured | Not measured | Six token calls hung |
 | 1 | a12915e | 158,838 | 395 | 3,208,238 | 15,886 | 44,009 | 10,614 | 218 | 18.5 s | None |
+| 2 | a12915e | 156,924 | 321 | 3,252,374 | 15,465 | 44,631 | 10,775 | 212 | 4.2 s | None |
 
 **A backward step of the clock blocked token calls.** When clocks that were 2 or 5 days ahead were reset, six calls with a
 1 s timeout stayed in `pg_sleep`, although their tokens were granted. `statement_timeout` did not fire either: both
@@ -119,7 +120,8 @@ compare with the wall clock. The calls were cancelled manually after 450 s. The 
 that run's rates and convergence time are invalid. The checker has no check of a call's duration; the workload hung.
 
 SQL has no monotonic sleep, so the agent now cancels the calls whose requests expire too far in the future. It cancelled
-seven in the repeated run of seed 1. Granting `pg_signal_backend` to every agent was rejected, as it would let the agent end
+seven in the repeated run of seed 1, and one in seed 2.
+Granting `pg_signal_backend` to every agent was rejected, as it would let the agent end
 any application's session; `docs/tokens.md` states the limit. Reading the other uses of the clock found two more
 cases: an unreported conflict from before the step was not reported until the clock caught up, and a starting agent
 slept in `pg_sleep`. `ClockStepIT` covers the calls and the conflict by writing future timestamps.
