@@ -80,6 +80,10 @@ tokens of an office at each start. `TokenSimulation` has a fixed tree, so it doe
 - A holder kept an obeyed recall for its whole lease. `pg_stat_statements` showed the head office reading 485 rows a
   step for 112 clients. It also showed 0.9 ms a key for validation, whose SQL function planned its query in each call.
   Both are changed. The machine was too noisy to measure what either gains.
+- A call returned on a grant that apply had committed asynchronously. A crash in the next 200 ms lost the grant until the
+  office reconnected, so `office vouch` could not resume it. There was no second writer, and a write under the token flushed
+  the grant. The call now writes a WAL record, so its commit waits for the flush. Rejected: a flush in the agent's answer, which
+  would block the token thread and miss the calls that read the row themselves.
 
 ## Measurements
 

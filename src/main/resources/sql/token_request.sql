@@ -124,6 +124,11 @@ BEGIN
   ELSIF NOT request.is_granted THEN
     cause := 'the request is pending';
   END IF;
+  IF cause IS NULL THEN
+    -- A grant is applied with an asynchronous commit. This transaction's commit flushes it only if
+    -- it has written WAL, which the unlogged request table does not.
+    PERFORM pg_logical_emit_message(true, 'rowship', '');
+  END IF;
   IF cause IS NULL OR is_last THEN
     DELETE FROM rowship.token_request r WHERE r.request_id = id;
   ELSIF request.expires_at < clock_timestamp() + interval '1 second' THEN

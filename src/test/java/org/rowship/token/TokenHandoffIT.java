@@ -233,6 +233,24 @@ class TokenHandoffIT {
     first.execute(update);
   }
 
+  /** The crash follows the call at once, before any periodic flush is likely. */
+  @Test
+  void acquiredTokenSurvivesACrash() throws Exception {
+    for (int id = 40; id < 44; id++) {
+      first.acquire("rate", formatKeys(id));
+      cluster.kill("depot-1", ProcessKind.DATABASE);
+      cluster.kill("depot-1", ProcessKind.AGENT);
+      cluster.start("depot-1", ProcessKind.DATABASE);
+      assertThat(
+              cluster.queryString(
+                  "depot-1",
+                  "SELECT holder FROM rowship.get_token_status('rate', jsonb_build_object('id', ?))",
+                  id))
+          .isEqualTo("depot-1");
+      cluster.start("depot-1", ProcessKind.AGENT);
+    }
+  }
+
   @Test
   void tokensKeepMovingWhileTheRestartedHeadOfficeLacksAHub() throws Exception {
     first.acquire("rate", formatKeys(13));
