@@ -152,7 +152,8 @@ CREATE TABLE rowship.outgoing_state (peer_id int PRIMARY KEY, parcel_id bigint N
 CREATE TABLE rowship.knowledge (kind text NOT NULL CHECK (kind IN ('applied', 'floor')), encoded bytea NOT NULL);
 
 -- The mark of each peer. The row with this office's own ID is the applier's.
-CREATE TABLE rowship.mark (reader_id int PRIMARY KEY, encoded bytea NOT NULL);
+-- Its knowledge is that in encoded together with base, which is rarely rewritten.
+CREATE TABLE rowship.mark (reader_id int PRIMARY KEY, encoded bytea NOT NULL, base bytea);
 
 -- The changes whose version numbers the parent has confirmed.
 CREATE TABLE rowship.confirmed_change (origin bigint PRIMARY KEY, counters int8multirange NOT NULL);

@@ -5,10 +5,8 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.rowship.catalog.Catalog;
 import org.rowship.core.constraint.FrontierWaits;
-import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Frontier;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.log.AppliedKnowledge;
@@ -68,9 +66,7 @@ public final class Constraints {
   }
 
   static Set<Integer> getLanes(Knowledge knowledge) {
-    return knowledge.asMap().keySet().stream()
-        .map(ChangeId::getOfficeId)
-        .collect(Collectors.toSet());
+    return knowledge.countByOffice().keySet();
   }
 
   int getOfficeId() {

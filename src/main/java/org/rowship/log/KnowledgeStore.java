@@ -2,6 +2,7 @@ package org.rowship.log;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Locale;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
@@ -30,13 +31,16 @@ public enum KnowledgeStore {
     return readUnion(connection, "SELECT encoded FROM rowship.knowledge WHERE kind = ?");
   }
 
-  /** Replaces the rows by their union, inside the caller's transaction. */
+  /**
+   * Replaces the rows by their union, inside the caller's transaction. Large rows, which hold the
+   * closed incarnations, are merged only with each other, and so rarely.
+   */
   public void compact(Connection connection) throws SQLException {
-    if (Sql.queryBoolean(
-        connection, "SELECT count(*) > 16 FROM rowship.knowledge WHERE kind = ?", getKind())) {
-      append(
-          connection,
-          readUnion(connection, "DELETE FROM rowship.knowledge WHERE kind = ? RETURNING encoded"));
+    for (String size : List.of("< 8192", ">= 8192")) {
+      String rows = "FROM rowship.knowledge WHERE kind = ? AND length(encoded) " + size;
+      if (Sql.queryBoolean(connection, "SELECT count(*) > 16 " + rows, getKind())) {
+        append(connection, readUnion(connection, "DELETE " + rows + " RETURNING encoded"));
+      }
     }
   }
 

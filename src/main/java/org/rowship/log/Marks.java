@@ -5,6 +5,8 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Mark;
 import org.rowship.database.Sql;
 
@@ -15,12 +17,18 @@ import org.rowship.database.Sql;
 public final class Marks {
   private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();
   private final Map<Integer, Mark> storedMarks = new HashMap<>();
+  private final Map<Integer, Knowledge> storedBases = new HashMap<>();
 
   public Marks(Connection connection) throws SQLException {
     Sql.forEachRow(
         connection,
-        "SELECT reader_id, encoded FROM rowship.mark",
-        row -> storedMarks.put(row.getInt(1), Mark.decode(row.getBytes(2))));
+        "SELECT reader_id, encoded, base FROM rowship.mark",
+        row -> {
+          Mark mark = Mark.decode(row.getBytes(2));
+          Knowledge base = new Decoder(row.getBytes(3)).readKnowledge();
+          storedBases.put(row.getInt(1), base);
+          storedMarks.put(row.getInt(1), mark.withKnowledge(base.union(mark.knowledge())));
+        });
     marks.putAll(storedMarks);
   }
 
@@ -36,13 +44,20 @@ public final class Marks {
   Map<Integer, Mark> store(Connection connection) throws SQLException {
     for (Map.Entry<Integer, Mark> entry : Map.copyOf(marks).entrySet()) {
       if (!entry.getValue().equals(storedMarks.put(entry.getKey(), entry.getValue()))) {
-        Sql.update(
-            connection,
-            "INSERT INTO rowship.mark VALUES (?, ?) ON CONFLICT (reader_id) DO UPDATE SET encoded = excluded.encoded",
-            entry.getKey(),
-            entry.getValue().encode());
+        writeMark(connection, entry.getKey(), entry.getValue());
       }
     }
     return storedMarks;
+  }
+
+  private void writeMark(Connection connection, int readerId, Mark mark) throws SQLException {
+    Knowledge base = mark.chooseBase(storedBases.getOrDefault(readerId, Knowledge.EMPTY));
+    boolean isBaseStored = base.equals(storedBases.put(readerId, base));
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.mark AS m VALUES (?, ?, ?) ON CONFLICT (reader_id) DO UPDATE SET encoded = excluded.encoded, base = coalesce(excluded.base, m.base)",
+        readerId,
+        mark.withKnowledge(mark.knowledge().subtract(base)).encode(),
+        isBaseStored ? null : KnowledgeStore.encode(base));
   }
 }

@@ -8,6 +8,7 @@ import org.rowship.catalog.Column;
 import org.rowship.catalog.Table;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.database.Sql;
+import org.rowship.store.StoredChanges;
 
 /** Keeps what a migration discards, if this office saved it and the head office had not seen it. */
 final class DiscardedValues {
@@ -35,12 +36,7 @@ final class DiscardedValues {
             .collect(Collectors.joining(", t.", "t.", ""));
     Knowledge known = migration.headKnowledge().filterOffice(officeId);
     String isUnknown =
-        known.asMap().entrySet().stream()
-            .map(
-                entry ->
-                    " AND NOT (t._origin = %s AND '%s'::int8multirange @> t._origin_counter)"
-                        .formatted(entry.getKey(), entry.getValue()))
-            .collect(Collectors.joining());
+        " AND " + StoredChanges.getUnknownCondition(known, "t._origin", "t._origin_counter");
     Sql.update(
         connection,
         INSERT

@@ -5,7 +5,7 @@ package org.rowship.routing;
  * once: a message is dropped if a link on its path is down or congested.
  */
 public interface Router {
-  int MAX_BODY_BYTES = 1 << 20;
+  int MAX_BODY_BYTES = 4 << 20;
 
   /** Queues a message without blocking. {@code officeId} may be this office. */
   void send(int officeId, String topic, byte[] body);

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Calls an {@link Endpoint} at any office. A request is sent once, so a caller that retries after a
- * timeout needs an idempotent handler. A message holds up to 8 MiB of JSON and 1 MiB compressed.
+ * timeout needs an idempotent handler. A message holds up to 8 MiB of JSON and 4 MiB compressed.
  */
 public final class Rpc {
   private static final Logger LOG = LoggerFactory.getLogger(Rpc.class);

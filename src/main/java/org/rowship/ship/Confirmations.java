@@ -1,9 +1,10 @@
 package org.rowship.ship;
 
+import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
-import org.rowship.core.knowledge.ChangeId;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.knowledge.CounterSet;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.topology.Topology;
@@ -16,7 +17,7 @@ import org.rowship.database.Sql;
 public final class Confirmations {
   private final int officeId;
   private Knowledge pending = Knowledge.EMPTY;
-  private Knowledge stored = Knowledge.EMPTY;
+  private @Nullable Knowledge stored;
 
   public Confirmations(int officeId) {
     this.officeId = officeId;
@@ -31,24 +32,37 @@ public final class Confirmations {
     if (!applied.containsAll(pending)) {
       return;
     }
+    if (stored == null) {
+      stored = readConfirmed(connection);
+    }
     int parentId = topology.getParentId(officeId);
     Knowledge addition =
         pending
-            .subtract(stored)
-            .filterOrigins(
-                origin -> {
-                  int originId = ChangeId.getOfficeId(origin);
-                  return originId == officeId
-                      || topology.getNextHopId(officeId, originId) != parentId;
-                });
-    for (Map.Entry<Long, CounterSet> entry : addition.asMap().entrySet()) {
-      Sql.update(
-          connection,
-          "INSERT INTO rowship.confirmed_change AS c VALUES (?, ?::int8multirange) ON CONFLICT (origin) DO UPDATE SET counters = c.counters + excluded.counters",
-          entry.getKey(),
-          entry.getValue().toString());
+            .filterOffices(id -> id == officeId || topology.getNextHopId(officeId, id) != parentId)
+            .subtract(stored);
+    if (!addition.isEmpty()) {
+      insertConfirmed(connection, addition);
     }
     stored = stored.union(addition);
     pending = parentApplied;
+  }
+
+  private static Knowledge readConfirmed(Connection connection) throws SQLException {
+    Knowledge.Builder confirmed = new Knowledge.Builder();
+    Sql.forEachRow(
+        connection,
+        "SELECT origin, lower(r), upper(r) - 1 FROM rowship.confirmed_change, unnest(counters) r",
+        row -> confirmed.add(row.getLong(1), CounterSet.ofRange(row.getLong(2), row.getLong(3))));
+    return confirmed.build();
+  }
+
+  private static void insertConfirmed(Connection connection, Knowledge addition)
+      throws SQLException {
+    Map<Long, CounterSet> countersByOrigin = addition.asMap();
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.confirmed_change AS c SELECT unnest(?), unnest(?)::int8multirange ON CONFLICT (origin) DO UPDATE SET counters = c.counters + excluded.counters",
+        Longs.toArray(countersByOrigin.keySet()),
+        countersByOrigin.values().stream().map(CounterSet::toString).toArray(String[]::new));
   }
 }

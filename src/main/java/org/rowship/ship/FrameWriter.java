@@ -1,34 +1,24 @@
 package org.rowship.ship;
 
-import com.google.common.primitives.Ints;
+import java.util.function.Consumer;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
 import org.rowship.core.shipping.SendWindow;
-import org.rowship.link.Link;
 
 /** Packs messages into frames, and accounts for them in the link's window. */
 final class FrameWriter {
   private static final int TARGET_FRAME_BYTES = 16 << 10;
 
-  /** Less than this is acknowledged together with the next frame, which saves a packet. */
-  private static final int MAX_UNACKNOWLEDGED_BYTES = 12 << 10;
-
-  private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = 100_000_000;
-
-  private final Link link;
-  private final Peer peer;
+  private final Consumer<byte[]> frameSender;
+  private final Acknowledger acknowledger;
   private final SendWindow window = new SendWindow();
   private Encoder frame = new Encoder();
 
-  private long loggedFrameCount;
-  private long loggedFrameArrivedAtNanos;
-  private long unacknowledgedBytes;
-  private long acknowledgedAtNanos = System.nanoTime();
-
-  FrameWriter(Link link, Peer peer) {
-    this.link = link;
-    this.peer = peer;
+  /** The pending acknowledgement of {@code acknowledger} shares a packet with each frame. */
+  FrameWriter(Consumer<byte[]> frameSender, Acknowledger acknowledger) {
+    this.frameSender = frameSender;
+    this.acknowledger = acknowledger;
   }
 
   SendWindow getWindow() {
@@ -50,44 +40,9 @@ final class FrameWriter {
     if (frame.getSize() > 0) {
       byte[] bytes = MessageCodec.encodeFrame(frame);
       window.recordSend(bytes.length, System.nanoTime());
-      acknowledge();
-      send(bytes);
+      acknowledger.sendPending();
+      frameSender.accept(bytes);
       frame = new Encoder();
-    } else if (isAcknowledgementOverdue()) {
-      acknowledge();
     }
-  }
-
-  /** Records that the peer's frame number {@code frameCount} is in the log. It is thread-safe. */
-  synchronized void recordLogged(long frameCount, int byteCount, long arrivedAtNanos) {
-    loggedFrameCount = frameCount;
-    loggedFrameArrivedAtNanos = arrivedAtNanos;
-    unacknowledgedBytes += byteCount;
-    if (unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES || isAcknowledgementOverdue()) {
-      acknowledge();
-    }
-  }
-
-  private synchronized boolean isAcknowledgementOverdue() {
-    return System.nanoTime() - acknowledgedAtNanos > MAX_ACKNOWLEDGEMENT_DELAY_NANOS;
-  }
-
-  /** An acknowledgement has a frame of its own, which is not acknowledged. */
-  private synchronized void acknowledge() {
-    if (unacknowledgedBytes > 0) {
-      unacknowledgedBytes = 0;
-      acknowledgedAtNanos = System.nanoTime();
-      int handlingMicros =
-          Ints.saturatedCast((acknowledgedAtNanos - loggedFrameArrivedAtNanos) / 1000);
-      send(
-          MessageCodec.encode(
-                  new Message.Acknowledgement(loggedFrameCount, handlingMicros), new Encoder(32))
-              .toByteArray());
-    }
-  }
-
-  private void send(byte[] bytes) {
-    peer.sentBytes.add(bytes.length);
-    link.send(bytes);
   }
 }

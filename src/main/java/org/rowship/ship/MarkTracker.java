@@ -1,14 +1,15 @@
 package org.rowship.ship;
 
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Mark;
+import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.SendWindow;
 
 /**
- * Advances a peer's mark behind its shipper. Retention deletes up to the mark, so it covers only
- * what the peer has both acknowledged and flushed.
+ * Resumes from a peer's mark, and advances it behind the shipper. Retention deletes up to the mark,
+ * so it covers only what the peer has both acknowledged and flushed.
  */
 final class MarkTracker {
   private static final long CHECKPOINT_INTERVAL_NANOS = 100_000_000;
@@ -16,19 +17,38 @@ final class MarkTracker {
   private record Checkpoint(Mark mark, long frameCount) {}
 
   private final Peer peer;
-  private final Consumer<Mark> markSetter;
+  private final int peerId;
+  private final LocalOffice local;
   private long checkpointAtNanos = System.nanoTime();
   private @Nullable Checkpoint unacknowledged;
   private @Nullable Mark unflushed;
   private Knowledge flushed = Knowledge.EMPTY;
 
-  MarkTracker(Peer peer, Consumer<Mark> markSetter) {
+  MarkTracker(LocalOffice local, int peerId, Peer peer) {
+    this.local = local;
+    this.peerId = peerId;
     this.peer = peer;
-    this.markSetter = markSetter;
   }
 
-  void recordFlushed(Knowledge addition) {
-    flushed = flushed.union(addition);
+  /**
+   * Returns where to resume for a peer that has sent {@code hello}, and resets its mark to that.
+   */
+  Mark resumeMark(Message.Hello hello) {
+    Knowledge logged = local.log().getLogged();
+    // The peer has its current origin's changes, even those that it must seal again after a crash.
+    Knowledge stated = hello.logged().union(logged.filterOrigin(hello.origin()));
+    Mark resumePoint = local.marks().get(peerId).getResumePoint(stated);
+    // A peer with changes that this office has lost can still dispute its history, which is then
+    // checked against the old mark. The peer's first acknowledgement replaces that mark.
+    if (logged.containsAll(hello.logged().filterOffice(ChangeId.getOfficeId(local.origin())))) {
+      local.marks().set(peerId, resumePoint);
+    }
+    peer.acknowledged = resumePoint;
+    return resumePoint;
+  }
+
+  void recordFlushed(Knowledge stated) {
+    flushed = stated;
   }
 
   void update(Shipper shipper, SendWindow window) {
@@ -46,7 +66,7 @@ final class MarkTracker {
     }
     unacknowledged = null;
     if (flushed.containsAll(unflushed.knowledge())) {
-      markSetter.accept(unflushed);
+      local.marks().set(peerId, unflushed);
       unflushed = null;
     }
   }

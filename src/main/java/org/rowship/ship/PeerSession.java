@@ -13,7 +13,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.MalformedDataException;
-import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.Message;
@@ -23,8 +22,8 @@ import org.rowship.link.LinkListener;
 import org.rowship.task.Signal;
 
 /**
- * The replication protocol on one link, run by one thread. Both sides send {@link Message.Hello},
- * and then ship what the other lacks. Nothing outlives the link but the peer's mark.
+ * The frame loop of one link, run by one thread. After the {@link Handshake}, both sides ship what
+ * the other lacks. Nothing outlives the link but the peer's mark.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 final class PeerSession implements LinkListener {
@@ -36,6 +35,9 @@ final class PeerSession implements LinkListener {
   private static final int MAX_INBOX_BYTES = 48 << 20;
   private static final int MAX_ROUTED_EXTRA_BYTES = 4 << 20;
 
+  /** An offer is repeated until it is met, so a sample of what the peer lacks is sufficient. */
+  private static final int MAX_OFFERED_ORIGIN_COUNT = 256;
+
   private record Frame(byte[] bytes, long arrivedAtNanos) {}
 
   private final LocalOffice local;
@@ -44,6 +46,7 @@ final class PeerSession implements LinkListener {
   private final BooleanSupplier isChild;
   private final BooleanSupplier isCaughtUp;
   private final Consumer<Message.Routed> router;
+  private final Acknowledger acknowledger;
   private final FrameWriter frames;
   private final MarkTracker markTracker;
   private final Signal signal = new Signal();
@@ -60,6 +63,7 @@ final class PeerSession implements LinkListener {
 
   private @Nullable Shipper shipper;
   private @Nullable CatchUpPlanner planner;
+  private Knowledge peerLogged = Knowledge.EMPTY;
   private boolean peerHasRows;
   private boolean isPeerCaughtUp;
 
@@ -80,8 +84,9 @@ final class PeerSession implements LinkListener {
     this.isChild = isChild;
     this.isCaughtUp = isCaughtUp;
     this.router = router;
-    frames = new FrameWriter(link, peer);
-    markTracker = new MarkTracker(peer, mark -> local.marks().set(link.getPeerId(), mark));
+    acknowledger = new Acknowledger(this::sendFrame);
+    frames = new FrameWriter(this::sendFrame, acknowledger);
+    markTracker = new MarkTracker(local, link.getPeerId(), peer);
   }
 
   boolean isOpen() {
@@ -138,27 +143,18 @@ final class PeerSession implements LinkListener {
   }
 
   private void exchangeMessages() throws SQLException, InterruptedException, ExecutionException {
-    local.historyGuard().sealEarlierOrigins();
-    Message.Hello hello =
-        new Message.Hello(
-            local.origin(),
-            local.applied().hasRows(),
-            local.catalogs().get().observesEachChange(),
-            local.log().getLogged(),
-            local.log().getStore().readPartCounts(ChangeId.getOfficeId(local.origin())),
-            local.historyGuard().readHistory(link.getPeerId()));
-    frames.write(hello);
-    frames.flush();
+    Handshake handshake = new Handshake(local, link.getPeerId(), frames);
+    Message.Hello hello = handshake.getOwnHello();
     Receiver receiver = new Receiver(local, link.getPeerId(), hello.partCounts());
     ProgressReporter reporter = new ProgressReporter(local, hello);
     try {
       while (!isClosed) {
         long sliceEndNanos = System.nanoTime() + TIME_SLICE.toNanos();
         while (!inbox.isEmpty() && System.nanoTime() - sliceEndNanos < 0) {
-          handleFrame(inbox.remove(), receiver);
+          handleFrame(inbox.remove(), handshake, receiver);
         }
         while (shipper != null && !acknowledgements.isEmpty()) {
-          handleFrame(acknowledgements.remove(), receiver);
+          handleFrame(acknowledgements.remove(), handshake, receiver);
         }
         boolean hasMoreWork = !inbox.isEmpty();
         for (Runnable action = actions.poll(); action != null; action = actions.poll()) {
@@ -173,6 +169,7 @@ final class PeerSession implements LinkListener {
           markTracker.update(shipper, frames.getWindow());
         }
         frames.flush();
+        acknowledger.sendOverdue();
         signal.await(hasMoreWork ? Duration.ZERO : REPORT_INTERVAL);
       }
     } finally {
@@ -180,7 +177,7 @@ final class PeerSession implements LinkListener {
     }
   }
 
-  private void handleFrame(Frame frame, Receiver receiver)
+  private void handleFrame(Frame frame, Handshake handshake, Receiver receiver)
       throws SQLException, InterruptedException, ExecutionException {
     List<Message> messages = MessageCodec.decodeFrame(frame.bytes());
     int byteCount = frame.bytes().length;
@@ -188,12 +185,13 @@ final class PeerSession implements LinkListener {
     peer.lastContact = Instant.now();
     peer.receivedBytes.add(byteCount);
     for (Message message : messages) {
-      if (shipper == null && message instanceof Message.Hello hello) {
-        shipper = startShipper(hello);
-      } else if (shipper == null || message instanceof Message.Hello) {
-        throw new LinkException("expected exactly one hello, as the first message");
-      } else {
+      if (shipper != null) {
         handleMessage(message, arrivedAtNanos, shipper);
+        continue;
+      }
+      Message.Hello hello = handshake.receiveMessage(message);
+      if (hello != null) {
+        shipper = startShipper(hello);
       }
     }
     if (messages.get(0) instanceof Message.Acknowledgement) {
@@ -207,38 +205,18 @@ final class PeerSession implements LinkListener {
         .thenRun(
             () -> {
               inboxBytes.addAndGet(-byteCount);
-              frames.recordLogged(frameCount, byteCount, arrivedAtNanos);
+              acknowledger.recordLogged(frameCount, byteCount, arrivedAtNanos);
             });
   }
 
-  private Shipper startShipper(Message.Hello hello)
-      throws SQLException, InterruptedException, ExecutionException {
-    if (ChangeId.getOfficeId(hello.origin()) != link.getPeerId()) {
-      throw new LinkException(
-          "the certificate is for office "
-              + link.getPeerId()
-              + ", but the database belongs to office "
-              + ChangeId.getOfficeId(hello.origin()));
-    }
-    local.historyGuard().checkHello(link.getPeerId(), hello, local.marks().get(link.getPeerId()));
-    // The peer has its current origin's changes, even those that it must seal again after a crash.
-    Knowledge ownChanges = local.log().getLogged().filterOrigins(id -> id == hello.origin());
-    Mark resumePoint =
-        local.marks().get(link.getPeerId()).getResumePoint(hello.logged().union(ownChanges));
-    // A peer with changes that this office has lost can still dispute its history, which is then
-    // checked against the old mark. The peer's first acknowledgement replaces that mark.
-    if (local
-        .log()
-        .getLogged()
-        .containsAll(hello.logged().filterOffice(ChangeId.getOfficeId(local.origin())))) {
-      local.marks().set(link.getPeerId(), resumePoint);
-    }
-    peer.acknowledged = resumePoint;
+  private Shipper startShipper(Message.Hello hello) throws SQLException {
+    Mark resumePoint = markTracker.resumeMark(hello);
     Shipper started = new Shipper(local.log(), frames, peer, resumePoint, hello.partCounts());
     if (!hello.observesEachChange()) {
       planner = new CatchUpPlanner(local, started, frames.getWindow());
     }
     peer.applied = Knowledge.EMPTY;
+    peerLogged = hello.logged();
     peerHasRows = hello.hasRows();
     return started;
   }
@@ -256,11 +234,7 @@ final class PeerSession implements LinkListener {
       shipper.recordReceived(data.segment());
       peer.receivedRows.add(data.segment().rowCount());
     } else if (message instanceof Message.Progress progress) {
-      shipper.recordStated(progress.logged());
-      markTracker.recordFlushed(progress.flushed());
-      peer.applied = peer.applied.union(progress.applied());
-      peerHasRows = progress.hasRows();
-      recordCaughtUp(peerHasRows && progress.isCaughtUp(), shipper);
+      recordProgress(progress, shipper);
     } else if (message instanceof Message.StateOffer offer) {
       if (local.stateReceiver().acceptOffer(link.getPeerId(), offer.withheld())) {
         frames.write(new Message.StateRequest(local.applied().get()));
@@ -274,7 +248,20 @@ final class PeerSession implements LinkListener {
               header -> runInSession(() -> shipper.startState(header)));
     } else if (message instanceof Message.Routed routed) {
       router.accept(routed);
+    } else if (message instanceof Message.HandshakeMessage) {
+      throw new LinkException("expected exactly one hello, as the first message");
     }
+  }
+
+  private void recordProgress(Message.Progress progress, Shipper shipper) {
+    peerLogged = peerLogged.union(progress.logged());
+    shipper.recordStated(progress.logged());
+    markTracker.recordFlushed(peerLogged.subtract(progress.unflushed()));
+    if (progress.unapplied() != null) {
+      peer.applied = peerLogged.subtract(progress.unapplied());
+    }
+    peerHasRows = progress.hasRows();
+    recordCaughtUp(peerHasRows && progress.isCaughtUp(), shipper);
   }
 
   private void recordCaughtUp(boolean isStated, Shipper shipper) {
@@ -302,8 +289,13 @@ final class PeerSession implements LinkListener {
     }
     Knowledge withheld = shipper.getWithheld();
     if (local.applied().hasRows() && !withheld.isEmpty()) {
-      frames.write(new Message.StateOffer(withheld));
+      frames.write(new Message.StateOffer(withheld.limitOrigins(MAX_OFFERED_ORIGIN_COUNT)));
     }
+  }
+
+  private void sendFrame(byte[] frame) {
+    peer.sentBytes.add(frame.length);
+    link.send(frame);
   }
 
   private void runInSession(Runnable action) {

@@ -7,16 +7,16 @@ import org.rowship.core.shipping.Message;
 /** Tells a peer how this office's knowledge has grown. It is silent while nothing changes. */
 final class ProgressReporter {
   private final LocalOffice local;
-  private boolean reportedHasRows;
-  private boolean reportedCaughtUp;
   private Knowledge reportedLogged;
-  private Knowledge reportedFlushed = Knowledge.EMPTY;
-  private Knowledge reportedApplied = Knowledge.EMPTY;
+
+  /** The report that would tell the peer nothing new. */
+  private Message.Progress redundantReport;
 
   ProgressReporter(LocalOffice local, Message.Hello hello) {
     this.local = local;
-    reportedHasRows = hello.hasRows();
     reportedLogged = hello.logged();
+    redundantReport =
+        new Message.Progress(hello.hasRows(), false, Knowledge.EMPTY, hello.logged(), null);
   }
 
   /** Only a child needs the applied knowledge, to confirm version numbers. */
@@ -24,26 +24,24 @@ final class ProgressReporter {
     boolean hasRows = local.applied().hasRows();
     Knowledge flushed = local.flusher().getFlushed();
     Knowledge logged = local.log().getLogged();
-    Knowledge applied = includesApplied ? local.applied().get() : reportedApplied;
+    if (flushed.isEmpty() && !logged.isEmpty()) {
+      // Until the first flush, the report would list every origin as unflushed.
+      return null;
+    }
     Message.Progress report =
         new Message.Progress(
             hasRows,
             isCaughtUp,
             logged.subtract(reportedLogged),
-            flushed.subtract(reportedFlushed),
-            applied.subtract(reportedApplied));
-    if (hasRows == reportedHasRows
-        && isCaughtUp == reportedCaughtUp
-        && report.logged().isEmpty()
-        && report.flushed().isEmpty()
-        && report.applied().isEmpty()) {
+            logged.subtract(flushed),
+            includesApplied ? logged.subtract(local.applied().get()) : null);
+    if (report.equals(redundantReport)) {
       return null;
     }
-    reportedHasRows = hasRows;
-    reportedCaughtUp = isCaughtUp;
     reportedLogged = logged;
-    reportedFlushed = flushed;
-    reportedApplied = applied;
+    redundantReport =
+        new Message.Progress(
+            hasRows, isCaughtUp, Knowledge.EMPTY, report.unflushed(), report.unapplied());
     return report;
   }
 }

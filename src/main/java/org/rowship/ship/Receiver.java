@@ -15,7 +15,11 @@ final class Receiver {
   private final LocalOffice local;
   private final int peerId;
   private final Map<Long, Integer> partCounts;
+  private @Nullable StateHeader startedState;
+
+  /** The state whose parts are arriving. */
   private @Nullable StateHeader state;
+
   private volatile boolean isClosed;
 
   Receiver(LocalOffice local, int peerId, Map<Long, Integer> partCounts) {
@@ -37,7 +41,14 @@ final class Receiver {
         checkSegment(data.segment());
         segments.add(data.segment());
       } else if (message instanceof Message.StateStart start) {
-        state = start.header();
+        startedState = start.header();
+        state = startedState;
+      } else if (message instanceof Message.StateGrowth growth) {
+        long parcelId = growth.header().parcel().id();
+        if (startedState == null || startedState.parcel().id() != parcelId) {
+          throw new LinkException("the state in parcel " + parcelId + " has not started");
+        }
+        state = growth.header().withKnowledge(startedState.since(), startedState.covered());
       }
     }
     CompletableFuture<Void> logged = local.writer().append(peerId, parts, segments);

@@ -47,6 +47,10 @@ final class Shipper {
   private @Nullable Knowledge checkedFloor;
   private Set<Integer> pausedLanes = Set.of();
   private @Nullable StateHeader state;
+
+  /** The parcel of the last state that was announced, unless that state is complete. */
+  private @Nullable Long incompleteParcelId;
+
   private int lastTurn;
 
   /** The lane ends at which every lane was last found completely sent. */
@@ -86,7 +90,12 @@ final class Shipper {
   }
 
   void startState(StateHeader header) {
-    frames.write(new Message.StateStart(header));
+    boolean isGrowth = incompleteParcelId != null && incompleteParcelId == header.parcel().id();
+    frames.write(
+        isGrowth
+            ? new Message.StateGrowth(header.withKnowledge(Knowledge.EMPTY, Knowledge.EMPTY))
+            : new Message.StateStart(header));
+    incompleteParcelId = header.isComplete() ? null : header.parcel().id();
     state = header;
   }
 
@@ -191,16 +200,20 @@ final class Shipper {
       sentPartCounts.remove(first.parcel().id());
     }
     // Encoding again costs each relay CPU, which only a lane that waits for the link repays.
-    boolean isLive = isLive(cursor);
-    List<Segment> segments = takeSegments(cursor, first);
-    for (Segment segment :
-        isLive || segments.size() < MIN_CONCATENATED_COUNT
-            ? segments
-            : Segment.concatenate(segments)) {
-      frames.write(new Message.SegmentData(segment));
-      peerKnowledge.add(segment);
-      peer.sentRows.add(segment.rowCount());
+    if (isLive(cursor)) {
+      cursor.advance();
+      sendSegment(first);
+      return;
     }
+    List<Segment> segments = takeSegments(cursor, first);
+    (segments.size() < MIN_CONCATENATED_COUNT ? segments : Segment.concatenate(segments))
+        .forEach(this::sendSegment);
+  }
+
+  private void sendSegment(Segment segment) {
+    frames.write(new Message.SegmentData(segment));
+    peerKnowledge.add(segment);
+    peer.sentRows.add(segment.rowCount());
   }
 
   /** Takes {@code first} and the small segments that follow it, which compress better as one. */

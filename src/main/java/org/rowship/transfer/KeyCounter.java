@@ -40,7 +40,7 @@ public final class KeyCounter {
   public void raiseIfNeeded(Connection connection, Catalog catalog, Knowledge applied)
       throws SQLException {
     Knowledge returned =
-        applied.filterOffice(ChangeId.getOfficeId(origin)).filterOrigins(other -> other != origin);
+        applied.filterOffice(ChangeId.getOfficeId(origin)).subtract(applied.filterOrigin(origin));
     if (!checked.containsAll(returned)) {
       raiseAboveStoredKeys(connection, catalog);
       checked = returned;

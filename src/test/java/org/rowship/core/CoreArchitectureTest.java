@@ -32,6 +32,8 @@ class CoreArchitectureTest {
                       "org.jspecify..",
                       "com.google.common.base",
                       "com.google.common.collect",
+                      "com.google.common.hash",
+                      "com.google.common.math",
                       "com.github.luben.zstd"))
           .and(
               noClasses()

@@ -97,24 +97,48 @@ public final class Samples {
         createKnowledge(random));
   }
 
+  /** Returns closed incarnations of 40 offices. Every fourth has the gap of a crash. */
+  public static Knowledge createIncarnations(Random random, int count) {
+    Knowledge.Builder builder = new Knowledge.Builder();
+    for (int index = 0; index < count; index++) {
+      long origin = (1L + index % 40) << 48 | random.nextLong() >>> 16;
+      long max = random.nextLong(100, 20_000_000_000L);
+      builder.add(
+          origin,
+          CounterSet.ofRange(1, max)
+              .subtract(CounterSet.ofRange(max - 9, random.nextInt(4) == 0 ? max - 7 : 0)));
+    }
+    return builder.build();
+  }
+
   /** Returns one message of each type. */
   public static List<Message> createMessages(Random random) {
     Parcel parcel = new Parcel(random.nextLong(), random.nextInt(99), random.nextInt(99));
+    StateHeader header =
+        new StateHeader(
+            createKnowledge(random), createKnowledge(random), 7, parcel, random.nextBoolean());
     return List.of(
         new Message.Hello(
             ORIGIN, true, false, createKnowledge(random), Map.of(random.nextLong(), 3)),
+        new Message.ChangedOrigins(List.of(ORIGIN, random.nextLong())),
+        new Message.ShortHello(
+            new Message.Hello(ORIGIN, false, true, createKnowledge(random), Map.of()),
+            createKnowledge(random).getDigest()),
         new Message.Acknowledgement(random.nextLong(Long.MAX_VALUE), random.nextInt(1_000_000)),
         new Message.Progress(
-            false, true, createKnowledge(random), createKnowledge(random), createKnowledge(random)),
+            false,
+            true,
+            createKnowledge(random),
+            createKnowledge(random),
+            random.nextBoolean() ? createKnowledge(random) : null),
         new Message.SegmentData(createSegment(random)),
         new Message.SegmentData(
             new Segment(ORIGIN, createCounters(random), 5, 500, new byte[0], parcel)),
         new Message.Part(random.nextLong(), random.nextInt(99), createBytes(random, 50)),
         new Message.StateOffer(createKnowledge(random)),
         new Message.StateRequest(createKnowledge(random)),
-        new Message.StateStart(
-            new StateHeader(
-                createKnowledge(random), createKnowledge(random), 7, parcel, random.nextBoolean())),
+        new Message.StateStart(header),
+        new Message.StateGrowth(header),
         new Message.Routed(1, 4095, 2, "Čakovec", createBytes(random, 50)));
   }
 

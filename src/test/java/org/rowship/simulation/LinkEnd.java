@@ -1,5 +1,6 @@
 package org.rowship.simulation;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.LanePosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.HelloExchange;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
 import org.rowship.core.shipping.PeerKnowledge;
@@ -29,6 +31,8 @@ final class LinkEnd {
   private final Map<Integer, LanePosition> positions = new HashMap<>();
   private final Set<ChangeId> receivedIds = new HashSet<>();
   private LinkEnd remote;
+  private HelloExchange helloExchange;
+  private Knowledge statedLogged;
   private PeerKnowledge peerKnowledge;
   private boolean peerHasRows;
   private boolean isWaitingForState;
@@ -45,9 +49,15 @@ final class LinkEnd {
     for (int index = 0; index < 2; index++) {
       LinkEnd end = ends.get(index);
       end.remote = ends.get(1 - index);
-      end.sendMessage(
-          new Message.Hello(
-              end.local.origin, end.local.disk.hasRows, false, end.local.disk.logged, Map.of()));
+      Disk disk = end.local.disk;
+      // The minimum is so low that all but the offices with few origins send short hellos.
+      end.helloExchange =
+          new HelloExchange(
+              new Message.Hello(end.local.origin, disk.hasRows, false, disk.logged, Map.of()),
+              disk.marks.getOrDefault(end.remote.local.getOfficeId(), Mark.START).knowledge(),
+              -4,
+              end::sendMessage);
+      end.statedLogged = disk.logged;
     }
     return ends;
   }
@@ -66,15 +76,14 @@ final class LinkEnd {
       return;
     }
     Message.Progress progress =
-        new Message.Progress(
-            local.disk.hasRows, true, local.disk.logged, local.disk.logged, Knowledge.EMPTY);
+        new Message.Progress(local.disk.hasRows, true, local.disk.logged, Knowledge.EMPTY, null);
     if (!progress.equals(reported)) {
       reported = progress;
       sendMessage(progress);
     }
     Knowledge offered = local.disk.floor.union(withheld).subtract(peerKnowledge.toKnowledge());
     if (local.disk.hasRows && !offered.isEmpty()) {
-      sendMessage(new Message.StateOffer(offered));
+      sendMessage(new Message.StateOffer(offered.limitOrigins(1)));
     }
   }
 
@@ -125,7 +134,14 @@ final class LinkEnd {
 
   private void handleMessage(Message message) {
     Disk disk = local.disk;
-    if (message instanceof Message.Hello hello) {
+    if (message instanceof Message.HandshakeMessage) {
+      Message.Hello hello = helloExchange.receiveMessage(message);
+      if (hello == null) {
+        return;
+      }
+      Preconditions.checkState(
+          hello.logged().asMap().equals(remote.statedLogged.asMap()),
+          "the hello differs from the one that was sent");
       Mark mark = disk.marks.getOrDefault(remote.local.getOfficeId(), Mark.START);
       Mark resumePoint = mark.getResumePoint(hello.logged());
       positions.putAll(

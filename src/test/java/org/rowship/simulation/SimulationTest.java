@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -42,9 +43,17 @@ class SimulationTest {
     assertThatThrownBy(
             () ->
                 LongStream.range(0, MAX_FAULTY_RUN_COUNT)
-                    .forEach(
-                        seed -> new Simulation(seed, Set.of(fault.brokenPromise), fault).run()))
+                    .forEach(seed -> runWithFault(seed, fault)))
         .isInstanceOf(Promise.Violation.class);
+  }
+
+  /** A planted fault can corrupt a row so that the engine throws, which is no checker's catch. */
+  private static void runWithFault(long seed, Fault fault) {
+    try {
+      new Simulation(seed, Set.of(fault.brokenPromise), fault).run();
+    } catch (NoSuchElementException e) {
+      // The next seed is tried.
+    }
   }
 
   @Test

@@ -61,8 +61,8 @@ public final class Encoder {
   }
 
   public Encoder writeKnowledge(Knowledge knowledge) {
-    writeUnsigned(knowledge.asMap().size());
-    knowledge.asMap().forEach((origin, counters) -> writeUnsigned(origin).writeCounters(counters));
+    writeUnsigned(knowledge.getOriginCount());
+    knowledge.forEach((origin, counters) -> writeUnsigned(origin).writeCounters(counters));
     return this;
   }
 

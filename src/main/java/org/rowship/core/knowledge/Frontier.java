@@ -18,7 +18,7 @@ public record Frontier(ImmutableSortedMap<Integer, Long> countsByLane) {
 
   /** Summarizes the lanes other than {@code ownLane}, whose order needs no frontier. */
   public static Frontier of(Knowledge applied, int ownLane) {
-    Map<Integer, Long> counts = countByLane(applied);
+    Map<Integer, Long> counts = applied.countByOffice();
     counts.remove(ownLane);
     return new Frontier(ImmutableSortedMap.copyOf(counts));
   }
@@ -38,7 +38,7 @@ public record Frontier(ImmutableSortedMap<Integer, Long> countsByLane) {
 
   /** Returns by how many counters {@code applied} is behind, for each lane in which it is. */
   public Map<Integer, Long> getMissingCounts(Knowledge applied) {
-    Map<Integer, Long> appliedCounts = countByLane(applied);
+    Map<Integer, Long> appliedCounts = applied.countByOffice();
     Map<Integer, Long> missingCounts = new TreeMap<>();
     countsByLane.forEach(
         (lane, count) -> missingCounts.put(lane, count - appliedCounts.getOrDefault(lane, 0L)));
@@ -68,20 +68,5 @@ public record Frontier(ImmutableSortedMap<Integer, Long> countsByLane) {
           input.readLong("a frontier count", Long.MAX_VALUE));
     }
     return new Frontier(ImmutableSortedMap.copyOf(counts));
-  }
-
-  private static long addSaturated(long first, long second) {
-    return first + Math.min(second, Long.MAX_VALUE - first);
-  }
-
-  private static Map<Integer, Long> countByLane(Knowledge knowledge) {
-    Map<Integer, Long> counts = new HashMap<>();
-    knowledge
-        .asMap()
-        .forEach(
-            (origin, counters) ->
-                counts.merge(
-                    ChangeId.getOfficeId(origin), counters.getCount(), Frontier::addSaturated));
-    return counts;
   }
 }

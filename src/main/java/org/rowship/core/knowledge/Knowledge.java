@@ -2,46 +2,77 @@ package org.rowship.core.knowledge;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 
 /**
  * An immutable set of change IDs: for each origin, the counters that were received or that provably
- * belong to no committed change.
+ * belong to no committed change. It has an origin for each database start that ever wrote, so only
+ * the methods that say so visit all origins.
  */
 public final class Knowledge {
-  public static final Knowledge EMPTY = new Knowledge(Map.of());
+  public static final Knowledge EMPTY = new Knowledge(OriginTrie.EMPTY);
 
-  /** Holds no empty set. */
-  private final Map<Long, CounterSet> countersByOrigin;
+  /** A hash of the content, which does not depend on how the knowledge was built. */
+  public record Digest(long high, long low) {}
 
-  private Knowledge(Map<Long, CounterSet> countersByOrigin) {
-    this.countersByOrigin = countersByOrigin;
+  private final OriginTrie trie;
+
+  private Knowledge(OriginTrie trie) {
+    this.trie = trie;
   }
 
   public static Knowledge of(long origin, CounterSet counters) {
-    return counters.isEmpty() ? EMPTY : new Knowledge(Map.of(origin, counters));
+    return new Knowledge(OriginTrie.createLeaf(origin, counters));
   }
 
   public static Knowledge of(ChangeId id) {
     return of(id.origin(), CounterSet.of(id.counter()));
   }
 
+  /** Visits all origins, in order. */
+  public void forEach(BiConsumer<Long, CounterSet> action) {
+    trie.forEach(action);
+  }
+
+  /** Copies all origins, in order. */
   public Map<Long, CounterSet> asMap() {
+    Map<Long, CounterSet> countersByOrigin = new LinkedHashMap<>();
+    forEach(countersByOrigin::put);
     return Collections.unmodifiableMap(countersByOrigin);
   }
 
   public CounterSet getCounters(long origin) {
-    return countersByOrigin.getOrDefault(origin, CounterSet.EMPTY);
+    return trie.getCounters(origin);
   }
 
   public boolean isEmpty() {
-    return countersByOrigin.isEmpty();
+    return trie.originCount == 0;
+  }
+
+  public int getOriginCount() {
+    return trie.originCount;
   }
 
   /** Returns the number of counters, which includes those of closed gaps. */
   public long getCount() {
-    return countersByOrigin.values().stream().mapToLong(CounterSet::getCount).sum();
+    return trie.counterCount;
+  }
+
+  /** Returns the number of counters of each office that has any. */
+  public Map<Integer, Long> countByOffice() {
+    Map<Integer, Long> counts = new HashMap<>();
+    trie.forEachSubtree(
+        ChangeId.INCARNATION_BITS,
+        office -> counts.put(ChangeId.getOfficeId(office.origin), office.counterCount));
+    return counts;
+  }
+
+  public Digest getDigest() {
+    return new Digest(trie.digestHigh, trie.digestLow);
   }
 
   public boolean contains(ChangeId id) {
@@ -49,34 +80,47 @@ public final class Knowledge {
   }
 
   public boolean containsAll(Knowledge other) {
-    for (Map.Entry<Long, CounterSet> entry : other.countersByOrigin.entrySet()) {
-      if (!getCounters(entry.getKey()).containsAll(entry.getValue())) {
-        return false;
-      }
-    }
-    return true;
+    return trie.containsAll(other.trie);
   }
 
   public Knowledge union(Knowledge other) {
-    return containsAll(other) ? this : toBuilder().add(other).build();
+    OriginTrie union = trie.union(other.trie);
+    return union.equals(trie) ? this : new Knowledge(union);
   }
 
   public Knowledge subtract(Knowledge other) {
-    Builder builder = new Builder();
-    countersByOrigin.forEach(
-        (origin, counters) -> builder.add(origin, counters.subtract(other.getCounters(origin))));
-    return builder.build();
+    return new Knowledge(trie.subtract(other.trie));
   }
 
+  public Knowledge filterOrigin(long origin) {
+    return new Knowledge(trie.findSubtree(origin, 0));
+  }
+
+  /** Visits all origins. */
   public Knowledge filterOrigins(LongPredicate predicate) {
-    Map<Long, CounterSet> result = new HashMap<>(countersByOrigin);
-    result.keySet().removeIf(origin -> !predicate.test(origin));
-    return new Knowledge(result);
+    Builder builder = new Builder();
+    forEach(
+        (origin, counters) ->
+            builder.add(origin, predicate.test(origin) ? counters : CounterSet.EMPTY));
+    return builder.build();
   }
 
   /** Returns the part that originates at {@code officeId}, in any incarnation. */
   public Knowledge filterOffice(int officeId) {
-    return filterOrigins(origin -> ChangeId.getOfficeId(origin) == officeId);
+    return new Knowledge(
+        trie.findSubtree((long) officeId << ChangeId.INCARNATION_BITS, ChangeId.INCARNATION_BITS));
+  }
+
+  public Knowledge filterOffices(IntPredicate predicate) {
+    return countByOffice().keySet().stream()
+        .filter(predicate::test)
+        .map(this::filterOffice)
+        .reduce(EMPTY, Knowledge::union);
+  }
+
+  /** Returns a part with at most {@code maxOriginCount} origins, which is empty only if this is. */
+  public Knowledge limitOrigins(int maxOriginCount) {
+    return new Knowledge(trie.getFirstSubtree(maxOriginCount));
   }
 
   public Builder toBuilder() {
@@ -85,42 +129,67 @@ public final class Knowledge {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Knowledge knowledge
-        && countersByOrigin.equals(knowledge.countersByOrigin);
+    return other instanceof Knowledge knowledge && trie.equals(knowledge.trie);
   }
 
   @Override
   public int hashCode() {
-    return countersByOrigin.hashCode();
+    return trie.hashCode();
   }
 
   @Override
   public String toString() {
-    return countersByOrigin.toString();
+    return asMap().toString();
   }
 
-  /** A mutable union, for adding many sets without copying the map each time. */
+  /** A mutable union, for adding many sets without updating the trie each time. */
   public static final class Builder {
-    private final Map<Long, CounterSet> countersByOrigin = new HashMap<>();
+    /** More origins come from decoding a whole knowledge, of which an agent holds many copies. */
+    private static final int MAX_PENDING_COUNT = 1024;
+
+    private OriginTrie base = OriginTrie.EMPTY;
+    private boolean needsInterning;
+
+    /** Each set includes that of {@link #base}. */
+    private final Map<Long, CounterSet> pending = new HashMap<>();
 
     public Builder add(long origin, CounterSet counters) {
       if (!counters.isEmpty()) {
-        countersByOrigin.merge(origin, counters, CounterSet::union);
+        pending.put(origin, getCounters(origin).union(counters));
+      }
+      if (pending.size() > MAX_PENDING_COUNT) {
+        needsInterning = true;
+        add(EMPTY);
       }
       return this;
     }
 
     public Builder add(Knowledge knowledge) {
-      knowledge.countersByOrigin.forEach(this::add);
+      base = mergePending().union(knowledge.trie);
+      pending.clear();
       return this;
     }
 
     public CounterSet getCounters(long origin) {
-      return countersByOrigin.getOrDefault(origin, CounterSet.EMPTY);
+      CounterSet counters = pending.get(origin);
+      return counters != null ? counters : base.getCounters(origin);
     }
 
     public Knowledge build() {
-      return new Knowledge(new HashMap<>(countersByOrigin));
+      OriginTrie merged = mergePending();
+      if (needsInterning) {
+        needsInterning = false;
+        merged = merged.intern();
+      }
+      return new Knowledge(merged);
+    }
+
+    private OriginTrie mergePending() {
+      OriginTrie addition = OriginTrie.EMPTY;
+      for (Map.Entry<Long, CounterSet> entry : pending.entrySet()) {
+        addition = addition.union(OriginTrie.createLeaf(entry.getKey(), entry.getValue()));
+      }
+      return base.union(addition);
     }
   }
 }

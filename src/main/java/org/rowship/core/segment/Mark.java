@@ -11,6 +11,24 @@ import org.rowship.core.topology.Office;
 public record Mark(Map<Integer, LanePosition> positions, Knowledge knowledge) {
   public static final Mark START = new Mark(Map.of(), Knowledge.EMPTY);
 
+  private static final int MAX_EXTRA_ORIGIN_COUNT = 64;
+
+  /**
+   * Returns the part of the knowledge that is stored apart and rarely rewritten, so that the rest
+   * has about one origin for each lane. That is {@code previousBase} if it still serves.
+   */
+  public Knowledge chooseBase(Knowledge previousBase) {
+    return knowledge.containsAll(previousBase)
+            && knowledge.subtract(previousBase).getOriginCount()
+                <= knowledge.countByOffice().size() + MAX_EXTRA_ORIGIN_COUNT
+        ? previousBase
+        : knowledge;
+  }
+
+  public Mark withKnowledge(Knowledge newKnowledge) {
+    return new Mark(positions, newKnowledge);
+  }
+
   public LanePosition getPosition(int lane) {
     return positions.getOrDefault(lane, LanePosition.START);
   }

@@ -13,6 +13,10 @@ import org.rowship.core.knowledge.Knowledge;
  */
 public record StateHeader(
     Knowledge since, Knowledge covered, long rowCount, Parcel parcel, boolean isComplete) {
+  public StateHeader withKnowledge(Knowledge newSince, Knowledge newCovered) {
+    return new StateHeader(newSince, newCovered, rowCount, parcel, isComplete);
+  }
+
   public Encoder encode(Encoder output) {
     parcel.encode(output.writeKnowledge(since).writeKnowledge(covered).writeUnsigned(rowCount));
     return output.writeBoolean(isComplete);

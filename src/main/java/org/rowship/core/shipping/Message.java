@@ -1,6 +1,8 @@
 package org.rowship.core.shipping;
 
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.StateHeader;
@@ -13,8 +15,11 @@ import org.rowship.core.segment.StateHeader;
 public sealed interface Message {
   int PROTOCOL_VERSION = 1;
 
+  /** Precedes all other messages of a link, except acknowledgements. */
+  sealed interface HandshakeMessage extends Message {}
+
   /**
-   * The first message on a link.
+   * What the sender states before anything is shipped. {@link HelloExchange} delivers it.
    *
    * @param hasRows false until the sender has its first copy
    * @param observesEachChange whether a trigger at the sender could tell a state transfer from a
@@ -28,7 +33,7 @@ public sealed interface Message {
       Knowledge logged,
       Map<Long, Integer> partCounts,
       History history)
-      implements Message {
+      implements HandshakeMessage {
     /** Creates a hello to a peer of whose past the sender states nothing. */
     public Hello(
         long origin,
@@ -38,20 +43,36 @@ public sealed interface Message {
         Map<Long, Integer> partCounts) {
       this(origin, hasRows, observesEachChange, logged, partCounts, History.EMPTY);
     }
+
+    Hello withLogged(Knowledge newLogged) {
+      return new Hello(origin, hasRows, observesEachChange, newLogged, partCounts, history);
+    }
   }
+
+  /** The origins in which the sender's knowledge differs from its mark for the receiver. */
+  record ChangedOrigins(List<Long> origins) implements HandshakeMessage {}
+
+  /** A hello with only the changed origins of both sides, and a digest of the others. */
+  record ShortHello(Hello hello, Knowledge.Digest omitted) implements HandshakeMessage {}
 
   /** The sender has logged the first {@code frameCount} frames, the last in this time. */
   record Acknowledgement(long frameCount, int handlingMicros) implements Message {}
 
   /**
-   * The sender's knowledge of the origins that changed since its last such message.
+   * How the sender's knowledge has grown.
    *
    * @param isCaughtUp whether the sender has all that an old disk could lack from its side of the
    *     link
-   * @param flushed the part of the logged knowledge that a crash of the database cannot lose
+   * @param logged what it has logged since its hello or its last such message
+   * @param unflushed the part of all its logged knowledge that a crash of the database can lose
+   * @param unapplied the part that it has not applied, or null unless the receiver is its child
    */
   record Progress(
-      boolean hasRows, boolean isCaughtUp, Knowledge logged, Knowledge flushed, Knowledge applied)
+      boolean hasRows,
+      boolean isCaughtUp,
+      Knowledge logged,
+      Knowledge unflushed,
+      @Nullable Knowledge unapplied)
       implements Message {}
 
   /** A segment. The parts of its parcel precede it. */
@@ -59,13 +80,16 @@ public sealed interface Message {
 
   record Part(long parcelId, int index, byte[] bytes) implements Message {}
 
-  /** The sender will not replay {@code withheld}, and offers its effect as a state transfer. */
+  /** The sender offers a state transfer. {@code withheld} is a part of what it will not replay. */
   record StateOffer(Knowledge withheld) implements Message {}
 
   record StateRequest(Knowledge applied) implements Message {}
 
-  /** Precedes the parts of a state, and is repeated as the state grows until it is complete. */
+  /** Precedes the parts of a state. */
   record StateStart(StateHeader header) implements Message {}
+
+  /** A later header of the last {@link StateStart}, whose knowledge it does not repeat. */
+  record StateGrowth(StateHeader header) implements Message {}
 
   /** A control message on its way along the tree. */
   record Routed(int senderId, int receiverId, int hopCount, String topic, byte[] body)

@@ -12,11 +12,14 @@ import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.StateHeader;
 import org.rowship.core.shipping.Message.Acknowledgement;
+import org.rowship.core.shipping.Message.ChangedOrigins;
 import org.rowship.core.shipping.Message.Hello;
 import org.rowship.core.shipping.Message.Part;
 import org.rowship.core.shipping.Message.Progress;
 import org.rowship.core.shipping.Message.Routed;
 import org.rowship.core.shipping.Message.SegmentData;
+import org.rowship.core.shipping.Message.ShortHello;
+import org.rowship.core.shipping.Message.StateGrowth;
 import org.rowship.core.shipping.Message.StateOffer;
 import org.rowship.core.shipping.Message.StateRequest;
 import org.rowship.core.shipping.Message.StateStart;
@@ -33,9 +36,12 @@ public final class MessageCodec {
   private static final int STATE_REQUEST = 7;
   private static final int STATE_START = 8;
   private static final int ROUTED = 9;
+  private static final int CHANGED_ORIGINS = 10;
+  private static final int SHORT_HELLO = 11;
+  private static final int STATE_GROWTH = 12;
 
   /** Starts a frame whose messages are compressed together. */
-  private static final int COMPRESSED_FRAME = 10;
+  private static final int COMPRESSED_FRAME = 13;
 
   /** A larger frame consists mostly of blocks, which are compressed already. */
   private static final int MAX_COMPRESSED_FRAME_BYTES = 24 << 10;
@@ -47,6 +53,13 @@ public final class MessageCodec {
   public static Encoder encode(Message message, Encoder output) {
     if (message instanceof Hello hello) {
       encodeHello(hello, output.writeUnsigned(HELLO));
+    } else if (message instanceof ChangedOrigins changed) {
+      output.writeUnsigned(CHANGED_ORIGINS).writeUnsigned(Message.PROTOCOL_VERSION);
+      output.writeUnsigned(changed.origins().size());
+      changed.origins().forEach(output::writeUnsigned);
+    } else if (message instanceof ShortHello shortHello) {
+      encodeHello(shortHello.hello(), output.writeUnsigned(SHORT_HELLO));
+      output.writeUnsigned(shortHello.omitted().high()).writeUnsigned(shortHello.omitted().low());
     } else if (message instanceof Acknowledgement acknowledgement) {
       output
           .writeUnsigned(ACKNOWLEDGEMENT)
@@ -58,8 +71,11 @@ public final class MessageCodec {
           .writeBoolean(progress.hasRows())
           .writeBoolean(progress.isCaughtUp())
           .writeKnowledge(progress.logged())
-          .writeKnowledge(progress.flushed())
-          .writeKnowledge(progress.applied());
+          .writeKnowledge(progress.unflushed())
+          .writeBoolean(progress.unapplied() != null);
+      if (progress.unapplied() != null) {
+        output.writeKnowledge(progress.unapplied());
+      }
     } else if (message instanceof SegmentData data) {
       data.segment().encode(output.writeUnsigned(SEGMENT));
     } else if (message instanceof Part part) {
@@ -74,6 +90,8 @@ public final class MessageCodec {
       output.writeUnsigned(STATE_REQUEST).writeKnowledge(request.applied());
     } else if (message instanceof StateStart start) {
       start.header().encode(output.writeUnsigned(STATE_START));
+    } else if (message instanceof StateGrowth growth) {
+      growth.header().encode(output.writeUnsigned(STATE_GROWTH));
     } else if (message instanceof Routed routed) {
       output
           .writeUnsigned(ROUTED)
@@ -136,6 +154,10 @@ public final class MessageCodec {
     int type = input.readInt("a message type", Integer.MAX_VALUE);
     return switch (type) {
       case HELLO -> decodeHello(input);
+      case CHANGED_ORIGINS -> decodeChangedOrigins(input);
+      case SHORT_HELLO ->
+          new ShortHello(
+              decodeHello(input), new Knowledge.Digest(input.readUnsigned(), input.readUnsigned()));
       case ACKNOWLEDGEMENT ->
           new Acknowledgement(
               input.readLong("a frame count", Long.MAX_VALUE),
@@ -146,7 +168,7 @@ public final class MessageCodec {
               input.readBoolean(),
               input.readKnowledge(),
               input.readKnowledge(),
-              input.readKnowledge());
+              input.readBoolean() ? input.readKnowledge() : null);
       case SEGMENT -> decodeSegment(input);
       case PART ->
           new Part(
@@ -156,6 +178,7 @@ public final class MessageCodec {
       case STATE_OFFER -> new StateOffer(input.readKnowledge());
       case STATE_REQUEST -> new StateRequest(input.readKnowledge());
       case STATE_START -> new StateStart(StateHeader.decode(input));
+      case STATE_GROWTH -> new StateGrowth(StateHeader.decode(input));
       case ROUTED ->
           new Routed(
               input.readInt("a sender", Office.MAX_ID),
@@ -180,12 +203,25 @@ public final class MessageCodec {
     hello.history().encode(output);
   }
 
-  private static Hello decodeHello(Decoder input) {
+  private static void checkVersion(Decoder input) {
     long version = input.readUnsigned();
     if (version != Message.PROTOCOL_VERSION) {
       throw new MalformedDataException(
           "the peer speaks protocol version " + version + ", expected " + Message.PROTOCOL_VERSION);
     }
+  }
+
+  private static ChangedOrigins decodeChangedOrigins(Decoder input) {
+    checkVersion(input);
+    List<Long> origins = new ArrayList<>();
+    for (int count = input.readCount("an origin count"); count > 0; count--) {
+      origins.add(input.readUnsigned());
+    }
+    return new ChangedOrigins(origins);
+  }
+
+  private static Hello decodeHello(Decoder input) {
+    checkVersion(input);
     long origin = input.readUnsigned();
     boolean hasRows = input.readBoolean();
     boolean observesEachChange = input.readBoolean();

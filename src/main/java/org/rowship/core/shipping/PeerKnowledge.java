@@ -1,8 +1,6 @@
 package org.rowship.core.shipping;
 
 import java.util.Set;
-import java.util.stream.Collectors;
-import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Segment;
 
@@ -38,8 +36,6 @@ public final class PeerKnowledge {
    * later segments would break the origin's order, so they wait for a state transfer.
    */
   public Set<Integer> getLanesBelowFloor(Knowledge floor) {
-    return floor.subtract(toKnowledge()).asMap().keySet().stream()
-        .map(ChangeId::getOfficeId)
-        .collect(Collectors.toSet());
+    return floor.subtract(toKnowledge()).countByOffice().keySet();
   }
 }

@@ -3,6 +3,7 @@ package org.rowship.core.knowledge;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -55,10 +56,8 @@ class KnowledgeTest {
     for (int round = 0; round < 2000; round++) {
       Knowledge left = Samples.createKnowledge(random);
       Knowledge right = Samples.createKnowledge(random);
-      assertThat(toIds(left.union(right)))
-          .isEqualTo(com.google.common.collect.Sets.union(toIds(left), toIds(right)));
-      assertThat(toIds(left.subtract(right)))
-          .isEqualTo(com.google.common.collect.Sets.difference(toIds(left), toIds(right)));
+      assertThat(toIds(left.union(right))).isEqualTo(Sets.union(toIds(left), toIds(right)));
+      assertThat(toIds(left.subtract(right))).isEqualTo(Sets.difference(toIds(left), toIds(right)));
       assertThat(left.containsAll(right)).isEqualTo(toIds(left).containsAll(toIds(right)));
       assertThat(left.subtract(left)).isEqualTo(Knowledge.EMPTY);
       assertThat(left.getCount()).isEqualTo(toIds(left).size());
@@ -68,6 +67,48 @@ class KnowledgeTest {
                   .filter(id -> id.origin() >> 48 == 2)
                   .collect(Collectors.toSet()));
     }
+  }
+
+  /** Origins with few and with many common bits give tries of every shape. */
+  @Test
+  void knowledgeOfManyOriginsAgreesWithASetOfIds() {
+    for (int round = 0; round < 500; round++) {
+      long[] origins = new long[round % 100 == 0 ? 3000 : 1 + random.nextInt(40)];
+      Arrays.setAll(origins, index -> random.nextLong() >> random.nextInt(64));
+      Set<ChangeId> shared = createIds(origins, 2 * origins.length);
+      Set<ChangeId> leftIds = Sets.union(shared, createIds(origins, random.nextInt(5)));
+      Set<ChangeId> rightIds = Sets.union(createIds(origins, random.nextInt(5)), shared);
+      Knowledge left = toKnowledge(leftIds);
+      Knowledge right = toKnowledge(rightIds);
+      assertThat(toIds(left)).isEqualTo(leftIds);
+      assertThat(leftIds).allMatch(left::contains);
+      assertThat(toIds(left.union(right))).isEqualTo(Sets.union(leftIds, rightIds));
+      assertThat(left.union(right)).isEqualTo(right.union(left));
+      assertThat(toIds(left.subtract(right))).isEqualTo(Sets.difference(leftIds, rightIds));
+      assertThat(left.containsAll(right)).isEqualTo(leftIds.containsAll(rightIds));
+      assertThat(left.equals(right)).isEqualTo(leftIds.equals(rightIds));
+      assertThat(left.countByOffice())
+          .isEqualTo(
+              leftIds.stream()
+                  .collect(Collectors.groupingBy(ChangeId::getOfficeId, Collectors.counting())));
+      assertThat(left.filterOffices(id -> id % 2 == 0))
+          .isEqualTo(left.filterOrigins(origin -> ChangeId.getOfficeId(origin) % 2 == 0));
+      assertThat(left.limitOrigins(3).getOriginCount()).isBetween(1, 3);
+      assertThat(left.containsAll(left.limitOrigins(3))).isTrue();
+    }
+  }
+
+  private Set<ChangeId> createIds(long[] origins, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            index -> new ChangeId(origins[random.nextInt(origins.length)], 1 + random.nextInt(4)))
+        .collect(Collectors.toSet());
+  }
+
+  private static Knowledge toKnowledge(Set<ChangeId> ids) {
+    Knowledge.Builder builder = new Knowledge.Builder();
+    ids.forEach(id -> builder.add(id.origin(), CounterSet.of(id.counter())));
+    return builder.build();
   }
 
   private static BitSet toBits(CounterSet counters) {
