@@ -8,7 +8,8 @@ CREATE TABLE rowship.initial_table (name text PRIMARY KEY, token boolean NOT NUL
 CREATE TABLE rowship.migration (version int PRIMARY KEY, encoded bytea NOT NULL, applied_at timestamptz);
 
 -- Why the next migration does not succeed here. At most one row.
-CREATE TABLE rowship.migration_failure (cause text NOT NULL);
+-- needs_backfill is whether its last attempt found rows that violate a CHECK or NOT NULL constraint.
+CREATE TABLE rowship.migration_failure (cause text NOT NULL, needs_backfill boolean NOT NULL DEFAULT false);
 
 -- The origin under which this office last had all migrations of each neighbor.
 CREATE TABLE rowship.migration_sync (neighbor_id int PRIMARY KEY, origin bigint NOT NULL);

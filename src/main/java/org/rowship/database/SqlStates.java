@@ -8,6 +8,8 @@ public final class SqlStates {
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String DEADLOCK_DETECTED = "40P01";
   private static final String UNIQUE_VIOLATION = "23505";
+  private static final String NOT_NULL_VIOLATION = "23502";
+  private static final String CHECK_VIOLATION = "23514";
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
   private SqlStates() {}
@@ -24,6 +26,10 @@ public final class SqlStates {
 
   public static boolean isUniqueViolation(@Nullable Throwable failure) {
     return hasState(failure, UNIQUE_VIOLATION);
+  }
+
+  public static boolean isCheckOrNotNullViolation(@Nullable Throwable failure) {
+    return hasState(failure, CHECK_VIOLATION) || hasState(failure, NOT_NULL_VIOLATION);
   }
 
   public static boolean isInsufficientPrivilege(@Nullable Throwable failure) {

@@ -3,9 +3,12 @@ package org.rowship.migration;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.rowship.agent.Replication;
 import org.rowship.database.Database;
+import org.rowship.database.SqlStates;
 import org.rowship.routing.Rpc;
+import org.rowship.ship.PeerStatus;
 import org.rowship.task.TaskGroup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +27,9 @@ public final class MigrationService {
   private final Replication replication;
   private final TaskGroup tasks;
   private int failureCount;
+
+  /** Whether the last attempt that got its locks failed for rows that a backfill can correct. */
+  private boolean hasViolatingRows;
 
   private MigrationService(Database database, Replication replication, TaskGroup tasks) {
     this.database = database;
@@ -55,12 +61,10 @@ public final class MigrationService {
         new MigrationTransaction(own, replication.getOfficeId()).replayMigration(migration);
         own.commit();
         failureCount = 0;
+        hasViolatingRows = false;
         LOG.info("applied {}", name);
       } catch (SQLException | IllegalArgumentException e) {
-        String cause = name + " fails and will be retried: " + e.getMessage();
-        if (MigrationStore.recordFailure(connection, cause)) {
-          LOG.warn(cause);
-        }
+        recordFailure(connection, name, e);
         Thread.sleep(
             Duration.ofSeconds(Math.min(MAX_RETRY_DELAY_SECONDS, ++failureCount)).toMillis());
       }
@@ -68,14 +72,33 @@ public final class MigrationService {
   }
 
   /**
+   * After a violation, a state merge may hold the locks. A new cause would change the catalog's
+   * version and roll that merge back, so a lock failure only keeps another merge from starting.
+   */
+  private void recordFailure(Connection connection, String name, Exception failure)
+      throws SQLException {
+    boolean isViolation = SqlStates.isCheckOrNotNullViolation(failure);
+    if (!hasViolatingRows || !SqlStates.isLockFailure(failure)) {
+      hasViolatingRows = isViolation;
+      String cause = name + " fails and will be retried: " + failure.getMessage();
+      if (MigrationStore.recordFailure(connection, cause)) {
+        LOG.warn(cause);
+      }
+    }
+    MigrationStore.setNeedsBackfill(connection, isViolation);
+  }
+
+  /**
    * An earlier change can violate a new constraint, although the head office's rows no longer did.
-   * A first copy or a state transfer has only the later rows, and needs the migration first.
+   * A first copy or the parent's state has only the later rows, and is merged after an attempt at
+   * the migration: see {@link PendingMigrations}. A child's state need not replace the earlier
+   * changes.
    */
   private void awaitEarlierChanges(Migration migration, String name) throws InterruptedException {
     long previousCount = 0;
     long progressNanos = System.nanoTime();
     while (replication.hasRows()
-        && replication.getPeerStatuses().stream().allMatch(peer -> peer.stateTransfer() == null)
+        && !matchesParent(peer -> peer.stateTransfer() != null)
         && System.nanoTime() - progressNanos < STALL_TIMEOUT.toNanos()) {
       long missingCount =
           migration.headKnowledge().subtract(replication.getAppliedKnowledge()).getCount();
@@ -84,7 +107,7 @@ public final class MigrationService {
       } else if (previousCount == 0) {
         LOG.info("{} waits for up to {} earlier changes", name, missingCount);
       }
-      if (missingCount != previousCount || isParentDisconnected()) {
+      if (missingCount != previousCount || matchesParent(peer -> !peer.connected())) {
         progressNanos = System.nanoTime();
       }
       previousCount = missingCount;
@@ -92,9 +115,9 @@ public final class MigrationService {
     }
   }
 
-  private boolean isParentDisconnected() {
+  private boolean matchesParent(Predicate<PeerStatus> condition) {
     int parentId = replication.getTopology().getParentId(replication.getOfficeId());
     return replication.getPeerStatuses().stream()
-        .anyMatch(peer -> peer.peerId() == parentId && !peer.connected());
+        .anyMatch(peer -> peer.peerId() == parentId && condition.test(peer));
   }
 }

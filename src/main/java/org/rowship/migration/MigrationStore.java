@@ -79,6 +79,16 @@ public final class MigrationStore {
         connection, "SELECT max(cause) FROM rowship.migration_failure", row -> row.getString(1));
   }
 
+  static boolean needsBackfill(Connection connection) throws SQLException {
+    return Sql.queryBoolean(
+        connection, "SELECT EXISTS (SELECT FROM rowship.migration_failure WHERE needs_backfill)");
+  }
+
+  static void setNeedsBackfill(Connection connection, boolean needsBackfill) throws SQLException {
+    Sql.update(
+        connection, "UPDATE rowship.migration_failure SET needs_backfill = ?", needsBackfill);
+  }
+
   /** Makes {@code cause} the reason that blocked lanes report. Returns whether it is a new one. */
   static boolean recordFailure(Connection connection, String cause) throws SQLException {
     if (cause.equals(readFailure(connection))) {

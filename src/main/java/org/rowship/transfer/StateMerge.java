@@ -26,7 +26,7 @@ import org.rowship.database.Sql;
 import org.rowship.log.KnowledgeStore;
 import org.rowship.log.ParcelReader;
 import org.rowship.log.SegmentLog;
-import org.rowship.migration.MigrationStore;
+import org.rowship.migration.PendingMigrations;
 import org.rowship.store.Arrival;
 import org.rowship.store.ConflictStore;
 
@@ -73,11 +73,7 @@ final class StateMerge implements ApplyJob {
   @Override
   public void apply(ApplyTransaction transaction) throws SQLException, InterruptedException {
     Connection connection = transaction.getConnection();
-    // A merge that fails late, on an unknown shape, would keep the migration from getting its
-    // locks.
-    if (MigrationStore.readPendingVersion(connection) != 0) {
-      throw new SQLException("a migration has not run here yet; see 'rowship schema list'");
-    }
+    PendingMigrations pending = PendingMigrations.admitMerge(connection);
     DeferredIndexes indexes = new DeferredIndexes();
     if (isFirstCopy) {
       FirstCopyGuard.removePolicies(connection);
@@ -85,7 +81,7 @@ final class StateMerge implements ApplyJob {
     }
     forkedKeys.load(connection);
     long parcelId = state.getHeader().parcel().id();
-    mergeChunks(transaction, new ParcelReader(log.getStore(), parcelId, state::awaitPart));
+    mergeChunks(transaction, new ParcelReader(log.getStore(), parcelId, state::awaitPart), pending);
     mergeOmittedRows(transaction);
     if (isFirstCopy) {
       indexes.createIndexes(connection);
@@ -103,7 +99,8 @@ final class StateMerge implements ApplyJob {
         "UPDATE rowship.local_state SET has_rows = true WHERE NOT has_rows; SET LOCAL synchronous_commit = on");
   }
 
-  private void mergeChunks(ApplyTransaction transaction, ParcelReader reader)
+  private void mergeChunks(
+      ApplyTransaction transaction, ParcelReader reader, PendingMigrations pending)
       throws SQLException, InterruptedException {
     Predicate<ChangeId> isApplied = transaction.getKnownChanges();
     try (ChunkPipeline pipeline = new ChunkPipeline(transaction)) {
@@ -111,7 +108,8 @@ final class StateMerge implements ApplyJob {
       long chunkBytes = 0;
       mergedRowCount = 0;
       for (long rowCount = 0; reader.hasNextBlock(); ) {
-        for (Change change : transaction.getCatalog().upgradeChanges(reader.readBlock())) {
+        List<Change> block = pending.downgradeChanges(reader.readBlock());
+        for (Change change : transaction.getCatalog().upgradeChanges(block)) {
           if (chunkBytes > ChunkPipeline.CHUNK_BYTES
               && !change.key().equals(chunk.get(chunk.size() - 1).key())) {
             List<Change> fullChunk = chunk;
