@@ -64,6 +64,7 @@ final class Engine implements Replication {
   private final Peers peers;
   private final BlockingQueue<CompletableFuture<SchemaVersions>> sealRequests =
       new LinkedBlockingQueue<>();
+  private final BlockingQueue<CompletableFuture<Void>> flushRequests = new LinkedBlockingQueue<>();
   private final CompletableFuture<LinkManager> links = new CompletableFuture<>();
 
   /** Claims the database and starts all threads. */
@@ -93,7 +94,7 @@ final class Engine implements Replication {
         new LogWriter(officeId, log, applied, new CommitTimer(this::isCatchingUp, parentId));
     Constraints constraints = new Constraints(officeId, applied, connection, catalogs.get());
     constraintMonitor = new ConstraintMonitor(constraints, catalogs);
-    LogFlusher flusher = new LogFlusher(log);
+    LogFlusher flusher = new LogFlusher(log, applied);
     sealer = new Sealer(officeId, log, writer, flusher, constraints);
     applier = new Applier(origin, database, catalogs, log, applied, constraints, marks, tasks);
     local =
@@ -116,6 +117,7 @@ final class Engine implements Replication {
   private void start(Connection connection, OfficeDirectory directory) throws Exception {
     sealer.start(database, connection, tasks);
     tasks.start("seal-requests", () -> serveSealRequests(connection));
+    tasks.start("flush-requests", () -> serveFlushRequests(connection));
     sealEarlierIncarnations(connection);
     tasks.start("applier", applier::run);
     links.complete(tasks.register(new LinkManager(getLinkConfig(directory), topology, peers)));
@@ -150,6 +152,15 @@ final class Engine implements Replication {
       // Read before the marker, so that the marker follows the commit of each applied migration.
       SchemaVersions versions = SchemaVersions.read(connection);
       sealer.writeMarker(connection).thenRun(() -> request.complete(versions));
+    }
+  }
+
+  /** A new connection would not do, since it could open after a crash that lost the commits. */
+  private void serveFlushRequests(Connection connection) throws SQLException, InterruptedException {
+    while (true) {
+      CompletableFuture<Void> request = flushRequests.take();
+      LogFlusher.flushWal(connection);
+      request.complete(null);
     }
   }
 
@@ -225,6 +236,13 @@ final class Engine implements Replication {
   public CompletableFuture<SchemaVersions> sealCommitted() {
     CompletableFuture<SchemaVersions> request = new CompletableFuture<>();
     sealRequests.add(request);
+    return request;
+  }
+
+  @Override
+  public CompletableFuture<Void> flushCommits() {
+    CompletableFuture<Void> request = new CompletableFuture<>();
+    flushRequests.add(request);
     return request;
   }
 

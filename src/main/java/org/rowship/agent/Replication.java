@@ -17,7 +17,7 @@ public interface Replication {
 
   Topology getTopology();
 
-  /** Returns what this office has durably received or sealed. */
+  /** Returns what this office has received or sealed. A crash can lose the newest part. */
   Knowledge getLoggedKnowledge();
 
   /** Returns what is visible in this office's tables, unsealed local changes aside. */
@@ -33,6 +33,9 @@ public interface Replication {
    * changes of each migration that the result states as applied.
    */
   CompletableFuture<SchemaVersions> sealCommitted();
+
+  /** Completes once each commit that was visible at the call would survive a crash. */
+  CompletableFuture<Void> flushCommits();
 
   /** Returns false until a new or rebuilt office has its first copy of the rows. */
   boolean hasRows();

@@ -27,10 +27,10 @@ import org.rowship.text.TextTable;
 import org.rowship.text.Units;
 
 /**
- * Waits until each active office has applied everything that was saved anywhere before the call.
- * That includes the rows that an earlier migration captures at an office that runs it after the
- * call. Later edits do not delay it. It works through any one agent, and outlasts that agent's
- * restarts.
+ * Waits until each active office has applied and flushed everything that was saved anywhere before
+ * the call. That includes the rows that an earlier migration captures at an office that runs it
+ * after the call. Later edits do not delay it. It works through any one agent, and outlasts that
+ * agent's restarts.
  */
 public final class Convergence {
   private static final Duration MIN_PROBE_TIMEOUT = Duration.ofSeconds(1);

@@ -10,7 +10,8 @@ import org.rowship.routing.Endpoint;
  * A request that spreads over the tree, one message pair per link, and returns when each office has
  * done its step or the time is up.
  *
- * @param target what each office must have applied; if null, each seals its committed changes
+ * @param target what each office must have applied and flushed; if null, each seals its committed
+ *     changes
  * @param visitedIds the offices that the probe has passed
  */
 record Probe(@Nullable Knowledge target, long timeoutMillis, Set<Integer> visitedIds) {

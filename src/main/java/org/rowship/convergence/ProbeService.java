@@ -75,6 +75,7 @@ public final class ProbeService {
     private final Set<Integer> doneIds = new HashSet<>();
     private SchemaVersions versions = SchemaVersions.EMPTY;
     private @Nullable CompletableFuture<Boolean> lossCheck;
+    private @Nullable CompletableFuture<Void> flush;
 
     private record Call(long startNanos, CompletableFuture<Probe.Result> result) {}
 
@@ -103,7 +104,8 @@ public final class ProbeService {
         versions = versions.merge(seal.join());
       } else if (!replication.getCheckedKnowledge().containsAll(target)
           || !replication.getUnmergedNeighborIds().isEmpty()
-          || !pollLossCheck()) {
+          || !pollLossCheck()
+          || !pollFlush()) {
         return false;
       }
       doneIds.add(replication.getOfficeId());
@@ -116,6 +118,14 @@ public final class ProbeService {
         lossCheck = lossChecks.get();
       }
       return lossCheck.getNow(false);
+    }
+
+    /** Apply and the constraint checks commit asynchronously, so a crash could still undo them. */
+    private boolean pollFlush() {
+      if (flush == null) {
+        flush = replication.flushCommits();
+      }
+      return flush.isDone();
     }
 
     boolean pollNeighbors() {

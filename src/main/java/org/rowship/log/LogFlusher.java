@@ -16,11 +16,14 @@ import org.rowship.database.Sql;
  */
 public final class LogFlusher {
   private final SegmentLog log;
+  private final AppliedKnowledge applied;
   private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
   private volatile Knowledge flushed = Knowledge.EMPTY;
+  private volatile Knowledge flushedApplied = Knowledge.EMPTY;
 
-  public LogFlusher(SegmentLog log) {
+  public LogFlusher(SegmentLog log, AppliedKnowledge applied) {
     this.log = log;
+    this.applied = applied;
   }
 
   /** Returns the part of the log's knowledge that is known to survive a crash. */
@@ -28,25 +31,32 @@ public final class LogFlusher {
     return flushed;
   }
 
+  /** Returns the part of the applied knowledge that is still in the tables after a crash. */
+  public Knowledge getFlushedApplied() {
+    return flushedApplied;
+  }
+
   /** Runs {@code action} once everything that is in the log now is on disk. */
   public void runAfterFlush(Runnable action) {
     actions.add(action);
   }
 
-  /** Flushes if the log has grown. {@code connection} is in auto-commit mode. */
+  /** Flushes if either knowledge has grown. {@code connection} is in auto-commit mode. */
   public void run(Connection connection) throws SQLException {
     List<Runnable> dueActions = new ArrayList<>();
     actions.drainTo(dueActions);
     Knowledge logged = log.getLogged();
-    if (!logged.equals(flushed)) {
+    Knowledge visible = applied.get();
+    if (!logged.equals(flushed) || !visible.equals(flushedApplied)) {
       flushWal(connection);
       flushed = logged;
+      flushedApplied = visible;
     }
     dueActions.forEach(Runnable::run);
   }
 
   /** A commit waits for all earlier WAL, but only if its transaction has written some itself. */
-  static void flushWal(Connection connection) throws SQLException {
+  public static void flushWal(Connection connection) throws SQLException {
     Sql.execute(
         connection,
         "SELECT set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, 'rowship', '')");

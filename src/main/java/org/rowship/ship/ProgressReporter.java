@@ -34,7 +34,7 @@ final class ProgressReporter {
             isCaughtUp,
             logged.subtract(reportedLogged),
             logged.subtract(flushed),
-            includesApplied ? logged.subtract(local.applied().get()) : null);
+            includesApplied ? logged.subtract(local.flusher().getFlushedApplied()) : null);
     if (report.equals(redundantReport)) {
       return null;
     }

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.rowship.agent.Replication;
 import org.rowship.catalog.TokenSql;
 import org.rowship.core.token.RecoveryReport;
@@ -17,6 +18,7 @@ final class Suspension {
   private final Connection connection;
   private final Replication replication;
   private final Set<Watermark> storedWatermarks = new HashSet<>();
+  private final long sessionId = ThreadLocalRandom.current().nextLong();
   private final SettledMoves settledMoves;
   private final RecoveryCheck recoveryCheck;
   private volatile List<Integer> pendingIds = List.of();
@@ -52,7 +54,7 @@ final class Suspension {
   /** The knowledge is read last, so that it includes all that a resumption has recovered. */
   private RecoveryReport createReport() {
     return new RecoveryReport(
-        replication.getOrigin(),
+        sessionId,
         !isSuspended,
         settledMoves.getInitialIds(),
         replication.getLoggedKnowledge().union(replication.getAppliedKnowledge()));

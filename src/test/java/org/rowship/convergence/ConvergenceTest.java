@@ -76,6 +76,14 @@ class ConvergenceTest {
   }
 
   @Test
+  void waitsUntilEachOfficeHasFlushed() throws Exception {
+    offices.get(5).flush = new CompletableFuture<>();
+    assertThat(Convergence.tryAwait(client, Duration.ZERO).converged()).isFalse();
+    offices.get(5).flush.complete(null);
+    assertThat(Convergence.tryAwait(client, LONG_TIMEOUT).converged()).isTrue();
+  }
+
+  @Test
   void waitsForChangesOfMigrationThatRunsAfterTheFirstSeal() throws Exception {
     FakeReplication depot = offices.get(5);
     AtomicInteger sealCount = new AtomicInteger();

@@ -2,7 +2,6 @@ package org.rowship.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Random;
@@ -12,9 +11,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.cluster.process.Commands;
 import org.rowship.core.segment.Mark;
 import org.rowship.database.Sql;
+import org.rowship.testing.FlushBlocker;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -68,7 +67,7 @@ class UnflushedLogIT {
       throws Exception {
     cluster.waitUntilConverged();
     boolean isLost;
-    try (FlushBlocker blocker = new FlushBlocker(office)) {
+    try (FlushBlocker blocker = new FlushBlocker(cluster, office)) {
       cluster.execute("depot-1", "INSERT INTO event VALUES (" + id + ")");
       cluster.execute("depot-1", "INSERT INTO event VALUES (" + (id + 1) + ")");
       Fixtures.waitUntilAppliedInOrder(cluster, "hub-2", id, id + 1);
@@ -98,7 +97,7 @@ class UnflushedLogIT {
     try (Connection unused =
             Fixtures.beginTransaction(
                 cluster, "depot-1", "INSERT INTO audit SELECT generate_series(1, 1500000)");
-        FlushBlocker blocker = new FlushBlocker("depot-1");
+        FlushBlocker blocker = new FlushBlocker(cluster, "depot-1");
         Connection writer = cluster.connect("depot-1")) {
       Sql.update(writer, "INSERT INTO event VALUES (?, NULL, ?)", id + 1, payload);
       Fixtures.waitUntilAppliedInOrder(cluster, "hub-1", id, id + 1);
@@ -119,7 +118,7 @@ class UnflushedLogIT {
   void markDoesNotPassWhatThePeerHasNotFlushed() throws Exception {
     cluster.waitUntilConverged();
     long flushedPosition = readLaneEnd();
-    try (FlushBlocker unused = new FlushBlocker("hub-1")) {
+    try (FlushBlocker unused = new FlushBlocker(cluster, "hub-1")) {
       for (int id = 1; id <= 3; id++) {
         cluster.execute("head", "INSERT INTO item VALUES (" + id + ", 7)");
         cluster.waitUntilValue("depot-1", Fixtures.selectAmount(id), 7);
@@ -154,71 +153,5 @@ class UnflushedLogIT {
   /** Crashes an office, checks the outcome and returns whether the office lost log entries. */
   private interface Attempt {
     boolean run(int firstId) throws Exception;
-  }
-
-  /** Pauses an office's WAL writer, and blocks the agent's flusher and retention on table locks. */
-  private static final class FlushBlocker implements AutoCloseable {
-    private final String office;
-    private final Connection connection;
-    private final String walWriterPid;
-    private boolean hasCrashed;
-
-    FlushBlocker(String office) throws SQLException, IOException {
-      this.office = office;
-      connection = cluster.connectAsAdmin(office);
-      Sql.execute(connection, "BEGIN; LOCK TABLE rowship.office, rowship.retention");
-      cluster.waitUntilValue(
-          office,
-          "SELECT count(DISTINCT relation) FROM pg_locks WHERE NOT granted AND relation IN ('rowship.office'::regclass, 'rowship.retention'::regclass)",
-          2);
-      cluster.executeAsAdmin(office, "CHECKPOINT");
-      walWriterPid =
-          cluster.queryString(
-              office, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'");
-      // A WAL writer that is paused in the middle of a write would keep its lock.
-      Waits.waitUntilAsserted(
-          () -> {
-            Commands.runCommand("kill", "-CONT", walWriterPid);
-            Commands.runCommand("kill", "-STOP", walWriterPid);
-            assertThat(
-                    cluster.queryString(
-                        office,
-                        "SELECT wait_event FROM pg_stat_activity WHERE pid = " + walWriterPid))
-                .isEqualToIgnoringCase("WalWriterMain");
-          });
-    }
-
-    /** Returns whether the log has shrunk. The agent stays down. */
-    boolean crashServer(boolean isBackendCrash) throws SQLException, IOException {
-      String selectLogEnd = "SELECT coalesce(max(position), 0) FROM rowship.segment";
-      long logEnd = cluster.queryLong(office, selectLogEnd);
-      long origin = cluster.queryLong(office, "SELECT rowship.get_origin()");
-      cluster.kill(office, ProcessKind.AGENT);
-      hasCrashed = true;
-      if (isBackendCrash) {
-        Commands.runCommand("kill", "-KILL", walWriterPid);
-        cluster.waitUntilValue(
-            office,
-            "SELECT pid <> "
-                + walWriterPid
-                + " FROM pg_stat_activity WHERE backend_type = 'walwriter'",
-            "t");
-      } else {
-        cluster.kill(office, ProcessKind.DATABASE);
-        cluster.start(office, ProcessKind.DATABASE);
-      }
-      assertThat(cluster.queryLong(office, "SELECT rowship.get_origin()") == origin)
-          .as("the incarnation is kept")
-          .isEqualTo(isBackendCrash);
-      return cluster.queryLong(office, selectLogEnd) < logEnd;
-    }
-
-    @Override
-    public void close() throws SQLException, IOException {
-      if (!hasCrashed) {
-        Commands.runCommand("kill", "-CONT", walWriterPid);
-      }
-      connection.close();
-    }
   }
 }

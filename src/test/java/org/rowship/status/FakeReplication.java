@@ -23,6 +23,7 @@ public final class FakeReplication implements Replication {
   public volatile Knowledge logged = Knowledge.EMPTY;
   public volatile Knowledge applied = Knowledge.EMPTY;
   public volatile Supplier<SchemaVersions> versionSupplier = () -> new SchemaVersions(0, 0);
+  public volatile CompletableFuture<Void> flush = CompletableFuture.completedFuture(null);
   public volatile boolean hasRows = true;
   public volatile List<Integer> unmergedNeighborIds = List.of();
   public volatile List<LaneStatus> blockedLanes = List.of();
@@ -86,6 +87,11 @@ public final class FakeReplication implements Replication {
     SchemaVersions versions = versionSupplier.get();
     logged = logged.union(unsealed);
     return CompletableFuture.completedFuture(versions);
+  }
+
+  @Override
+  public CompletableFuture<Void> flushCommits() {
+    return flush;
   }
 
   @Override

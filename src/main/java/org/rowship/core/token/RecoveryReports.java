@@ -5,11 +5,11 @@ import java.util.Map;
 
 /**
  * The reports that a suspended office relies on. Each was requested after the start of all the
- * reporting incarnations. Otherwise a change could pass from an office that has not yet reported to
- * one that has, and then be lost at the first.
+ * reporting sessions. Otherwise a change could pass from an office that has not yet reported to one
+ * that has, and then be lost at the first.
  */
 public final class RecoveryReports {
-  private final Map<Integer, Long> origins = new HashMap<>();
+  private final Map<Integer, Long> sessionIds = new HashMap<>();
   private final Map<Integer, RecoveryReport> reports = new HashMap<>();
   private int generation;
 
@@ -24,8 +24,8 @@ public final class RecoveryReports {
 
   /** Records the answer to a request that was sent in {@code requestGeneration}. */
   public void recordReport(int officeId, int requestGeneration, RecoveryReport report) {
-    Long knownOrigin = origins.put(officeId, report.origin());
-    if (knownOrigin == null || knownOrigin != report.origin()) {
+    Long knownId = sessionIds.put(officeId, report.sessionId());
+    if (knownId == null || knownId != report.sessionId()) {
       generation++;
       reports.clear();
     } else if (requestGeneration == generation) {

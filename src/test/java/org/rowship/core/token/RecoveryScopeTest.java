@@ -58,7 +58,7 @@ class RecoveryScopeTest {
   }
 
   @Test
-  void newIncarnationInvalidatesAllEarlierRequests() {
+  void newSessionInvalidatesAllEarlierRequests() {
     RecoveryReports reports = new RecoveryReports();
     for (int officeId : List.of(1, 2, 1, 2)) {
       reports.recordReport(officeId, reports.getGeneration(), RESUMED);
@@ -71,8 +71,8 @@ class RecoveryScopeTest {
   }
 
   private static RecoveryReport createReport(
-      long origin, boolean isResumed, Long... settledMoveIds) {
-    return new RecoveryReport(origin, isResumed, Set.of(settledMoveIds), Knowledge.EMPTY);
+      long sessionId, boolean isResumed, Long... settledMoveIds) {
+    return new RecoveryReport(sessionId, isResumed, Set.of(settledMoveIds), Knowledge.EMPTY);
   }
 
   private static Topology createTopology(boolean isFirstHubRetired) {
