@@ -58,6 +58,7 @@ Found by reading, and fixed without a test of their own:
 ## Known and not fixed
 
 - A backfill that arrives only in a state transfer cannot precede its constraint. The office must be rebuilt.
+  `unflushed-state.md` has the later fix.
 - A migration stops waiting for earlier changes after 5 minutes without progress on a connected link.
 - A `CHECK` that was added at one office becomes part of its guarded definition at the next migration. Only a migration
   can drop it then.

@@ -62,8 +62,6 @@ BEGIN
   ELSIF evicted.token_holder <> 0
       AND NOT (evicted.token_holder = rowship.get_office_id() AND rowship.is_token_usable(evicted.origin, evicted.counter)) THEN
     PERFORM rowship.raise_token_error(evicted.relation, evicted.row_key, evicted.token_holder);
-  ELSIF evicted.token_holder <> 0 AND NOT rowship.is_token_usable(evicted.origin, evicted.counter) THEN
-    PERFORM rowship.raise_token_error(evicted.relation, evicted.row_key, evicted.token_holder);
   END IF;
   PERFORM rowship.capture_delete(evicted.table_id, evicted.shape_id, evicted.key, evicted.relation,
     evicted.origin, evicted.counter, evicted.version, evicted.token_holder, evicted.token_epoch);

@@ -65,7 +65,8 @@ public sealed interface Message {
    *     link
    * @param logged what it has logged since its hello or its last such message
    * @param unflushed the part of all its logged knowledge that a crash of the database can lose
-   * @param unapplied the part whose apply it has not flushed, or null unless the receiver is its child
+   * @param unapplied the part whose apply it has not flushed, or null unless the receiver is its
+   *     child
    */
   record Progress(
       boolean hasRows,
