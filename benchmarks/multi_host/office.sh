@@ -12,6 +12,7 @@ log_directory=${LOG_DIRECTORY:-$directory}
 export ROWSHIP_DIRECTORY=$directory/office ROWSHIP_DATABASE=postgresql://postgres@127.0.0.1:5432/postgres
 
 run_postgres_program() { (cd / && setpriv --reuid postgres --regid postgres --clear-groups "$postgres_bin/$1" "${@:2}"); }
+is_database_running() { grep -qs postgres "/proc/$(head -1 "$directory/postgres/postmaster.pid" 2>/dev/null || echo 0)/cmdline"; }
 is_agent_running() { grep -qs org.rowship "/proc/$(cat "$directory/agent.pid" 2>/dev/null || echo 0)/cmdline"; }
 
 if [[ $action == stop ]]; then
@@ -38,7 +39,7 @@ checkpoint_timeout = 30min
 maintenance_work_mem = 512MB
 SETTINGS
 fi
-if ! run_postgres_program pg_isready -q -h 127.0.0.1; then
+if ! is_database_running; then
   rm -f "$directory/postgres/postmaster.pid"
   run_postgres_program pg_ctl -D "$directory/postgres" -w -t 300 start >>"$log_directory/database.log" 2>&1
 fi
