@@ -132,3 +132,32 @@ timeouts were not attributed to single faults.
 
 A loss, a duplicate, a reordering, a second writer and an unlogged conflict were each planted in both records of seed 1,
 and each was caught.
+
+## Why token requests time out
+
+The record now has each `RS002` message. All runs used the engine of commit 5972e8e, and none had a violation.
+
+| Run | Offices and load | Requests | Timeouts | During a fault | Up to 5 s after | No recent fault |
+|---|---|---|---|---|---|---|
+| Seed 30, no faults, 4 saturated cores and a busy disk | 7, with 500 edits/s | 1,392 | 1,119 | 0 | 0 | 1,119 |
+| Seed 32, tmpfs, 4 cores, only the client compiler | 5, with 150 edits/s | 13,479 | 675 | 606 | 68 | 1 |
+| Separate hosts of 2 saturated cores, with faults | 5, with 3,000 edits/s and a backlog of 2 million rows | 8,034 | 5,707 | 2,992 | 941 | 1,774 |
+
+With spare CPU, tokens were available again about 2 s after a fault. Without faults, on tmpfs and at 100 requests a
+second, one request timed out after the first 4 s. Overload alone gives 80% timeouts, so the share says little about
+the protocol. On the separate hosts, most timeouts without a recent fault were `behind_backlog` (733), a suspension (464)
+or `holder_unreachable` (445). The head office stayed suspended for about 25 s after its links were up, while it applied
+what it had missed.
+
+Three behaviors were reproduced on 5 local offices, with a 1 Mbit/s link to `depot-2` and a backlog of `depot-1`:
+
+- **A suspension waits for every backlog.** After a restart of its database, `depot-2` could use its own token only after
+  27 s, when it had applied 200,000 unrelated rows. A recovery report is a neighbor's whole logged knowledge.
+- **One unique collision blocks the grants.** A label of the head office collided at `depot-2`, and waited for its frontier,
+  which included the backlog. The next grant is in the same lane and took 47 s, against 0.7 s before the collision.
+- **A short timeout names the wrong cause.** With a locked row at a running holder, a call of 0.3 s blamed the manager,
+  and calls of 0.6 and 0.8 s reported that the holder had not answered. Only a repeated request or recall is answered,
+  after 400 ms. Under load this reaches calls of 1 s, so the two `unreachable` counts are upper bounds.
+
+While it waited for equal copies, the tool hashed all entries at every office in a loop, which took about a third of a
+2-core office from the catch-up. It now compares the small `stream` table first.

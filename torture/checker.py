@@ -5,6 +5,8 @@ from collections.abc import Collection
 
 from .checks import conflicts, delivery, order, tokens
 from .checks.history import History, Violation
+from .schema import build_parents
+from .token_timeouts import attribute_timeouts, summarize_timeouts
 
 EXAMPLES_PER_PROMISE = 5
 
@@ -39,6 +41,7 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
     edit_count = sum(1 + transaction.entry_count + len(transaction.edits) for transaction in committed)
     convergence_seconds = delivery.get_convergence_seconds(history)
     logged_conflicts = next(iter(record.contents.values())).conflicts if record.contents else []
+    timeouts = attribute_timeouts(requests, build_parents(len(record.settlement.digests)), record.faults)
     messages: dict[str, list[str]] = {}
     for violation in violations:
         messages.setdefault(violation.promise, []).append(violation.message)
@@ -53,6 +56,7 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
         "edits_per_second": round(edit_count / seconds),
         "token_requests": Counter(request.error or "granted" for request in requests),
         "token_requests_per_second": round(len(requests) / seconds),
+        "token_timeouts": summarize_timeouts(timeouts),
         "snapshots": len(record.snapshots),
         "open_conflicts": Counter(conflict.kind for conflict in logged_conflicts if conflict.state == "open"),
         "convergence_seconds": None if convergence_seconds is None else round(convergence_seconds, 1),

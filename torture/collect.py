@@ -1,5 +1,6 @@
 """After the workload: waits for equal copies, edits every protected row, and reads the final contents."""
 
+import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +17,7 @@ from .schema import COUNTER_ROW_COUNT, REPLICATED_TABLES
 from .stream import Stream
 
 T = TypeVar("T")
+LOG = logging.getLogger(__name__)
 
 CONVERGENCE_TIMEOUT_SECONDS = 300
 QUIET_SECONDS = 5
@@ -35,12 +37,11 @@ DIGEST_SOURCES = {
     "event": ("event", "id"),
     "conflict": ("rowship.conflict WHERE state = 'open'", "conflict_id, table_name, row_key, losing_row"),
 }
-DIGEST_SQL = "SELECT concat_ws(' ', {})".format(
-    ", ".join(
-        f"(SELECT format('{name}=%s/%s', count(*), sum(hashtext(ROW({columns})::text))) FROM {source})"
-        for name, (source, columns) in DIGEST_SOURCES.items()
-    )
-)
+DIGEST_QUERIES = {
+    name: f"SELECT format('{name}=%s/%s', count(*), sum(hashtext(ROW({columns})::text))) FROM {source}"
+    for name, (source, columns) in DIGEST_SOURCES.items()
+}
+DIGEST_SQL = "SELECT concat_ws(' ', {})".format(", ".join(f"({query})" for query in DIGEST_QUERIES.values()))
 # Any write of a row changes its xmin, even one that keeps the values.
 WRITE_DIGEST_SQL = "SELECT concat_ws(' ', {})".format(
     ", ".join(f"(SELECT sum(xmin::text::bigint) FROM {table})" for table in REPLICATED_TABLES)
@@ -73,20 +74,28 @@ def query_digests(urls: dict[str, str], sql: str) -> dict[str, str | None]:
     return query_offices(urls, lambda cursor: query_rows(cursor, sql)[0][0])
 
 
+def are_equal(digests: dict[str, str | None]) -> bool:
+    return len(set(digests.values())) == 1 and None not in digests.values()
+
+
 def wait_until_equal(urls: dict[str, str], quiet_seconds: float) -> tuple[float | None, dict[str, str | None]]:
     """Returns the time from which all copies were equal for quiet_seconds, or None, and the last digests."""
     deadline = time.time() + CONVERGENCE_TIMEOUT_SECONDS
     equal_since = None
     previous_digests = None
     while True:
-        digests = query_digests(urls, DIGEST_SQL)
-        if len(set(digests.values())) > 1 or None in digests.values():
+        is_last_attempt = time.time() > deadline
+        # Hashing millions of entries would take a core from an office that is still catching up.
+        digests = query_digests(urls, DIGEST_QUERIES["stream"])
+        if are_equal(digests) or is_last_attempt:
+            digests = query_digests(urls, DIGEST_SQL)
+        if not are_equal(digests):
             equal_since = None
         elif digests != previous_digests:
             equal_since = time.time()
         if equal_since and time.time() > equal_since + quiet_seconds:
             return equal_since, digests
-        if time.time() > deadline:
+        if is_last_attempt:
             return None, digests
         previous_digests = digests
         time.sleep(1)
@@ -152,13 +161,17 @@ def get_convergence_time(
 
 
 def collect_results(urls: dict[str, str], record_directory: Path) -> None:
+    LOG.info("Waiting for equal copies")
     converged_at, digests = wait_until_equal(urls, QUIET_SECONDS)
     rewriting_offices = find_rewriting_offices(urls) if converged_at else []
     probe_started_at = time.time()
     if converged_at:
+        LOG.info("The copies were equal at %.3f; incrementing each counter", converged_at)
         probe_counters(urls, record_directory)
+        LOG.info("Waiting until the copies have not changed for %d s", FINAL_QUIET_SECONDS)
         first_digests = digests
         last_equal_at, digests = wait_until_equal(urls, FINAL_QUIET_SECONDS)
         converged_at = get_convergence_time(converged_at, first_digests, last_equal_at, digests)
+    LOG.info("Reading the final contents")
     contents = {office: rows for office, rows in query_offices(urls, read_contents).items() if rows}
     write_results(record_directory, Settlement(converged_at, digests, rewriting_offices, probe_started_at), contents)

@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple
 from .fault_events import FaultEvent, read_fault_events
 
 Outcome = Literal["committed", "refused", "unknown"]
+TOKEN_TIMEOUT_CODE = "RS002"
 
 
 class Edit(NamedTuple):
@@ -43,11 +44,14 @@ class Transaction(NamedTuple):
 
 
 class TokenRequest(NamedTuple):
+    """message is the server's text of a timeout."""
+
     office: str
     key: int
     sent_at: float
     finished_at: float
     error: str | None
+    message: str | None = None
 
 
 class Snapshot(NamedTuple):

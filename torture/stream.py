@@ -6,7 +6,7 @@ from collections.abc import Callable
 import psycopg2
 
 from .connection import get_error_code, open_cursor
-from .record import Edit, Outcome, RecordWriter, TokenRequest, Transaction
+from .record import TOKEN_TIMEOUT_CODE, Edit, Outcome, RecordWriter, TokenRequest, Transaction
 
 # The stream's row goes first. _version does not exist until the office has joined, so nothing is
 # written to a rebuilt office whose tables are not yet replicated.
@@ -80,14 +80,16 @@ class Stream:
 
     def acquire_token(self, key: int, timeout_seconds: float) -> bool:
         sent_at = time.time()
-        error_code = None
+        error_code = message = None
         try:
             self.cursor.execute(
                 "CALL rowship.acquire_token('counter', %s, %s)", (f'{{"id": {key}}}', f"{timeout_seconds} s")
             )
         except psycopg2.Error as error:
             error_code = get_error_code(error)
-        self._writer.append(TokenRequest(self._office, key, sent_at, time.time(), error_code))
+            if error_code == TOKEN_TIMEOUT_CODE:
+                message = error.diag.message_primary
+        self._writer.append(TokenRequest(self._office, key, sent_at, time.time(), error_code, message))
         return error_code is None
 
     def _begin_transaction(self, entry_count: int) -> None:
