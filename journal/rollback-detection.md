@@ -67,6 +67,22 @@ they reused. Now a neighbor that has more of an earlier origin than the office s
 witnesses from where the office's log ends. The office seals its earlier origins before its hello, and keeps its old mark
 until the neighbor acknowledges that hello. An ordinary restore pays one reconnection.
 
+## A rollback beyond the retained segments
+
+An office is rolled back, edits, and restarts before it connects. If the neighbor has deleted the segments at which the
+office's log ends, there is no witness, and the reused IDs look like those of a restored backup. This stays open.
+
+| Option | Verdict |
+|---|---|
+| A running hash for each lane that outlives the segments | The neighbor has the hash at its own end, and the office at an earlier one. Comparing them needs the changes between, which are the deleted ones |
+| Sparse checkpoints of that hash, or sparse witnesses | They check a second history only if it passes a checkpoint. The dangerous one has a few edits |
+| A hash for each transaction, kept forever | Sound, and nothing much smaller is: a backup can end at any transaction, and a snapshot copies every secret, so the neighbor must tell each true prefix from a false one. Four bytes each are 1 GB a day at 3,000 transactions/s |
+| Halt if a change is later than a witness with a higher counter | Needs no storage, but trusts the clock. A resumed snapshot starts with the old time, and a backward step would halt a sound restore |
+| Halt whenever no witness is found | Halts every restore of an old backup that was taken under load, and adoption turns its last edits into conflicts |
+| Compare the rows of the unconfirmed changes | A later edit of the row at the neighbor hides the difference. `verify` already does the rest |
+
+The neighbor now logs a warning in that case. `UncheckedRollbackIT` builds it with real retention, and `verify` names both rows.
+
 ## Test
 
 No memory snapshot is available to the tests. They pin `rowship.get_origin()` and restore a file copy, which gives the

@@ -18,6 +18,7 @@ import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.CounterSet;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.FrameDecompressor;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
 import org.rowship.core.topology.Office;
@@ -77,14 +78,14 @@ public final class LateEditSession implements LinkListener {
             true,
             getKnowledgeWithOriginals(),
             local.log().getStore().readPartCounts(demoted.officeId())));
-    try {
+    try (FrameDecompressor decompressor = new FrameDecompressor()) {
       sendMessage(
           new Message.Routed(
               demoted.officeId(), link.getPeerId(), 0, ParentFinder.RETIRED_TOPIC, new byte[0]));
       long frameCount = 0;
       while (!isClosed && System.nanoTime() - lastRowDataNanos < IDLE_TIMEOUT.toNanos()) {
         byte[] frame = inbox.poll(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-        if (frame != null && handleFrame(frame)) {
+        if (frame != null && handleFrame(frame, decompressor)) {
           sendMessage(new Message.Acknowledgement(++frameCount, 0));
         }
       }
@@ -97,9 +98,9 @@ public final class LateEditSession implements LinkListener {
   }
 
   /** Returns whether the frame needs an acknowledgement. */
-  private boolean handleFrame(byte[] frame)
+  private boolean handleFrame(byte[] frame, FrameDecompressor decompressor)
       throws SQLException, InterruptedException, ExecutionException {
-    List<Message> messages = MessageCodec.decodeFrame(frame);
+    List<Message> messages = MessageCodec.decodeFrame(decompressor.decompressFrame(frame));
     for (Message message : messages) {
       if (message instanceof Message.Part part) {
         local.writer().append(link.getPeerId(), List.of(part), List.of()).get();

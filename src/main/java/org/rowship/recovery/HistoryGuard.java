@@ -20,6 +20,8 @@ import org.rowship.core.shipping.Message;
 import org.rowship.database.Sql;
 import org.rowship.log.SegmentLog;
 import org.rowship.ship.LinkException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Compares histories when a link opens, before anything is shipped. It halts an office that went
@@ -27,6 +29,8 @@ import org.rowship.ship.LinkException;
  * two live copies of one office.
  */
 public final class HistoryGuard {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryGuard.class);
+
   private static final int WITNESS_COUNT = 8;
   private static final int MAX_ORIGIN_COUNT = 16;
 
@@ -134,6 +138,10 @@ public final class HistoryGuard {
     if (!witnesses.isEmpty()) {
       throw new LinkException(
           "office " + peerId + " went back in time; reconnecting to compare its earlier changes");
+    } else if (!candidates.isEmpty()) {
+      LOG.warn(
+          "office {} went back in time, beyond the segments that this office retains; unless it was restored from a backup, run 'rowship verify'",
+          peerId);
     }
   }
 

@@ -2,17 +2,19 @@ package org.rowship.ship;
 
 import java.util.function.Consumer;
 import org.rowship.core.codec.Encoder;
+import org.rowship.core.shipping.FrameCompressor;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
 import org.rowship.core.shipping.SendWindow;
 
 /** Packs messages into frames, and accounts for them in the link's window. */
-final class FrameWriter {
+final class FrameWriter implements AutoCloseable {
   private static final int TARGET_FRAME_BYTES = 16 << 10;
 
   private final Consumer<byte[]> frameSender;
   private final Acknowledger acknowledger;
   private final SendWindow window = new SendWindow();
+  private final FrameCompressor compressor = new FrameCompressor();
   private Encoder frame = new Encoder();
 
   /** The pending acknowledgement of {@code acknowledger} shares a packet with each frame. */
@@ -38,11 +40,16 @@ final class FrameWriter {
 
   void flush() {
     if (frame.getSize() > 0) {
-      byte[] bytes = MessageCodec.encodeFrame(frame);
+      byte[] bytes = compressor.compressFrame(frame.toByteArray());
       window.recordSend(bytes.length, System.nanoTime());
       acknowledger.sendPending();
       frameSender.accept(bytes);
       frame = new Encoder();
     }
+  }
+
+  @Override
+  public void close() {
+    compressor.close();
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Mark;
+import org.rowship.core.shipping.FrameDecompressor;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
 import org.rowship.link.Link;
@@ -48,6 +49,7 @@ final class PeerSession implements LinkListener {
   private final Consumer<Message.Routed> router;
   private final Acknowledger acknowledger;
   private final FrameWriter frames;
+  private final FrameDecompressor decompressor = new FrameDecompressor();
   private final MarkTracker markTracker;
   private final Signal signal = new Signal();
   private final Queue<Frame> inbox = new ConcurrentLinkedQueue<>();
@@ -126,7 +128,8 @@ final class PeerSession implements LinkListener {
    */
   void run(@Nullable PeerSession previous)
       throws SQLException, InterruptedException, ExecutionException {
-    try {
+    try (frames;
+        decompressor) {
       if (previous != null) {
         previous.ended.await();
       }
@@ -179,7 +182,7 @@ final class PeerSession implements LinkListener {
 
   private void handleFrame(Frame frame, Handshake handshake, Receiver receiver)
       throws SQLException, InterruptedException, ExecutionException {
-    List<Message> messages = MessageCodec.decodeFrame(frame.bytes());
+    List<Message> messages = MessageCodec.decodeFrame(decompressor.decompressFrame(frame.bytes()));
     int byteCount = frame.bytes().length;
     long arrivedAtNanos = frame.arrivedAtNanos();
     peer.lastContact = Instant.now();

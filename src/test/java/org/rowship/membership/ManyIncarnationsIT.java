@@ -46,12 +46,12 @@ class ManyIncarnationsIT {
   @Test
   void reconnectionAndEditsNeitherSendNorRewriteThem() throws Exception {
     waitUntilMarksAreStored();
-    long byteCount = countLinkBytes();
     String largeRowsQuery =
         "SELECT (SELECT string_agg(DISTINCT xmin::text, ',') FROM rowship.knowledge WHERE length(encoded) > 100000)"
             + " || (SELECT string_agg(md5(base), ',' ORDER BY reader_id) FROM rowship.mark)";
     String largeRows = cluster.queryString(DEPOT, largeRowsQuery);
     cluster.kill(DEPOT, ProcessKind.AGENT);
+    long byteCount = countLinkBytes();
     cluster.start(DEPOT, ProcessKind.AGENT);
     for (int id = 1; id <= 40; id++) {
       cluster.execute(DEPOT, "UPDATE item SET name = 'edited' WHERE id = " + id);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.rowship.core.codec.Compression;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.codec.MalformedDataException;
@@ -39,12 +38,6 @@ public final class MessageCodec {
   private static final int CHANGED_ORIGINS = 10;
   private static final int SHORT_HELLO = 11;
   private static final int STATE_GROWTH = 12;
-
-  /** Starts a frame whose messages are compressed together. */
-  private static final int COMPRESSED_FRAME = 13;
-
-  /** A larger frame consists mostly of blocks, which are compressed already. */
-  private static final int MAX_COMPRESSED_FRAME_BYTES = 24 << 10;
 
   private static final int MAX_MESSAGES_PER_FRAME = 1 << 16;
 
@@ -102,30 +95,13 @@ public final class MessageCodec {
     return output;
   }
 
-  /**
-   * Returns the frame of the encoded {@code messages}. Live segments shrink only when compressed
-   * together.
-   */
-  public static byte[] encodeFrame(Encoder messages) {
-    if (messages.getSize() <= MAX_COMPRESSED_FRAME_BYTES) {
-      Encoder frame =
-          new Encoder(messages.getSize() + 16)
-              .writeUnsigned(COMPRESSED_FRAME)
-              .writeBytes(Compression.compress(messages));
-      if (frame.getSize() < messages.getSize()) {
-        return frame.toByteArray();
-      }
-    }
-    return messages.toByteArray();
-  }
-
   public static boolean isAcknowledgement(byte[] frame) {
     return frame.length > 0 && frame[0] == ACKNOWLEDGEMENT;
   }
 
   /** Decodes and validates a whole frame, so that a malformed one has no partial effect. */
   public static List<Message> decodeFrame(byte[] frame) {
-    Decoder input = openFrame(frame);
+    Decoder input = new Decoder(frame);
     List<Message> messages = new ArrayList<>();
     do {
       if (messages.size() == MAX_MESSAGES_PER_FRAME) {
@@ -135,19 +111,6 @@ public final class MessageCodec {
       messages.add(decode(input));
     } while (input.hasRemaining());
     return messages;
-  }
-
-  private static Decoder openFrame(byte[] frame) {
-    Decoder input = new Decoder(frame);
-    if (frame.length == 0 || frame[0] != COMPRESSED_FRAME) {
-      return input;
-    }
-    input.readUnsigned();
-    byte[] block = input.readBytes();
-    if (input.hasRemaining()) {
-      throw new MalformedDataException("a compressed frame has bytes after its block");
-    }
-    return Compression.decompress(block, MAX_COMPRESSED_FRAME_BYTES);
   }
 
   private static Message decode(Decoder input) {

@@ -3,9 +3,11 @@ package org.rowship.core.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.EndDirective;
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.collect.Iterables;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,8 @@ import org.rowship.core.change.Change;
 import org.rowship.core.knowledge.CounterSet;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.FrameCompressor;
+import org.rowship.core.shipping.FrameDecompressor;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
 
@@ -50,15 +54,36 @@ class CodecTest {
   }
 
   @Test
-  void similarMessagesOfAFrameAreCompressedTogether() {
-    List<Message> messages =
-        Collections.nCopies(
-            20, new Message.Routed(1, 2, 0, "a topic that each message repeats", new byte[0]));
-    Encoder plain = new Encoder();
-    messages.forEach(message -> MessageCodec.encode(message, plain));
-    byte[] frame = MessageCodec.encodeFrame(plain);
-    assertThat(frame).hasSizeLessThan(plain.getSize() / 4);
-    assertThat(MessageCodec.decodeFrame(frame)).usingRecursiveComparison().isEqualTo(messages);
+  void frameIsCompressedWithTheEarlierOnes() {
+    try (FrameCompressor compressor = new FrameCompressor();
+        FrameDecompressor decompressor = new FrameDecompressor()) {
+      for (int size : new int[] {300, 24 << 10, (24 << 10) + 1, 1, 20_000, 20_000, 5000}) {
+        byte[] plain = new byte[size];
+        random.nextBytes(plain);
+        plain[0] = 1;
+        assertThat(decompressor.decompressFrame(compressor.compressFrame(plain))).isEqualTo(plain);
+        byte[] repeated = compressor.compressFrame(plain);
+        assertThat(decompressor.decompressFrame(repeated)).isEqualTo(plain);
+        if (size == 300 || size == 5000) {
+          assertThat(repeated).hasSizeLessThan(size / 4);
+        }
+      }
+    }
+  }
+
+  @Test
+  void streamWithAnOversizedFrameOrWindowIsRefused() {
+    for (int windowLog : new int[] {15, 27}) {
+      ByteBuffer frame = ByteBuffer.allocate(1000).put((byte) 127);
+      try (ZstdCompressCtx context = new ZstdCompressCtx().setWindowLog(windowLog);
+          FrameDecompressor decompressor = new FrameDecompressor()) {
+        context.compressByteBufferStream(
+            frame, ByteBuffer.allocate(windowLog == 15 ? 30_000 : 10), EndDirective.FLUSH);
+        assertThatThrownBy(
+                () -> decompressor.decompressFrame(Arrays.copyOf(frame.array(), frame.position())))
+            .isInstanceOf(MalformedDataException.class);
+      }
+    }
   }
 
   @Test
@@ -67,7 +92,7 @@ class CodecTest {
       List<Message> messages = Samples.createMessages(random);
       Encoder frame = new Encoder();
       messages.forEach(message -> MessageCodec.encode(message, frame));
-      assertThat(MessageCodec.decodeFrame(MessageCodec.encodeFrame(frame)))
+      assertThat(MessageCodec.decodeFrame(frame.toByteArray()))
           .usingRecursiveComparison()
           .isEqualTo(messages);
       Mark mark = Samples.createMark(random);

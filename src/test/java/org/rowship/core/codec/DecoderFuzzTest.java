@@ -23,6 +23,8 @@ import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.FrameCompressor;
+import org.rowship.core.shipping.FrameDecompressor;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
@@ -51,9 +53,15 @@ class DecoderFuzzTest {
           while (frame.getSize() < 1000) {
             MessageCodec.encode(message, frame);
           }
-          return MessageCodec.encodeFrame(frame);
+          try (FrameCompressor compressor = new FrameCompressor()) {
+            return compressor.compressFrame(frame.toByteArray());
+          }
         },
-        MessageCodec::decodeFrame),
+        frame -> {
+          try (FrameDecompressor decompressor = new FrameDecompressor()) {
+            MessageCodec.decodeFrame(decompressor.decompressFrame(frame));
+          }
+        }),
     BLOCK(
         random -> BlockCodec.encode(Samples.createChanges(random, random.nextInt(20))),
         BlockCodec::decode),

@@ -1,0 +1,53 @@
+# Closed incarnations
+
+## Problem
+
+Knowledge has an origin for each database start, and was a hash map that most operations copied or scanned. These grew with it:
+
+| Where | How often |
+|---|---|
+| Copies and scans in the log writer, the applier, the shipper, frontiers, the key counter and confirmations | Each commit, or each 200 ms |
+| The stored mark of each peer, and the compaction of `rowship.knowledge` | Each second |
+| The hello, and the flushed and applied knowledge in the first progress report | Each connection |
+| One statement for each origin in `rowship.confirmed_change` | Each agent start |
+| A state offer; a state's header | Each 200 ms; each report of its growth |
+| Control messages in JSON, limited to 1 MiB compressed | `wait`, `verify`, migrations and token recovery |
+
+Segment headers and frontiers did not: they have one origin, and one count for each lane.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Forget an incarnation once all offices have it | Rejected on paper: any old backup brings it back, and rows keep its stamp forever |
+| Number an office's incarnations, and state a range | Rejected on paper: a restore forks the numbering, and each closed incarnation keeps its own gaps |
+| A persistent map that skips identical subtrees | Not enough: logged, applied and each peer's knowledge are built apart, so equal parts are different objects |
+| A Patricia trie with a 128-bit digest in each node | Chosen. Decoded copies share their subtrees through a weak interner |
+| A hello that is relative to the sender's mark, in one message | Rejected on paper: the two marks trail differently under load, so the digests would often differ |
+| Both sides name their changed origins, then state those and a digest of the rest | Chosen. It adds half a round trip, so it starts only at 256 shared origins |
+
+A mark is stored as a base and a difference. Compaction has two size classes. Progress states what is not flushed or not applied,
+an offer has a sample of 256 origins, and a repeated state header omits its knowledge. Control messages carry the binary encoding, up to 4 MiB.
+
+## Measured
+
+Two offices on 4 cores of a shared machine, three alternated runs each. A run starts both agents, and then makes 500 edits/s
+for 4 s. Most of the CPU time is the compiler's. The changes were not measured one by one.
+
+| Incarnations | Version | Bytes to reconnect | CPU of both agents | WAL at the depot | Delay of one more edit | Peak memory |
+|---|---|---|---|---|---|---|
+| 0 | Before | 6.6 to 6.8 kB | 4.1 to 5.9 s | 1.0 to 1.2 MB | 31 to 34 ms | 141 to 147 MiB |
+| 0 | After | 6.5 to 6.6 kB | 4.9 to 5.8 s | 1.1 MB | 30 to 35 ms | 142 to 145 MiB |
+| 20,000 | Before | 1.5 MB | 10.2 to 10.4 s | 3.7 to 4.7 MB | 74 to 107 ms | 197 to 202 MiB |
+| 20,000 | After | 6.7 to 6.8 kB | 5.3 to 5.7 s | 1.1 MB | 31 to 37 ms | 151 to 153 MiB |
+| 100,000 | Before | 7.5 MB | 11.9 to 12.1 s | 2.4 to 5.5 MB | 1,375 to 1,696 ms | 384 to 408 MiB |
+| 100,000 | After | 6.8 kB | 5.2 to 5.9 s | 1.1 MB | 32 to 38 ms | 206 to 210 MiB |
+
+The extra handshake message changed the simulation's schedules. In one, the planted fault `SKIP_BASE_CHECK` left a row without
+a head, and the engine threw before a checker ran. That run now counts as no catch, and a later seed must still violate the promise.
+
+## Still growing
+
+- `RowStore.replaceRows` writes one `WHEN` for each origin into each statement of a merge.
+- `StateSender.deleteFinishedStates` decodes each outgoing state's header every second.
+- `RecoveryCheck` gets a whole knowledge every second while tokens are suspended, and `LossDetector` every 5 s while an entry waits.
