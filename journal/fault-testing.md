@@ -161,3 +161,12 @@ Three behaviors were reproduced on 5 local offices, with a 1 Mbit/s link to `dep
 
 While it waited for equal copies, the tool hashed all entries at every office in a loop, which took about a third of a
 2-core office from the catch-up. It now compares the small `stream` table first.
+
+Four more local seeds on commit 07d96fa had no violation. They ran for 100 s each, on tmpfs and 4 cores, with only the client compiler.
+
+| Seed | Offices | Kill, pause, cut, one-way, slow | Restore, wipe, move | Periods of backend kills, terminations | Edits | Token requests | Timeouts without a recent fault | Convergence |
+|---|---|---|---|---|---|---|---|---|
+| 33 | 7 | 19, 3, 7, 4, 2 | 6, 2, 1 | 4, 3 | 130,346 | 2,943 | Not recorded | 2.6 s |
+| 34 | 7 | 25, 0, 8, 0, 0 | 10, 5, 4 | 8, 0 | 35,328 | 3,210 | 75 of 1,248 | 1.2 s |
+| 35 | 5 | 7, 0, 6, 0, 0 | 0, 0, 0 | 4, 5 | 16,213 | 5,815 | 6 of 2,144 | 1.1 s |
+| 36 | 9 | 16, 2, 6, 3, 2 | 4, 3, 1 | 3, 3 | 33,825 | 3,302 | 131 of 1,753 | 1.3 s |
