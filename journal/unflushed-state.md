@@ -95,9 +95,14 @@ Each use of a database kill, a disk copy or a restore in the integration tests w
 
 The others check the result only after the offices have converged again.
 
+## Connections that open after a crash
+
+The applier opens connections on demand. If a remote server restarted without closing the others, a new one could apply a
+batch whose predecessor the crash had lost. So each connection of a session first checks that the claim's backend still
+runs (`Database.bindTo`). The origin would not do, since the crash of one backend keeps it. This was found by reading;
+`BadInputIT` tests the check, not the reordering.
+
 ## Open
 
 - A migration that needs a state's backfill still blocks if it or a later one changes columns or tables.
 - If a child's state is accepted first and the parent's holds the earlier changes, the migration waits for its 5 minutes.
-- An apply connection that opens after a crash is not checked against the session's claim. The agent's other connections
-  fail first, unless a remote server restarts without closing them. This was not reproduced.

@@ -70,10 +70,10 @@ final class Engine implements Replication {
   /** Claims the database and starts all threads. */
   Engine(OfficeDirectory directory, TaskGroup tasks) throws Exception {
     officeId = directory.getOfficeId();
-    database = directory.getDatabase();
     this.tasks = tasks;
-    Connection connection = database.connect(tasks);
+    Connection connection = directory.getDatabase().connect(tasks);
     long origin = DatabaseClaim.acquire(connection, officeId);
+    database = directory.getDatabase().bindTo(connection);
     Halt.checkAbsent(connection);
     topology = new TopologyCache(officeId, directory.getNetwork().topology());
     topology.refresh(connection);
@@ -162,6 +162,11 @@ final class Engine implements Replication {
       LogFlusher.flushWal(connection);
       request.complete(null);
     }
+  }
+
+  /** Returns the database, which accepts connections only while this engine's claim lasts. */
+  Database getDatabase() {
+    return database;
   }
 
   private static LinkConfig getLinkConfig(OfficeDirectory directory) {

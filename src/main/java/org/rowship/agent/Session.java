@@ -26,7 +26,7 @@ public final class Session {
     engine = new Engine(directory, tasks);
     rpc = new Rpc(engine.getRouter(), tasks);
     engine.startParentFinder(directory, rpc);
-    MigrationService.startService(directory.getDatabase(), engine, rpc, tasks);
+    MigrationService.startService(getDatabase(), engine, rpc, tasks);
     engine.setEnrolmentHandler(EnrolmentService.startService(directory, engine, rpc, admin, tasks));
     new VerifyService(getDatabase(), engine, engine.getApplier(), rpc, admin, tasks).start();
   }
@@ -36,7 +36,7 @@ public final class Session {
   }
 
   public Database getDatabase() {
-    return directory.getDatabase();
+    return engine.getDatabase();
   }
 
   public TaskGroup getTasks() {

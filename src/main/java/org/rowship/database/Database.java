@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 import org.rowship.task.TaskGroup;
 
 /** Opens connections to one office's database. */
@@ -44,10 +45,16 @@ public final class Database {
   private final String url;
   private final String jdbcUrl;
   private final Properties credentials = new Properties();
+  private final @Nullable Backend requiredBackend;
 
   /** Takes a libpq URL: {@code postgresql://user:password@host:port/database?option=value}. */
   public Database(String url) {
+    this(url, null);
+  }
+
+  private Database(String url, @Nullable Backend requiredBackend) {
     this.url = url;
+    this.requiredBackend = requiredBackend;
     URI uri = parseUrl(url);
     String authority = uri.getRawAuthority();
     int hostIndex = authority.lastIndexOf('@') + 1;
@@ -75,6 +82,15 @@ public final class Database {
             .substring("jdbc:postgresql://".length())
             .replaceAll("(?<=[?&])(user|password)=[^&]*&?", "");
     return new Database("postgresql://" + user + ":" + password + "@" + address);
+  }
+
+  /**
+   * Returns the same database, which refuses new connections once the backend of {@code connection}
+   * has ended. A crash ends all backends, so each connection sees all that the earlier ones
+   * committed, asynchronous commits included.
+   */
+  public Database bindTo(Connection connection) throws SQLException {
+    return new Database(url, Backend.identify(connection));
   }
 
   /** Opens a connection with the server's default settings, as an application would. */
@@ -142,7 +158,16 @@ public final class Database {
     properties.putAll(credentials);
     properties.putAll(options);
     properties.setProperty("tcpKeepAlive", "true");
-    return DriverManager.getConnection(jdbcUrl, properties);
+    Connection connection = DriverManager.getConnection(jdbcUrl, properties);
+    if (requiredBackend != null) {
+      try {
+        requiredBackend.requireRunning(connection);
+      } catch (SQLException e) {
+        connection.close();
+        throw e;
+      }
+    }
+    return connection;
   }
 
   private static Connection abortOnClose(Connection connection, TaskGroup tasks) {

@@ -28,9 +28,7 @@ import org.slf4j.LoggerFactory;
 final class TokenStore {
   private static final Logger LOG = LoggerFactory.getLogger(TokenStore.class);
 
-  /** Lock timeout and deadlock. */
   private final Session session;
-
   private final Connection connection;
   private String lastFailure = "";
 
@@ -42,10 +40,6 @@ final class TokenStore {
   TokenStore(Session session) throws SQLException {
     this.session = session;
     connection = session.getDatabase().connect(session.getTasks());
-    if (Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1))
-        != session.getReplication().getOrigin()) {
-      throw new SQLException("the database has restarted");
-    }
     Sql.execute(
         connection,
         "SET session_replication_role = replica; SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off");

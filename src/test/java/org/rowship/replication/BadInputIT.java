@@ -1,6 +1,7 @@
 package org.rowship.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -54,6 +55,20 @@ class BadInputIT {
 
   private static final Message VALID_SEGMENT =
       new Message.SegmentData(Segment.ofChanges(ORIGIN, CounterSet.of(1), List.of()));
+
+  @Test
+  void boundDatabaseRefusesConnectionsAfterARestart() throws Exception {
+    Database database =
+        OfficeDirectory.open(cluster.getOffice("depot").getDirectory()).getDatabase();
+    try (Connection claim = database.connect()) {
+      Database bound = database.bindTo(claim);
+      bound.connect().close();
+      cluster.kill("depot", ProcessKind.DATABASE);
+      cluster.start("depot", ProcessKind.DATABASE);
+      database.connect().close();
+      assertThatThrownBy(bound::connect).hasMessageContaining("may have crashed or restarted");
+    }
+  }
 
   @Test
   void secondAgentOnOneDatabaseIsRefused() throws Exception {
