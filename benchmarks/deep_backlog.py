@@ -104,7 +104,10 @@ def run_locally(arguments: argparse.Namespace) -> None:
             result = measure_catch_up(arguments)
             agent_id = (directory / "_cluster/run/depot-agent.pid").read_text().split()[0]
             result["depot_agent_peak_mib"] = int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{agent_id}/status").read_text())[0]) // 1024
-            result["state_transfers"] = (directory / "_cluster/logs/depot-agent.log").read_text().count("merged a state") - 1
+            agent_log = (directory / "_cluster/logs/depot-agent.log").read_text()
+            result["repack_s"] = [int(ms) / 1000 for ms in re.findall(r"repacked .* in (\d+) ms", agent_log)]
+            # The first merge is the first copy.
+            result["merge_s"] = [int(ms) / 1000 for ms in re.findall(r"merged a state .* in (\d+) ms", agent_log)[1:]]
             print(json.dumps(result), flush=True)
             for check in ("wait", "verify"):
                 subprocess.run([ROWSHIP, check, "--directory", directory], check=True)

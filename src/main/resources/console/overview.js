@@ -48,7 +48,7 @@ function describeProgress(office) {
     return [1 - rows / getPeakBacklog(office.id), `${formatCount(rows)} rows left`];
   }
   if (transfer.total_bytes === 0) return [0, `${transfer.source} reads its snapshot`];
-  return transfer.received_bytes < transfer.total_bytes
+  return transfer.merged_rows === 0 && transfer.received_bytes < transfer.total_bytes
     ? [transfer.received_bytes / transfer.total_bytes, `receiving ${formatBytes(transfer.total_bytes)} of state`]
     : [transfer.merged_rows / Math.max(1, transfer.total_rows), `merging ${formatCount(transfer.total_rows)} rows`];
 }

@@ -148,6 +148,9 @@ ALTER TABLE rowship.part ALTER bytes SET STORAGE EXTERNAL;
 -- The state transfer that was built for each peer and that it has not yet merged.
 CREATE TABLE rowship.outgoing_state (peer_id int PRIMARY KEY, parcel_id bigint NOT NULL, header bytea NOT NULL);
 
+-- The tables that have a temporary fillfactor while they are repacked for a state. Null is the default fillfactor.
+CREATE TABLE rowship.original_fillfactor (relation regclass PRIMARY KEY, fillfactor int);
+
 -- Each kind is the union of its rows, so concurrent transactions append without waiting.
 CREATE TABLE rowship.knowledge (kind text NOT NULL CHECK (kind IN ('applied', 'floor')), encoded bytea NOT NULL);
 

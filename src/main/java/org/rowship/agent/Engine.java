@@ -46,6 +46,7 @@ import org.rowship.ship.LocalOffice;
 import org.rowship.ship.PeerStatus;
 import org.rowship.ship.Peers;
 import org.rowship.task.TaskGroup;
+import org.rowship.transfer.Repacker;
 import org.rowship.transfer.StateReceiver;
 import org.rowship.transfer.StateSender;
 
@@ -107,7 +108,8 @@ final class Engine implements Replication {
             applied,
             marks,
             new StateSender(officeId, database, writer, tasks),
-            new StateReceiver(log, applied, applier, parentId, tasks),
+            new StateReceiver(
+                log, applied, applier, new Repacker(database, catalogs, tasks), parentId, tasks),
             new HistoryGuard(origin, log, database.connect(tasks), this::sealCommitted));
     peers = new Peers(local, topology, topology::acceptsLateEdits, tasks);
     tasks.start("log-writer", () -> writer.run(database.connect(tasks)));

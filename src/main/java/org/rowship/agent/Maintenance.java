@@ -87,6 +87,7 @@ record Maintenance(
           captureMaintenance.adjustStreaming(
               connection, local.stateReceiver().isMergingLargeState());
           captureMaintenance.run(connection);
+          local.stateReceiver().restoreFillfactors(connection);
         });
   }
 

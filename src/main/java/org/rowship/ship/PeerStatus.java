@@ -2,6 +2,7 @@ package org.rowship.ship;
 
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.shipping.TransferProgress;
 
 /**
  * The link to one neighbor, as this office sees it.
@@ -26,9 +27,4 @@ public record PeerStatus(
     long sentBytes,
     long receivedRows,
     long receivedBytes,
-    @Nullable TransferProgress stateTransfer) {
-
-  /** Progress of a state transfer. {@code totalBytes} is 0 while the sender reads its snapshot. */
-  public record TransferProgress(
-      long totalBytes, long receivedBytes, long totalRows, long mergedRows) {}
-}
+    @Nullable TransferProgress stateTransfer) {}

@@ -48,7 +48,7 @@ final class Receiver {
         if (startedState == null || startedState.parcel().id() != parcelId) {
           throw new LinkException("the state in parcel " + parcelId + " has not started");
         }
-        state = growth.header().withKnowledge(startedState.since(), startedState.covered());
+        state = growth.header().withSharedFields(startedState);
       }
     }
     CompletableFuture<Void> logged = local.writer().append(peerId, parts, segments);

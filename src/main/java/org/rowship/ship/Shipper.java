@@ -93,7 +93,7 @@ final class Shipper {
     boolean isGrowth = incompleteParcelId != null && incompleteParcelId == header.parcel().id();
     frames.write(
         isGrowth
-            ? new Message.StateGrowth(header.withKnowledge(Knowledge.EMPTY, Knowledge.EMPTY))
+            ? new Message.StateGrowth(header.withoutSharedFields())
             : new Message.StateStart(header));
     incompleteParcelId = header.isComplete() ? null : header.parcel().id();
     state = header;

@@ -84,8 +84,8 @@ public record OfficeStatus(
   /**
    * A state transfer to this office.
    *
-   * @param totalBytes 0 while the sender reads its snapshot
-   * @param secondsLeft of the current phase: receiving, then merging
+   * @param totalBytes 0 before the first part. The totals are estimates until the state is built
+   * @param secondsLeft until the state is merged
    */
   public record StateTransfer(
       String source,

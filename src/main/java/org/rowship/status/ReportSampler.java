@@ -13,8 +13,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.agent.Replication;
 import org.rowship.core.knowledge.Knowledge;
+import org.rowship.core.shipping.TransferProgress;
 import org.rowship.ship.PeerStatus;
-import org.rowship.ship.PeerStatus.TransferProgress;
 import org.rowship.status.OfficeReport.Backlog;
 
 /** Derives this office's rates and apply lag from periodic samples of its progress. */
@@ -134,21 +134,13 @@ final class ReportSampler {
     if (now == null) {
       return null;
     }
-    TransferProgress before = earlier == null ? now : earlier;
-    boolean receiving = now.receivedBytes() < now.totalBytes();
-    long remaining =
-        receiving ? now.totalBytes() - now.receivedBytes() : now.totalRows() - now.mergedRows();
-    long progress =
-        receiving
-            ? now.receivedBytes() - before.receivedBytes()
-            : now.mergedRows() - before.mergedRows();
     return new OfficeStatus.StateTransfer(
         replication.getTopology().getName(peer.peerId()),
         now.totalBytes(),
         now.receivedBytes(),
         now.totalRows(),
         now.mergedRows(),
-        progress > 0 ? Math.ceil(remaining * (elapsedMillis / 1000.0) / progress) : null);
+        earlier == null ? null : now.estimateSecondsLeft(earlier, elapsedMillis / 1000.0));
   }
 
   private static long computeRate(long delta, long elapsedMillis) {

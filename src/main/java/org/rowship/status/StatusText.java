@@ -44,14 +44,17 @@ public final class StatusText {
     String prefix = "state transfer from " + transfer.source() + ": ";
     if (transfer.totalBytes() == 0) {
       return prefix + "the sender is reading its snapshot";
-    } else if (transfer.receivedBytes() < transfer.totalBytes()) {
-      return prefix
-          + "received %s of %s"
-              .formatted(formatBytes(transfer.receivedBytes()), formatBytes(transfer.totalBytes()));
     }
-    return prefix
-        + "merged %s of %s rows"
+    String received =
+        "received %s of %s"
+            .formatted(formatBytes(transfer.receivedBytes()), formatBytes(transfer.totalBytes()));
+    String merged =
+        "merged %s of %s rows"
             .formatted(formatCount(transfer.mergedRows()), formatCount(transfer.totalRows()));
+    if (transfer.receivedBytes() >= transfer.totalBytes()) {
+      return prefix + merged;
+    }
+    return prefix + received + (transfer.mergedRows() > 0 ? ", " + merged : "");
   }
 
   private static String formatSummary(NetworkStatus status) {

@@ -165,7 +165,8 @@ final class TreeAnalyzer {
     } else if (!transfers.isEmpty()) {
       OfficeStatus.StateTransfer transfer = transfers.get(0);
       boolean merging =
-          transfer.totalBytes() > 0 && transfer.receivedBytes() >= transfer.totalBytes();
+          transfer.mergedRows() > 0
+              || (transfer.totalBytes() > 0 && transfer.receivedBytes() >= transfer.totalBytes());
       return merging ? Bottleneck.APPLY : Bottleneck.NETWORK;
     } else if (isSignificant(apply.rows(), apply.lagMillis() / 1000.0)) {
       return Bottleneck.APPLY;

@@ -5,19 +5,13 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.rowship.core.segment.Parcel;
 import org.rowship.core.segment.StateHeader;
+import org.rowship.core.shipping.EarlyMergeRule;
 
-/**
- * A state whose parts are arriving. Its merge holds locks, so it starts before the last part only
- * while the parts arrive about as fast as they can be merged. Thread-safe.
- */
+/** A state whose parts are arriving, and for which its merge waits. Thread-safe. */
 final class IncomingState {
-  private static final double MIN_START_BYTES_PER_SECOND = 3e6;
-  private static final double MIN_CONTINUE_BYTES_PER_SECOND = 1.5e6;
-  private static final Duration MIN_MEASURED_TIME = Duration.ofSeconds(1);
   private static final Duration PART_TIMEOUT = Duration.ofSeconds(10);
 
-  private final long startNanos = System.nanoTime();
-  private final int initialPartCount;
+  private final EarlyMergeRule rule;
   private StateHeader header;
   private int partCount;
   private boolean isLinkClosed;
@@ -33,16 +27,12 @@ final class IncomingState {
 
   IncomingState(StateHeader header, int loggedPartCount) {
     this.header = header;
-    initialPartCount = loggedPartCount;
     partCount = loggedPartCount;
+    rule = new EarlyMergeRule(getByteCount(), System.nanoTime());
   }
 
   synchronized StateHeader getHeader() {
     return header;
-  }
-
-  synchronized int getPartCount() {
-    return partCount;
   }
 
   synchronized void recordParts(StateHeader latest, int loggedPartCount) {
@@ -58,12 +48,15 @@ final class IncomingState {
     notifyAll();
   }
 
+  /** Returns whether the link has closed before the last part, so that no merge will start. */
+  synchronized boolean isAbandoned() {
+    return isLinkClosed && !hasAllParts();
+  }
+
   /** Waits until a merge may start, and returns false if the link has closed before that. */
   synchronized boolean awaitMergeable() throws InterruptedException {
     while (!hasAllParts() && !isLinkClosed) {
-      if (!hasStalled
-          && System.nanoTime() - startNanos > MIN_MEASURED_TIME.toNanos()
-          && getBytesPerSecond() >= MIN_START_BYTES_PER_SECOND) {
+      if (!hasStalled && rule.mayStart(header, getByteCount(), System.nanoTime())) {
         return true;
       }
       wait();
@@ -81,7 +74,7 @@ final class IncomingState {
       long remainingNanos = deadlineNanos - System.nanoTime();
       if (isLinkClosed
           || remainingNanos <= 0
-          || getBytesPerSecond() < MIN_CONTINUE_BYTES_PER_SECOND) {
+          || !rule.mayContinue(getByteCount(), System.nanoTime())) {
         hasStalled = true;
         throw new StalledException(index);
       }
@@ -99,10 +92,7 @@ final class IncomingState {
     return header.isComplete() && partCount >= header.parcel().partCount();
   }
 
-  private double getBytesPerSecond() {
-    return 1e9
-        * (partCount - initialPartCount)
-        * Parcel.PART_BYTES
-        / (System.nanoTime() - startNanos);
+  synchronized long getByteCount() {
+    return (long) partCount * Parcel.PART_BYTES;
   }
 }

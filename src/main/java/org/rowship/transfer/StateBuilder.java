@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.rowship.catalog.Catalog;
 import org.rowship.catalog.CatalogReader;
 import org.rowship.catalog.Shape;
 import org.rowship.catalog.Table;
@@ -16,6 +18,7 @@ import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.knowledge.ChangeId;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.segment.Parcel;
+import org.rowship.core.segment.StateEstimate;
 import org.rowship.core.segment.StateHeader;
 import org.rowship.database.CopyReader;
 import org.rowship.database.Sql;
@@ -46,6 +49,7 @@ final class StateBuilder {
   private final Consumer<StateHeader> progress;
   private final Pipeline encoders = new Pipeline("state-encoder");
   private Knowledge covered = Knowledge.EMPTY;
+  private StateEstimate estimate = StateEstimate.EMPTY;
   private List<Change> block = new ArrayList<>();
   private long blockBytes;
   private long rowCount;
@@ -61,17 +65,20 @@ final class StateBuilder {
 
   StateHeader build() throws SQLException, InterruptedException {
     covered = SnapshotKnowledge.beginSnapshot(connection);
+    Catalog catalog = CatalogReader.readCatalog(connection);
+    estimate = StateSampler.estimateState(connection, catalog, since);
+    progress.accept(new StateHeader(since, covered, estimate, 0, output.getLoggedPrefix(), false));
     try (encoders) {
-      writeSnapshot();
+      writeSnapshot(catalog);
       encoders.finish();
     }
     connection.commit();
     connection.setAutoCommit(true);
-    return new StateHeader(since, covered, rowCount, output.finish(), true);
+    return new StateHeader(since, covered, estimate, rowCount, output.finish(), true);
   }
 
-  private void writeSnapshot() throws SQLException, InterruptedException {
-    for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+  private void writeSnapshot(Catalog catalog) throws SQLException, InterruptedException {
+    for (Table table : catalog.getTables()) {
       writeTable(table.shape());
     }
     writeQuery(
@@ -96,7 +103,8 @@ final class StateBuilder {
                 + shape.tableName()
                 + " t WHERE "
                 + StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter")
-                + isNotForked.formatted(shape.getKeyImage("t")));
+                + isNotForked.formatted(shape.getKeyImage("t"))
+                + getOrderClause(shape));
     for (ByteBuffer row = rows.readRow(); row != null; row = rows.readRow()) {
       writeChange(StateRole.HEAD.assignTo(RowCopy.decodeRow(shape, row)));
     }
@@ -109,6 +117,20 @@ final class StateBuilder {
             + " AND "
             + StoredChanges.getUnknownCondition(since, "t.origin", "t.counter")
             + isNotForked.formatted("t.key"));
+  }
+
+  /**
+   * In key order, the receiver's index probes are sequential, and so are its heap accesses if keys
+   * ascend over time. Only a state with a sample gains from that, and a limit on temporary files
+   * could make its sort fail.
+   */
+  private String getOrderClause(Shape shape) throws SQLException {
+    return estimate.sample().isEmpty()
+            || Sql.queryBoolean(connection, "SELECT current_setting('temp_file_limit') <> '-1'")
+        ? ""
+        : shape.keyColumns().stream()
+            .map(column -> "t." + column.getQuotedName())
+            .collect(Collectors.joining(", ", " ORDER BY ", ""));
   }
 
   /** Returns whether there were any. */
@@ -186,7 +208,7 @@ final class StateBuilder {
     Parcel prefix = output.getLoggedPrefix();
     if (prefix.partCount() >= reportedPartCount + PARTS_PER_REPORT) {
       reportedPartCount = prefix.partCount();
-      progress.accept(new StateHeader(since, covered, rowTotal, prefix, false));
+      progress.accept(new StateHeader(since, covered, estimate, rowTotal, prefix, false));
     }
   }
 }

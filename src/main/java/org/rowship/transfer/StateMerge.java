@@ -32,6 +32,10 @@ import org.rowship.store.ConflictStore;
 
 /** Merges a received state into the tables, in one transaction and in bounded memory. */
 final class StateMerge implements ApplyJob {
+  /** Follows DDL that does not affect apply, in the same transaction. */
+  static final String KEEP_CATALOG_VERSION =
+      "DELETE FROM rowship.catalog_change WHERE xmin = pg_current_xact_id()::xid";
+
   private static final int OMITTED_PAGE_SIZE = 1000;
 
   private final IncomingState state;
@@ -85,9 +89,7 @@ final class StateMerge implements ApplyJob {
     mergeOmittedRows(transaction);
     if (isFirstCopy) {
       indexes.createIndexes(connection);
-      // Neither row security nor these indexes affect apply, so the catalog's version stays.
-      Sql.update(
-          connection, "DELETE FROM rowship.catalog_change WHERE xmin = pg_current_xact_id()::xid");
+      Sql.execute(connection, KEEP_CATALOG_VERSION);
       KeyCounter.raiseAboveStoredKeys(connection, transaction.getCatalog());
     }
     floorAddition = covered.subtract(log.getLogged());

@@ -1,5 +1,6 @@
 package org.rowship.transfer;
 
+import java.sql.Connection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -9,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.apply.Applier;
 import org.rowship.apply.LaneStatus;
 import org.rowship.core.knowledge.Knowledge;
-import org.rowship.core.segment.Parcel;
+import org.rowship.core.segment.StateEstimate;
 import org.rowship.core.segment.StateHeader;
+import org.rowship.core.shipping.TransferProgress;
 import org.rowship.core.topology.Office;
 import org.rowship.log.AppliedKnowledge;
 import org.rowship.log.SegmentLog;
-import org.rowship.ship.PeerStatus.TransferProgress;
 import org.rowship.task.TaskGroup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +30,13 @@ import org.slf4j.LoggerFactory;
 public final class StateReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(StateReceiver.class);
   private static final Duration PARENT_PREFERENCE = Duration.ofMillis(1500);
-  private static final long LARGE_STATE_ROW_COUNT = 100_000;
+  static final long LARGE_STATE_ROW_COUNT = 100_000;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final SegmentLog log;
   private final AppliedKnowledge applied;
   private final Applier applier;
+  private final Repacker repacker;
   private final IntSupplier parentId;
   private final TaskGroup tasks;
 
@@ -48,11 +50,13 @@ public final class StateReceiver {
       SegmentLog log,
       AppliedKnowledge applied,
       Applier applier,
+      Repacker repacker,
       IntSupplier parentId,
       TaskGroup tasks) {
     this.log = log;
     this.applied = applied;
     this.applier = applier;
+    this.repacker = repacker;
     this.parentId = parentId;
     this.tasks = tasks;
   }
@@ -100,20 +104,26 @@ public final class StateReceiver {
     if (peerId != activePeerId) {
       return null;
     }
-    if (incoming == null || !incoming.getHeader().isComplete()) {
+    if (incoming == null) {
       return new TransferProgress(0, 0, 0, 0);
     }
     StateHeader header = incoming.getHeader();
-    long totalBytes = header.parcel().byteCount();
+    long totalBytes = header.getExpectedByteCount();
     return new TransferProgress(
         totalBytes,
-        Math.min(totalBytes, (long) incoming.getPartCount() * Parcel.PART_BYTES),
-        header.rowCount(),
+        Math.min(totalBytes, incoming.getByteCount()),
+        header.getExpectedRowCount(),
         merge == null ? 0 : merge.getMergedRowCount());
   }
 
+  /** Is true before the repack, after which the WAL sender can lag too much to change its mode. */
   public synchronized boolean isMergingLargeState() {
-    return merge != null && merge.getMergedRowCount() > LARGE_STATE_ROW_COUNT;
+    return incoming != null && incoming.getHeader().getExpectedRowCount() > LARGE_STATE_ROW_COUNT;
+  }
+
+  /** Takes an auto-commit connection. */
+  public void restoreFillfactors(Connection connection) {
+    repacker.restoreFillfactors(connection);
   }
 
   /** Returns why the merge keeps failing, if it does. */
@@ -124,6 +134,10 @@ public final class StateReceiver {
 
   private void runMerge(int peerId, IncomingState state, StateMerge job)
       throws InterruptedException {
+    StateEstimate estimate = state.getHeader().estimate();
+    if (!estimate.sample().isEmpty()) {
+      repacker.repackTables(estimate, state::isAbandoned);
+    }
     Instant startedAt = null;
     for (int failureCount = 0; state.awaitMergeable(); ) {
       startedAt = failureCount == 0 || startedAt == null ? Instant.now() : startedAt;

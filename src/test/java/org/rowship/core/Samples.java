@@ -16,6 +16,7 @@ import org.rowship.core.segment.LanePosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Parcel;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.segment.StateEstimate;
 import org.rowship.core.segment.StateHeader;
 import org.rowship.core.shipping.Message;
 
@@ -116,7 +117,12 @@ public final class Samples {
     Parcel parcel = new Parcel(random.nextLong(), random.nextInt(99), random.nextInt(99));
     StateHeader header =
         new StateHeader(
-            createKnowledge(random), createKnowledge(random), 7, parcel, random.nextBoolean());
+            createKnowledge(random),
+            createKnowledge(random),
+            new StateEstimate(9, 3, createChanges(random, random.nextInt(3))),
+            7,
+            parcel,
+            random.nextBoolean());
     return List.of(
         new Message.Hello(
             ORIGIN, true, false, createKnowledge(random), Map.of(random.nextLong(), 3)),

@@ -12,13 +12,42 @@ import org.rowship.core.knowledge.Knowledge;
  * @param isComplete false while the state is being built: the counts are then those so far
  */
 public record StateHeader(
-    Knowledge since, Knowledge covered, long rowCount, Parcel parcel, boolean isComplete) {
-  public StateHeader withKnowledge(Knowledge newSince, Knowledge newCovered) {
-    return new StateHeader(newSince, newCovered, rowCount, parcel, isComplete);
+    Knowledge since,
+    Knowledge covered,
+    StateEstimate estimate,
+    long rowCount,
+    Parcel parcel,
+    boolean isComplete) {
+  /** Returns the final row count, or an estimate of it. */
+  public long getExpectedRowCount() {
+    return isComplete ? rowCount : Math.max(estimate.rowCount(), rowCount + 1);
+  }
+
+  /** Returns the final size, an estimate of it, or 0 before the first part. */
+  public long getExpectedByteCount() {
+    return isComplete
+        ? parcel.byteCount()
+        : (long)
+            Math.ceil(
+                (double) parcel.byteCount()
+                    / (double) Math.max(1, rowCount)
+                    * (double) getExpectedRowCount());
+  }
+
+  /** Omits the fields that all headers of one state share. */
+  public StateHeader withoutSharedFields() {
+    return new StateHeader(
+        Knowledge.EMPTY, Knowledge.EMPTY, StateEstimate.EMPTY, rowCount, parcel, isComplete);
+  }
+
+  public StateHeader withSharedFields(StateHeader first) {
+    return new StateHeader(
+        first.since, first.covered, first.estimate, rowCount, parcel, isComplete);
   }
 
   public Encoder encode(Encoder output) {
-    parcel.encode(output.writeKnowledge(since).writeKnowledge(covered).writeUnsigned(rowCount));
+    estimate.encode(output.writeKnowledge(since).writeKnowledge(covered));
+    parcel.encode(output.writeUnsigned(rowCount));
     return output.writeBoolean(isComplete);
   }
 
@@ -26,6 +55,7 @@ public record StateHeader(
     return new StateHeader(
         input.readKnowledge(),
         input.readKnowledge(),
+        StateEstimate.decode(input),
         input.readLong("a row count", Long.MAX_VALUE),
         Parcel.decode(input),
         input.readBoolean());

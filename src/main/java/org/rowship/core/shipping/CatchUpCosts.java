@@ -8,7 +8,7 @@ package org.rowship.core.shipping;
  */
 public record CatchUpCosts(long changeCount, long byteCount, double linkBytesPerSecond) {
   private static final double REPLAY_SECONDS_PER_CHANGE = 15e-6;
-  private static final double MERGE_SECONDS_PER_ROW = 23e-6;
+  static final double MERGE_SECONDS_PER_ROW = 23e-6;
 
   /**
    * Replay blocks no writer, so it is kept unless it is slower than this and than twice a state.

@@ -89,7 +89,7 @@ public sealed interface Message {
   /** Precedes the parts of a state. */
   record StateStart(StateHeader header) implements Message {}
 
-  /** A later header of the last {@link StateStart}, whose knowledge it does not repeat. */
+  /** A later header of the last {@link StateStart}, whose shared fields it does not repeat. */
   record StateGrowth(StateHeader header) implements Message {}
 
   /** A control message on its way along the tree. */
