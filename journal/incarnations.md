@@ -48,6 +48,9 @@ a head, and the engine threw before a checker ran. That run now counts as no cat
 
 ## Still growing
 
+A state transfer of 20,000 rows took 1.5 s with 10 incarnations, 6.1 s with 20,000 and 29 s with 100,000 (one run each).
+
+- `StoredChanges.getUnknownCondition` gives the server a `VALUES` row for each origin to parse, twice for each table. That is most of it.
 - `RowStore.replaceRows` writes one `WHEN` for each origin into each statement of a merge.
 - `StateSender.deleteFinishedStates` decodes each outgoing state's header every second.
 - `RecoveryCheck` gets a whole knowledge every second while tokens are suspended, and `LossDetector` every 5 s while an entry waits.
