@@ -157,7 +157,8 @@ Three behaviors were reproduced on 5 local offices, with a 1 Mbit/s link to `dep
   which included the backlog. The next grant is in the same lane and took 47 s, against 0.7 s before the collision.
 - **A short timeout names the wrong cause.** With a locked row at a running holder, a call of 0.3 s blamed the manager,
   and calls of 0.6 and 0.8 s reported that the holder had not answered. Only a repeated request or recall is answered,
-  after 400 ms. Under load this reaches calls of 1 s, so the two `unreachable` counts are upper bounds.
+  after 400 ms. Under load this reaches calls of 1 s, so the two `unreachable` counts here are upper bounds. Both sides
+  now report a pending request for the first one and a half intervals (`WaitCauseTest`).
 
 While it waited for equal copies, the tool hashed all entries at every office in a loop, which took about a third of a
 2-core office from the catch-up. It now compares the small `stream` table first.

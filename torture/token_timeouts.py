@@ -16,6 +16,7 @@ CAUSE_PATTERNS = {
     "requester_suspended": r"the tokens of (\S+) are suspended",
     "row_locked": r"at its holder (\S+) has locked the row",
     "queued": r"it is at (\S+), which has not finished its turn",
+    "pending": r"its request is pending at (\S+)",
     "behind_backlog": r"in transit behind other changes of (\S+)",
     "agent_stopped": r"the agent of this office is not running",
     "agent_unresponsive": r"the agent of this office has not taken the request",

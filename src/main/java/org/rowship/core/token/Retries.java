@@ -15,6 +15,11 @@ final class Retries {
     return Math.max(MIN_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_KEY * keyCount);
   }
 
+  /** Only a repetition is answered, so a receiver counts as silent no sooner than this. */
+  static int getAnswerTimeoutMillis(int keyCount) {
+    return getIntervalMillis(keyCount) * 3 / 2;
+  }
+
   static int getLeaseMillis(int keyCount) {
     return INTERVALS_PER_LEASE * getIntervalMillis(keyCount);
   }

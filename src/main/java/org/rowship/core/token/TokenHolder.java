@@ -78,7 +78,10 @@ final class TokenHolder {
     if (isSuspended(state)) {
       return new WaitCause(Kind.SUSPENDED, officeId);
     }
-    return state.cause != null && nowMillis < state.causeExpiresAtMillis
+    if (state.cause == null) {
+      return new WaitCause(Kind.PENDING, managerId);
+    }
+    return nowMillis < state.causeExpiresAtMillis
         ? state.cause
         : new WaitCause(Kind.MANAGER_SILENT, managerId);
   }
@@ -93,6 +96,10 @@ final class TokenHolder {
     } else if (state.token != null && (!state.isRequested || nowMillis >= state.repeatAtMillis)) {
       actions.send(
           managerId, new Request(state.key, state.epoch, Retries.getLeaseMillis(neededCount)));
+      if (!state.isRequested) {
+        state.cause = new WaitCause(Kind.PENDING, managerId);
+        state.causeExpiresAtMillis = nowMillis + Retries.getAnswerTimeoutMillis(neededCount);
+      }
       state.isRequested = true;
       state.repeatAtMillis = nowMillis + Retries.getIntervalMillis(neededCount);
       contactAuthor(state, actions);

@@ -165,8 +165,8 @@ final class TokenManager {
       queue.repeatAtMillis = nowMillis + Retries.getIntervalMillis(keyCount);
     }
     if (isNew) {
-      queue.cause = new WaitCause(Kind.RESERVED, holderId);
-      queue.causeExpiresAtMillis = nowMillis + Retries.getIntervalMillis(0) / 2;
+      queue.cause = new WaitCause(Kind.PENDING, holderId);
+      queue.causeExpiresAtMillis = nowMillis + Retries.getAnswerTimeoutMillis(keyCount);
     }
     return queue.cause != null && nowMillis < queue.causeExpiresAtMillis
         ? queue.cause

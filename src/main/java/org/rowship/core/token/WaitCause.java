@@ -6,6 +6,7 @@ import java.util.function.IntFunction;
 public record WaitCause(Kind kind, int officeId) {
   /** The name is on the wire. */
   public enum Kind {
+    PENDING("its request is pending at %s"),
     MANAGER_SILENT("the token manager at %s has not answered"),
     HOLDER_SILENT("its holder %s has not answered the recall"),
     SUSPENDED("it is at %s, whose tokens are suspended since a database start"),
