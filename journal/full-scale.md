@@ -77,7 +77,7 @@ row on a machine with more cores and about 30 here, so it alone needs 15 s of al
 the slowest. Page faults for new WAL pages took up to 13% of a host during a checkpoint.
 
 The deep outage took 446 s on these hosts. The merge took 386 s and began a minute after the heal; why it did not overlap with
-the transfer, as it did on one machine, was not examined.
+the transfer, as it did on one machine, is examined in `state-transfer.md`.
 
 Memory options at the depots, a quarter of the hosts each in one run:
 

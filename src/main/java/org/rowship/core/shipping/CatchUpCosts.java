@@ -8,6 +8,8 @@ package org.rowship.core.shipping;
  */
 public record CatchUpCosts(long changeCount, long byteCount, double linkBytesPerSecond) {
   private static final double REPLAY_SECONDS_PER_CHANGE = 15e-6;
+
+  /** The cost without a repack, which is known to apply only once the state is sampled. */
   static final double MERGE_SECONDS_PER_ROW = 23e-6;
 
   /**
