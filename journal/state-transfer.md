@@ -121,13 +121,13 @@ So one backend needs 98 s with arrays as its input, and both the free space and 
 ### Repacking
 
 An update that changes no value is invisible, so it needs no atomicity and can run on any number of connections. Moving 56% of
-the rows to pages with a low `fillfactor` leaves room for each new version: 2.04 times the pages, against 1.9 without a repack. It takes 18 µs a moved row
+the rows to pages with a low `fillfactor` leaves room for each new version: 2.04 times the pages, against 1.9 without a repack. It takes 18 to 26 µs a moved row
 on each of three connections, and the link and the sender's sort (20 s) run meanwhile. The WAL of a whole catch-up fell from 12.7 to 11.9 GB.
 
 - It cannot overlap with the merge, whose transaction ID would prevent pruning of the moved rows' old versions.
 - Setting the `fillfactor` inside each batch's transaction would need no recovery, but its lock admits one batch at a time.
 - The first version assigned only `_counter`. The secondary index then tried a bottom-up deletion before each split, and
-  `heap_index_delete_tuples` was 10% of the four cores. Assigning its column disables that: 62 s became 40 to 48 s, although the
+  `heap_index_delete_tuples` was 10% of the four cores. Assigning its column disables that: 62 s became 40 to 56 s, although the
   sender's sort also left the receiver more CPU in those runs.
 - It is useless for inserts, deletes and updates of indexed columns, and for a few rows whose pages are unknown. The sender's
   statistics cannot tell these apart, so it sends sample rows, which the receiver compares with its own. Such states still take
