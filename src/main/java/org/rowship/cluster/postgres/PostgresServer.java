@@ -40,9 +40,11 @@ public record PostgresServer(
       // directory, by its shared memory key.
       Files.deleteIfExists(getPidFile());
       PostgresInstallation.setOwnership(dataDirectory);
+      // The launcher's malloc settings would make a backend map each large parameter anew.
       process.start(
           installation.buildServerCommand(
-              "postgres", dataDirectory, "-D", PostgresInstallation.DATA_PATH));
+              "postgres", dataDirectory, "-D", PostgresInstallation.DATA_PATH),
+          "MALLOC_");
     }
     if (process.getState() != ManagedProcess.State.PAUSED) {
       process.waitUntilReady(this::isReady);

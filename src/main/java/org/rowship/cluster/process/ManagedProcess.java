@@ -57,8 +57,11 @@ public final class ManagedProcess {
     return readProcBytes(Path.of("/proc/" + getPid() + "/status"), "VmHWM:");
   }
 
-  /** Starts {@code command} in a session of its own, so that it outlives this process. */
-  public void start(List<String> command) throws IOException {
+  /**
+   * Starts {@code command} in a session of its own, so that it outlives this process. It inherits
+   * no environment variable that starts with PG or one of {@code removedPrefixes}.
+   */
+  public void start(List<String> command, String... removedPrefixes) throws IOException {
     List<String> sessionCommand = new ArrayList<>(List.of("setsid"));
     sessionCommand.addAll(command);
     ProcessBuilder builder =
@@ -68,6 +71,9 @@ public final class ManagedProcess {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
             .redirectErrorStream(true);
     builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
+    for (String prefix : removedPrefixes) {
+      builder.environment().keySet().removeIf(name -> name.startsWith(prefix));
+    }
     ExitCleanup.runUnlessExiting(
         () -> {
           ProcessStat process = ProcessStat.find(builder.start().pid());
