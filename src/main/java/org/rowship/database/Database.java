@@ -148,6 +148,8 @@ public final class Database {
                 "database",
                 "assumeMinServerVersion",
                 "15",
+                "socketFactory",
+                BatchingSocketFactory.class.getName(),
                 "preferQueryMode",
                 "simple")),
         tasks);
