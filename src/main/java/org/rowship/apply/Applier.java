@@ -49,6 +49,10 @@ public final class Applier {
       Ints.constrainToRange(Runtime.getRuntime().availableProcessors() - 1, 2, 8);
 
   private static final int BATCH_ROW_COUNT = 1000;
+
+  /** The running batches must fit a survivor space, or wide rows cause full collections. */
+  private static final int BATCH_IMAGE_BYTES = 400 << 10;
+
   private static final int BACKLOG_ROW_COUNT = 1000;
   private static final Duration RETRY_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(500);
@@ -186,7 +190,7 @@ public final class Applier {
       lane.takeEntries(
           entries,
           Math.max(1, BATCH_ROW_COUNT >> Math.min(30, 2 * lane.getFailureCount())),
-          SegmentBatch.MAX_IMAGE_BYTES);
+          BATCH_IMAGE_BYTES);
       startBatch(
           entries,
           false,

@@ -65,7 +65,10 @@ public final class FastPath {
     TombstoneStore tombstones = new TombstoneStore(transaction.getConnection(), shape);
     if (!deletes.isEmpty()) {
       List<Change> skippedDeletes = rows.deleteRows(deletes);
-      tombstones.writeTombstones(excludeKeys(deletes, skippedDeletes));
+      List<Change> deleted = excludeKeys(deletes, skippedDeletes);
+      if (!tryReserveAppend(transaction, deleted) || !tombstones.tryAppendTombstones(deleted)) {
+        tombstones.writeTombstones(deleted);
+      }
       skipped.addAll(skippedDeletes);
     }
     if (!updates.isEmpty()) {
@@ -73,8 +76,7 @@ public final class FastPath {
     }
     if (!inserts.isEmpty()) {
       boolean isAppended =
-          inserts.size() >= MIN_APPENDED_ROW_COUNT
-              && transaction.tryReserveSavepoint()
+          tryReserveAppend(transaction, inserts)
               && rows.tryAppendRows(inserts, transaction.getArrivals());
       List<Change> skippedInserts =
           isAppended ? List.of() : rows.insertRows(inserts, transaction.getArrivals());
@@ -82,6 +84,10 @@ public final class FastPath {
       skipped.addAll(
           undoInsertsOverTombstones(rows, tombstones, excludeKeys(inserts, skippedInserts)));
     }
+  }
+
+  private static boolean tryReserveAppend(ApplyTransaction transaction, List<Change> changes) {
+    return changes.size() >= MIN_APPENDED_ROW_COUNT && transaction.tryReserveSavepoint();
   }
 
   /** Writes the rows of a first copy into empty tables, and returns those that it did not write. */

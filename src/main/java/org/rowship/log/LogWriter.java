@@ -121,13 +121,15 @@ public final class LogWriter {
   }
 
   private static void writeParts(Connection connection, List<Request> batch) throws SQLException {
-    if (batch.stream().allMatch(request -> request.parts().isEmpty())) {
+    int partCount = batch.stream().mapToInt(request -> request.parts().size()).sum();
+    if (partCount == 0) {
       return;
     }
-    BinaryArray parcelIds = new BinaryArray(WireType.INT8, 32);
-    BinaryArray indexes = new BinaryArray(WireType.INT4, 32);
-    BinaryArray sources = new BinaryArray(WireType.INT4, 32);
-    BinaryArray bytes = new BinaryArray(WireType.BYTEA, 32);
+    BinaryArray parcelIds = new BinaryArray(WireType.INT8, partCount);
+    BinaryArray indexes = new BinaryArray(WireType.INT4, partCount);
+    BinaryArray sources = new BinaryArray(WireType.INT4, partCount);
+    int maxBytes = Math.toIntExact(batch.stream().mapToLong(Request::getByteCount).sum());
+    BinaryArray bytes = new BinaryArray(WireType.BYTEA, partCount, maxBytes);
     for (Request request : batch) {
       for (Part part : request.parts()) {
         parcelIds.addNumber(part.parcelId());

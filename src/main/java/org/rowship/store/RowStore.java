@@ -14,7 +14,6 @@ import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
 import org.rowship.core.knowledge.Knowledge;
 import org.rowship.database.Sql;
-import org.rowship.database.SqlStates;
 import org.rowship.database.WireType;
 
 /**
@@ -136,19 +135,7 @@ public final class RowStore {
   public boolean tryAppendRows(List<Change> changes, Function<Change, Arrival> arrivals)
       throws SQLException {
     ChangeRelation relation = createRowRelation(changes, arrivals);
-    try {
-      Sql.update(
-          connection,
-          "SAVEPOINT append; " + getInsert(relation) + "; RELEASE append",
-          relation.getParameters());
-      return true;
-    } catch (SQLException e) {
-      if (!SqlStates.isUniqueViolation(e)) {
-        throw e;
-      }
-      Sql.execute(connection, "ROLLBACK TO append; RELEASE append");
-      return false;
-    }
+    return OptimisticInsert.tryInsert(connection, getInsert(relation), relation);
   }
 
   /** Inserts the rows whose keys are free. The caller deals with tombstones. */

@@ -48,17 +48,18 @@ public final class TombstoneStore {
     update(
         changes,
         relation,
-        "INSERT INTO rowship.tombstone (table_id, key, "
-            + ChangeRelation.STAMP
-            + ") SELECT table_id, key, "
-            + ChangeRelation.STAMP
-            + " FROM "
-            + relation.toSql()
+        getInsert(relation)
             + " ON CONFLICT (table_id, key) DO UPDATE SET (placeholder_counter, "
             + ChangeRelation.STAMP
             + ") = (NULL, excluded."
             + ChangeRelation.STAMP.replace(", ", ", excluded.")
             + ")");
+  }
+
+  /** Like {@link #writeTombstones}, but has no effect and returns false if a key has an entry. */
+  public boolean tryAppendTombstones(List<Change> changes) throws SQLException {
+    ChangeRelation relation = new ChangeRelation(changes).withRowKey().withStamp();
+    return OptimisticInsert.tryInsert(connection, getInsert(relation), relation);
   }
 
   public void deleteTombstones(List<Change> changes) throws SQLException {
@@ -67,6 +68,11 @@ public final class TombstoneStore {
         changes,
         relation,
         "DELETE FROM rowship.tombstone t USING " + relation.toSql() + ChangeRelation.KEY_MATCH);
+  }
+
+  private static String getInsert(ChangeRelation relation) {
+    return "INSERT INTO rowship.tombstone (table_id, key, %s) SELECT table_id, key, %s FROM %s"
+        .formatted(ChangeRelation.STAMP, ChangeRelation.STAMP, relation.toSql());
   }
 
   private void update(List<Change> changes, ChangeRelation relation, String sql)

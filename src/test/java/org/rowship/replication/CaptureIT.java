@@ -148,6 +148,17 @@ class CaptureIT {
   }
 
   @Test
+  void manyDeletesReplaceThePlaceholdersOfRecentInserts() throws Exception {
+    String count = "SELECT count(*) FROM item WHERE id BETWEEN 900001 AND 900500";
+    cluster.execute("head", "INSERT INTO item SELECT generate_series(900001, 900500)");
+    cluster.waitUntilValue(ORIGIN, count, 500);
+    cluster.execute(ORIGIN, "DELETE FROM item WHERE id BETWEEN 900001 AND 900500");
+    cluster.waitUntilValue("head", count, 0);
+    cluster.execute("head", "INSERT INTO item SELECT generate_series(900001, 900500)");
+    cluster.waitUntilValue(ORIGIN, count + " AND _version = 3", 500);
+  }
+
+  @Test
   void insertThatWaitsForADeleteContinuesFromItsTombstone() throws Exception {
     cluster.execute(
         ORIGIN, "INSERT INTO item VALUES (70); UPDATE item SET amount = 1 WHERE id = 70");
