@@ -57,7 +57,7 @@ PostgreSQL 15 cannot filter a transaction before it is buffered. Streaming disca
 outbox rows would need a spool file and the handling of aborted subtransactions, where one missed message replicates a
 rolled-back row. So the sealer never uses them: it reconnects without streaming, from the last commit. Each change of
 mode decodes the slot's WAL again, which an old open transaction makes expensive. That is why streaming is not always on.
-A large replayed transaction still spills.
+A large replayed transaction still spilled. `large-transactions.md` has since replaced this with permanent streaming.
 
 ## What did not help
 

@@ -84,8 +84,6 @@ record Maintenance(
         "capture-maintenance",
         CAPTURE_MAINTENANCE_INTERVAL,
         () -> {
-          captureMaintenance.adjustStreaming(
-              connection, local.stateReceiver().isMergingLargeState());
           captureMaintenance.run(connection);
           local.stateReceiver().restoreFillfactors(connection);
         });

@@ -18,12 +18,9 @@ public final class CaptureMaintenance {
   static final int OUTBOX_COUNT = 3;
   private static final long ROTATION_BYTES = 1 << 20;
   private static final long MAX_RETAINED_WAL_BYTES = 8 << 20;
-  private static final long MAX_REPEATED_WAL_BYTES = 1 << 30;
-  private static final long MAX_IDLE_REPEATED_WAL_BYTES = 64 << 20;
 
   private final SegmentLog log;
   private final Sealer sealer;
-  private boolean isStreamingRequested;
 
   public CaptureMaintenance(SegmentLog log, Sealer sealer) {
     this.log = log;
@@ -44,26 +41,6 @@ public final class CaptureMaintenance {
         ReplicationSlot.getName(connection))) {
       sealer.writeMarker(connection);
     }
-  }
-
-  /**
-   * Makes the WAL sender stream during a large merge. A change of mode decodes the slot's WAL
-   * again, so it waits until there is little of that.
-   */
-  public void adjustStreaming(Connection connection, boolean isMerging) throws SQLException {
-    if (isMerging == isStreamingRequested) {
-      return;
-    }
-    if (Sql.queryBoolean(
-        connection,
-        "SELECT pg_current_wal_lsn() - restart_lsn < ? FROM pg_replication_slots WHERE slot_name = ?",
-        isMerging ? MAX_REPEATED_WAL_BYTES : MAX_IDLE_REPEATED_WAL_BYTES,
-        ReplicationSlot.getName(connection))) {
-      isStreamingRequested = isMerging;
-      sealer.requestStreaming(isMerging);
-    }
-    // The mode changes after a commit, and the slot advances at a marker.
-    sealer.writeMarker(connection);
   }
 
   /** Truncates before it switches, so a table is idle for a whole pass before it is truncated. */

@@ -1,10 +1,9 @@
 package org.rowship.capture;
 
-import static java.util.Objects.requireNonNull;
-
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,12 +27,20 @@ import org.rowship.task.TaskGroup;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 public final class Sealer {
+  private static final byte INSERT = 'I';
+  private static final byte COMMIT = 'C';
+  private static final byte STREAM_START = 'S';
+  private static final byte STREAM_STOP = 'E';
+  private static final byte STREAM_COMMIT = 'c';
+  private static final byte STREAM_ABORT = 'A';
+
+  /** PostgreSQL's invalid transaction ID. */
+  private static final int NOT_STREAMED = 0;
+
   private final SegmentLog log;
   private final LogFlusher flusher;
   private final SegmentAssembler assembler;
   private final Map<Long, CompletableFuture<Void>> markers = new ConcurrentHashMap<>();
-
-  private volatile @Nullable OutboxStream outboxStream;
 
   public Sealer(
       int officeId, SegmentLog log, LogWriter writer, LogFlusher flusher, Constraints constraints) {
@@ -49,11 +56,11 @@ public final class Sealer {
     if (!ReplicationSlot.isIntact(connection)) {
       new OutboxRecovery(log.getLogged(), assembler).replaceSlot(connection, replication);
     }
-    OutboxStream stream =
-        new OutboxStream(database, tasks, replication, ReplicationSlot.getName(connection));
-    outboxStream = stream;
+    OutboxStream stream = new OutboxStream(replication, ReplicationSlot.getName(connection));
+    StreamedTransactions streamed =
+        new StreamedTransactions(database, tasks, log.getStore(), assembler);
     Knowledge sealedBefore = log.getLogged();
-    tasks.start("sealer", () -> sealStream(stream, sealedBefore));
+    tasks.start("sealer", () -> sealStream(stream, streamed, sealedBefore));
   }
 
   /**
@@ -73,36 +80,58 @@ public final class Sealer {
     return sealed;
   }
 
-  /** See {@link OutboxStream#requestStreaming}. */
-  void requestStreaming(boolean isRequested) {
-    requireNonNull(outboxStream).requestStreaming(isRequested);
-  }
-
-  private void sealStream(OutboxStream stream, Knowledge sealedBefore)
+  private void sealStream(
+      OutboxStream stream, StreamedTransactions streamed, Knowledge sealedBefore)
       throws SQLException, InterruptedException {
-    CompletableFuture<Void> marker = null;
+    // A marker's transaction has no subtransactions, but it can be streamed like any other.
+    Map<Integer, CompletableFuture<Void>> decodedMarkers = new HashMap<>();
+    int streamedId = NOT_STREAMED;
     while (true) {
       ByteBuffer message = stream.read();
-      byte type = message.get();
-      if (type == 'I') {
-        Change change = OutboxRow.decodeInsert(message);
-        if (change.key().tableId() == OutboxRow.MARKER_TABLE_ID) {
-          marker = markers.remove(change.id().counter());
-        } else if (!sealedBefore.contains(change.id())) {
-          assembler.addChange(change);
+      switch (message.get()) {
+        case INSERT -> {
+          int writerId = streamedId == NOT_STREAMED ? NOT_STREAMED : message.getInt();
+          Change change = OutboxRow.decodeInsert(message);
+          if (change.key().tableId() == OutboxRow.MARKER_TABLE_ID) {
+            decodedMarkers.put(streamedId, markers.remove(change.id().counter()));
+          } else if (sealedBefore.contains(change.id())) {
+            continue;
+          } else if (streamedId == NOT_STREAMED) {
+            assembler.addChange(change);
+          } else {
+            streamed.addChange(streamedId, writerId, change);
+          }
         }
-      } else if (type == 'C') {
-        assembler.commitTransaction();
-        if (marker != null) {
-          confirmMarker(stream, marker);
-          marker = null;
+        case COMMIT -> {
+          assembler.commitTransaction();
+          confirmMarker(stream, decodedMarkers.remove(NOT_STREAMED), message);
         }
+        case STREAM_START -> streamedId = message.getInt();
+        case STREAM_STOP -> {
+          streamed.suspendTransaction(streamedId);
+          streamedId = NOT_STREAMED;
+        }
+        case STREAM_COMMIT -> {
+          int transactionId = message.getInt();
+          streamed.commitTransaction(transactionId);
+          confirmMarker(stream, decodedMarkers.remove(transactionId), message);
+        }
+        // The transaction's ID is followed by the aborted one, which is equal or a subtransaction.
+        case STREAM_ABORT ->
+            streamed.abortTransaction(message.getInt(message.position() + Integer.BYTES));
+        default -> {}
       }
     }
   }
 
-  private void confirmMarker(OutboxStream stream, CompletableFuture<Void> marker) {
-    LogSequenceNumber end = stream.getLastCommitEnd();
+  /** {@code commit} is positioned at its flags, which the commit's LSN and then its end follow. */
+  private void confirmMarker(
+      OutboxStream stream, @Nullable CompletableFuture<Void> marker, ByteBuffer commit) {
+    if (marker == null) {
+      return;
+    }
+    LogSequenceNumber end =
+        LogSequenceNumber.valueOf(commit.getLong(commit.position() + 1 + Long.BYTES));
     assembler
         .appendAfterCommitted(List.of())
         .thenRun(

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.constraint.Constraints;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
-import org.rowship.core.knowledge.CounterSet;
 import org.rowship.core.knowledge.Frontier;
 import org.rowship.core.segment.Parcel;
 import org.rowship.core.segment.Segment;
@@ -42,20 +41,6 @@ final class SegmentAssembler {
 
   private long committedBytes;
 
-  private static final class LargeTransaction {
-    final ParcelWriter parcelWriter;
-    final long origin;
-    CounterSet counters = CounterSet.EMPTY;
-    long rowCount;
-    long imageBytes;
-    boolean isConstrained;
-
-    LargeTransaction(ParcelWriter parcelWriter, long origin) {
-      this.parcelWriter = parcelWriter;
-      this.origin = origin;
-    }
-  }
-
   SegmentAssembler(int officeId, LogWriter writer, Constraints constraints) {
     this.constraints = constraints;
     this.officeId = officeId;
@@ -77,16 +62,7 @@ final class SegmentAssembler {
         writeLargeBlock();
       }
       largeTransaction = null;
-      Segment segment =
-          new Segment(
-              large.origin,
-              large.counters,
-              large.rowCount,
-              large.imageBytes,
-              new byte[0],
-              large.parcelWriter.finish(),
-              getFrontier(large.isConstrained));
-      appendAfterCommitted(List.of(segment));
+      commitLargeTransaction(large);
     } else if (!transaction.isEmpty()) {
       if (!canShareSegment()) {
         queueSlots.acquire();
@@ -94,6 +70,16 @@ final class SegmentAssembler {
       }
       addCommitted();
     }
+  }
+
+  void commitLargeTransaction(LargeTransaction large) throws InterruptedException {
+    Segment segment = large.finish();
+    boolean isConstrained = large.getTableIds().stream().anyMatch(constraints::isConstrained);
+    appendAfterCommitted(List.of(segment.withFrontier(getFrontier(isConstrained))));
+  }
+
+  ParcelWriter createParcelWriter() {
+    return new ParcelWriter(writer, officeId);
   }
 
   /** Completes once each committed transaction, and then {@code segments}, are in the log. */
@@ -145,18 +131,10 @@ final class SegmentAssembler {
 
   private void writeLargeBlock() throws InterruptedException {
     if (largeTransaction == null) {
-      largeTransaction =
-          new LargeTransaction(
-              new ParcelWriter(writer, officeId), transaction.get(0).id().origin());
+      largeTransaction = new LargeTransaction(createParcelWriter());
     }
-    LargeTransaction large = largeTransaction;
-    large.counters = large.counters.union(Segment.collectCounters(transaction));
-    large.rowCount += transaction.size();
-    large.isConstrained |= isConstrained(transaction);
-    large.imageBytes += transactionBytes;
-    byte[] block = BlockCodec.encode(transaction);
+    largeTransaction.writeBlock(transaction);
     transaction.clear();
     transactionBytes = 0;
-    large.parcelWriter.writeBlock(block);
   }
 }

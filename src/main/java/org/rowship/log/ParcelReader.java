@@ -38,12 +38,16 @@ public final class ParcelReader {
   }
 
   public List<Change> readBlock() throws SQLException {
+    return BlockCodec.decode(readRawBlock());
+  }
+
+  public byte[] readRawBlock() throws SQLException {
     int length = Ints.fromByteArray(readBytes(Integer.BYTES));
     if (length < 0 || length > BlockCodec.MAX_BLOCK_BYTES) {
       throw new MalformedDataException(
           "a block has " + length + " bytes, expected at most " + BlockCodec.MAX_BLOCK_BYTES);
     }
-    return BlockCodec.decode(readBytes(length));
+    return readBytes(length);
   }
 
   private byte[] readBytes(int length) throws SQLException {

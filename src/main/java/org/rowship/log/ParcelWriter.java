@@ -91,7 +91,8 @@ public final class ParcelWriter {
     partSize = 0;
   }
 
-  private void awaitQueuedParts(int maxCount) throws InterruptedException {
+  /** Returns once at most {@code maxCount} parts wait for the log. */
+  public void awaitQueuedParts(int maxCount) throws InterruptedException {
     while (queuedParts.size() > maxCount) {
       try {
         queuedParts.remove().get();

@@ -116,11 +116,6 @@ public final class StateReceiver {
         merge == null ? 0 : merge.getMergedRowCount());
   }
 
-  /** Is true before the repack, after which the WAL sender can lag too much to change its mode. */
-  public synchronized boolean isMergingLargeState() {
-    return incoming != null && incoming.getHeader().getExpectedRowCount() > LARGE_STATE_ROW_COUNT;
-  }
-
   /** Takes an auto-commit connection. */
   public void restoreFillfactors(Connection connection) {
     repacker.restoreFillfactors(connection);
