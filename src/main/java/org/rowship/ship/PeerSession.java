@@ -160,8 +160,9 @@ final class PeerSession implements LinkListener {
           handleFrame(acknowledgements.remove(), handshake, receiver);
         }
         boolean hasMoreWork = !inbox.isEmpty();
-        for (Runnable action = actions.poll(); action != null; action = actions.poll()) {
-          action.run();
+        // An action can write a message, which the peer refuses during the handshake.
+        while (shipper != null && !actions.isEmpty()) {
+          actions.remove().run();
         }
         if (planner != null) {
           planner.reviseDecision();
