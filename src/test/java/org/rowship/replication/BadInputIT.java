@@ -70,6 +70,24 @@ class BadInputIT {
     }
   }
 
+  /** A new connection is checked before its search_path is set. */
+  @Test
+  void boundDatabaseCallsNoOperatorOfAUser() throws Exception {
+    cluster.execute(
+        "depot",
+        """
+        CREATE FUNCTION raise_error(numeric, int) RETURNS numeric LANGUAGE plpgsql AS $$ BEGIN RAISE 'called'; END $$;
+        CREATE OPERATOR * (LEFTARG = numeric, RIGHTARG = int, FUNCTION = raise_error)
+        """);
+    Database database =
+        OfficeDirectory.open(cluster.getOffice("depot").getDirectory()).getDatabase();
+    try (Connection claim = database.connect()) {
+      database.bindTo(claim).connect().close();
+    } finally {
+      cluster.execute("depot", "DROP FUNCTION raise_error CASCADE");
+    }
+  }
+
   @Test
   void secondAgentOnOneDatabaseIsRefused() throws Exception {
     Path original = cluster.getOffice("depot").getDirectory();
