@@ -149,7 +149,7 @@ ALTER TABLE rowship.part ALTER bytes SET STORAGE EXTERNAL;
 CREATE TABLE rowship.outgoing_state (peer_id int PRIMARY KEY, parcel_id bigint NOT NULL, header bytea NOT NULL);
 
 -- The tables that have a temporary fillfactor while they are repacked for a state. Null is the default fillfactor.
-CREATE TABLE rowship.original_fillfactor (relation regclass PRIMARY KEY, fillfactor int);
+CREATE TABLE rowship.original_fillfactor (relation regclass PRIMARY KEY, fillfactor int, temporary_fillfactor int NOT NULL);
 
 -- Each kind is the union of its rows, so concurrent transactions append without waiting.
 CREATE TABLE rowship.knowledge (kind text NOT NULL CHECK (kind IN ('applied', 'floor')), encoded bytea NOT NULL);

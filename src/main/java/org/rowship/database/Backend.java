@@ -27,7 +27,8 @@ record Backend(int pid, Instant startedAt) {
       throws SQLException {
     return Sql.query(
         connection,
-        "SELECT pid, backend_start FROM pg_catalog.pg_stat_get_activity(%s) WHERE backend_start IS NOT NULL".formatted(pidExpression),
+        "SELECT pid, backend_start FROM pg_catalog.pg_stat_get_activity(%s) WHERE backend_start IS NOT NULL"
+            .formatted(pidExpression),
         row -> new Backend(row.getInt(1), row.getObject(2, OffsetDateTime.class).toInstant()));
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.rowship.catalog.Catalog;
 import org.rowship.catalog.CatalogCache;
+import org.rowship.catalog.CatalogReader;
 import org.rowship.catalog.Shape;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.MalformedDataException;
@@ -123,6 +124,7 @@ public final class Repacker {
               HeapOnlyUpdates.countByRelation(connection, shape, sample).entrySet()) {
             repackTable(
                 connection,
+                catalog,
                 count.getKey(),
                 count.getValue() * estimate.sampleWeight(),
                 isCancelled);
@@ -137,7 +139,11 @@ public final class Repacker {
   }
 
   private void repackTable(
-      Connection connection, String tableName, long updateCount, BooleanSupplier isCancelled)
+      Connection connection,
+      Catalog catalog,
+      String tableName,
+      long updateCount,
+      BooleanSupplier isCancelled)
       throws SQLException, InterruptedException {
     PageSample pages = PageSample.create(connection, tableName);
     double updatedFraction =
@@ -157,7 +163,7 @@ public final class Repacker {
             Sql.queryOne(connection, ASSIGNMENTS, row -> row.getString(1), tableName));
     hasRestoredFillfactors = false;
     Fillfactors.setTemporarily(connection, tableName, (int) (100 * fillFraction));
-    long updatedRowCount = runOnAllPages(statement, pages.pageCount(), isCancelled);
+    long updatedRowCount = runOnAllPages(catalog, statement, pages.pageCount(), isCancelled);
     restoreFillfactors(connection);
     LOG.info(
         "repacked {} rows of {} for a state transfer in {} ms",
@@ -167,7 +173,8 @@ public final class Repacker {
   }
 
   /** Returns the number of rows that {@code statement} updated. */
-  private long runOnAllPages(String statement, long pageCount, BooleanSupplier isCancelled)
+  private long runOnAllPages(
+      Catalog catalog, String statement, long pageCount, BooleanSupplier isCancelled)
       throws InterruptedException {
     AtomicLong nextPage = new AtomicLong();
     AtomicLong updatedRowCount = new AtomicLong();
@@ -177,11 +184,14 @@ public final class Repacker {
           "repacker-" + index,
           () -> {
             try (Connection connection = connect()) {
+              connection.setAutoCommit(false);
               for (long first = nextPage.getAndAdd(BATCH_PAGE_COUNT);
                   first < pageCount && !isCancelled.getAsBoolean();
                   first = nextPage.getAndAdd(BATCH_PAGE_COUNT)) {
                 long last = Math.min(pageCount, first + BATCH_PAGE_COUNT) - 1;
-                updatedRowCount.addAndGet(Sql.update(connection, statement, first, last));
+                int rowCount = Sql.update(connection, statement, first, last);
+                commitIfCurrent(connection, catalog);
+                updatedRowCount.addAndGet(rowCount);
               }
             } catch (SQLException e) {
               logFailure(e);
@@ -192,6 +202,15 @@ public final class Repacker {
     }
     running.await();
     return updatedRowCount.get();
+  }
+
+  /** DDL may have enabled a replica trigger. The update's lock excludes that until the commit. */
+  private static void commitIfCurrent(Connection connection, Catalog catalog) throws SQLException {
+    if (CatalogReader.readVersion(connection) != catalog.getVersion()) {
+      connection.rollback();
+      throw new SQLException("a replicated table was altered");
+    }
+    connection.commit();
   }
 
   private Connection connect() throws SQLException {
