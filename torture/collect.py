@@ -93,10 +93,11 @@ def wait_until_equal(urls: dict[str, str], quiet_seconds: float) -> tuple[float 
             equal_since = None
         elif digests != previous_digests:
             equal_since = time.time()
-        if equal_since and time.time() > equal_since + quiet_seconds:
-            return equal_since, digests
+        # The last attempt starts after the deadline, so it only supplies the digests for the report.
         if is_last_attempt:
             return None, digests
+        if equal_since and time.time() > equal_since + quiet_seconds:
+            return equal_since, digests
         previous_digests = digests
         time.sleep(1)
 

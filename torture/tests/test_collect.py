@@ -1,5 +1,7 @@
 import unittest
+from unittest import mock
 
+from .. import collect
 from ..collect import get_convergence_time
 
 FIRST_DIGESTS: dict[str, str | None] = {"a": "stream=1/5 counter=1/5 conflict=0/"}
@@ -14,3 +16,12 @@ class ConvergenceTimeTest(unittest.TestCase):
 
     def test_returns_none_if_copies_differ_after_probes(self) -> None:
         self.assertIsNone(get_convergence_time(10, FIRST_DIGESTS, None, FIRST_DIGESTS))
+
+
+class WaitUntilEqualTest(unittest.TestCase):
+    def test_refuses_attempt_that_starts_after_deadline(self) -> None:
+        with (
+            mock.patch.object(collect, "CONVERGENCE_TIMEOUT_SECONDS", -1),
+            mock.patch.object(collect, "query_digests", return_value=FIRST_DIGESTS),
+        ):
+            self.assertEqual(collect.wait_until_equal({}, quiet_seconds=-1), (None, FIRST_DIGESTS))
