@@ -37,6 +37,9 @@ class DecoderFuzzTest {
   private static final com.sun.management.ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(com.sun.management.ThreadMXBean.class);
 
+  private static final byte[] FIRST_FRAME =
+      MessageCodec.encode(createHello(new Random(0)), new Encoder()).toByteArray();
+
   private enum Target {
     FRAME(
         random -> {
@@ -59,6 +62,21 @@ class DecoderFuzzTest {
         },
         frame -> {
           try (FrameDecompressor decompressor = new FrameDecompressor()) {
+            MessageCodec.decodeFrame(decompressor.decompressFrame(frame));
+          }
+        }),
+    /** A frame in the middle of a stream has no header, and can refer to earlier frames. */
+    SECOND_COMPRESSED_FRAME(
+        random -> {
+          try (FrameCompressor compressor = new FrameCompressor()) {
+            compressor.compressFrame(FIRST_FRAME);
+            return compressor.compressFrame(FRAME.generator.apply(random));
+          }
+        },
+        frame -> {
+          try (FrameCompressor compressor = new FrameCompressor();
+              FrameDecompressor decompressor = new FrameDecompressor()) {
+            decompressor.decompressFrame(compressor.compressFrame(FIRST_FRAME));
             MessageCodec.decodeFrame(decompressor.decompressFrame(frame));
           }
         }),
