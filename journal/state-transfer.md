@@ -179,7 +179,9 @@ on a prefix of every origin's commits.
 
 The repack is the part of the work that can be committed in pieces, since it changes no value.
 
-## Noticed
+## Skipping the covered segments
 
 After a merge, the depot's next edit took 14 to 24 s to reach the hub in the first three runs that measured it. The hub's session thread was skipping the 80 million
 covered changes in one loop (`Shipper.peekUnsent`) and received nothing meanwhile. The 0.1 s above is an edit that arrives before that loop starts.
+Skipping now ends with the session's time slice. With 12 million changes of 800,000 rows, that edit took 0.1 s instead of
+2.3 s (one run each, at the same time on separate cores). The full size was not repeated.

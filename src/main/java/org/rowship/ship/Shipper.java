@@ -52,6 +52,10 @@ final class Shipper {
   private @Nullable Long incompleteParcelId;
 
   private int lastTurn;
+  private long deadlineNanos;
+
+  /** Whether the current call of {@link #ship} has left work because its deadline passed. */
+  private boolean isLate;
 
   /** The lane ends at which every lane was last found completely sent. */
   private Map<Integer, LanePosition> shippedEnds = Map.of();
@@ -113,6 +117,8 @@ final class Shipper {
    */
   @SuppressWarnings("ReferenceEquality") // The lane ends are replaced at each commit.
   boolean ship(boolean replays, long deadlineNanos) throws SQLException {
+    this.deadlineNanos = deadlineNanos;
+    isLate = false;
     List<LaneCursor> backlogs = new ArrayList<>();
     Map<Integer, LanePosition> laneEnds = log.getLaneEnds();
     if (replays && laneEnds != shippedEnds) {
@@ -131,19 +137,24 @@ final class Shipper {
           sendNext(cursor);
         }
       }
-      if (backlogs.isEmpty() && pausedLanes.isEmpty()) {
+      if (!isLate && backlogs.isEmpty() && pausedLanes.isEmpty()) {
         shippedEnds = laneEnds;
       }
     }
     frames.flush();
-    boolean isLate = false;
-    while (!isLate
-        && frames.getWindow().hasRoomForBacklog()
-        && (state != null || !backlogs.isEmpty())) {
+    while (frames.getWindow().hasRoomForBacklog() && (state != null || !backlogs.isEmpty())) {
       takeTurn(backlogs);
-      isLate = System.nanoTime() - deadlineNanos > 0;
+      if (checkDeadline()) {
+        break;
+      }
     }
     frames.flush();
+    return isLate;
+  }
+
+  /** Returns whether the deadline has passed, in which case the caller must stop. */
+  private boolean checkDeadline() {
+    isLate = System.nanoTime() - deadlineNanos > 0;
     return isLate;
   }
 
@@ -168,7 +179,10 @@ final class Shipper {
     return cursor.getLaneEnd().byteTotal() - cursor.getPosition().byteTotal() <= LIVE_LANE_BYTES;
   }
 
-  /** Skips what the peer has, and returns the next segment unless its lane waits for a state. */
+  /**
+   * Skips what the peer has, and returns the next segment unless its lane waits for a state. A
+   * state can cover days of segments, so skipping also ends at the deadline.
+   */
   private @Nullable Segment peekUnsent(LaneCursor cursor) throws SQLException {
     for (LogEntry entry = cursor.peek();
         entry != null && !isPaused(cursor.getLane());
@@ -177,6 +191,9 @@ final class Shipper {
         return entry.segment();
       }
       cursor.advance();
+      if (checkDeadline()) {
+        break;
+      }
     }
     return null;
   }
