@@ -106,13 +106,21 @@ suspends nothing, or that a token stays for a second. It checks only that every 
 
 ## On 40 hosts, after the speed work
 
-`docs/fault-testing.md` lists the faults and the options.
+Each run took 200 s on 40 virtual machines with 4 cores each and 20 ms round trips. The options were
+`--edit-rate 3000 --token-rate 500 --backlog-office depot-1 --backlog-rows 3000000`, and that depot was cut off for 137 s.
+Both runs of a12915e had 18 kills, 12 pauses, 10 periods of SIGKILL and 10 of SIGTERM to backends, 10 power losses,
+8 restores, 6 wipes, 4 cuts, 2 one-way cuts and 4 skewed clocks.
 
 | Seed | Commit | Committed transactions | Lost | Edits | Edits/s | Token requests | Granted | Requests/s | Convergence | Finding |
 |---|---|---|---|---|---|---|---|---|---|---|
 | 1 | a609583 | 158,562 | 404 | 3,317,530 | Not measured | 43,725 | 9,428 | Not measured | Not measured | Six token calls hung |
 | 1 | a12915e | 158,838 | 395 | 3,208,238 | 15,886 | 44,009 | 10,614 | 218 | 18.5 s | None |
 | 2 | a12915e | 156,924 | 321 | 3,252,374 | 15,465 | 44,631 | 10,775 | 212 | 4.2 s | None |
+
+On a12915e, seeds 1 and 2 had 32,136 and 32,578 token timeouts, 14,614 and 14,800 snapshots, and 14,098 and 14,460 open
+conflicts. In seed 2 a clock step delayed one client, so the last edit came at 210 s. Its rates and convergence time count from that.
+
+On a local link of 50 kbit/s, with the depot's agent killed every 20 s, a backlog of 17,600 rows arrived intact in 150 s.
 
 **A backward step of the clock blocked token calls.** When clocks that were 2 or 5 days ahead were reset, six calls with a
 1 s timeout stayed in `pg_sleep`, although their tokens were granted. `statement_timeout` did not fire either: both
@@ -171,3 +179,39 @@ Four more local seeds on commit 07d96fa had no violation. They ran for 100 s eac
 | 34 | 7 | 25, 0, 8, 0, 0 | 10, 5, 4 | 8, 0 | 35,328 | 3,210 | 75 of 1,248 | 1.2 s |
 | 35 | 5 | 7, 0, 6, 0, 0 | 0, 0, 0 | 4, 5 | 16,213 | 5,815 | 6 of 2,144 | 1.1 s |
 | 36 | 9 | 16, 2, 6, 3, 2 | 4, 3, 1 | 3, 3 | 33,825 | 3,302 | 131 of 1,753 | 1.3 s |
+
+## On 40 hosts, with commit cba04c1
+
+Seed 3 ran once and had no violation. `docs/fault-testing.md` has its figures. Convergence took 42.3 s, against 18.5 and
+4.2 s on a12915e. The runs are not comparable: 32 depots had 2 cores instead of 4, and there were 10 cuts instead of 4.
+The cause of the difference was not measured.
+
+Each fault was planted alone in a copy of the record. The unchanged record had no violation under the same script.
+
+| Planted | Reported |
+|---|---|
+| A stream's last committed transaction is removed at all offices | 40 `no_loss` |
+| One row of `audit` is repeated at one office | 1 `exactly_once` |
+| Two events of one stream are swapped in `audit` at one office | 1 `commit_order` |
+| An increment gets the base and the value of its predecessor, which another office made | 1 `single_writer`, 1 `no_missing_increment` |
+| One open conflict is removed at all offices | 40 `conflict_logged` |
+
+No agent exited by itself or logged an error, and no call stayed blocked. The agents' warnings and the servers' errors were these:
+
+| Message | Cause |
+|---|---|
+| A row of `label` collides, or `duplicate key` | The workload's unique collisions. The last warning came 6 s after the last edit |
+| Lost or refused database connections | Each follows a kill or a terminated backend at that office |
+| 37 deadlocks, and lock timeouts | No client of the workload got either error. 7 state merges were retried for them, and succeeded within 5 s |
+| `could not obtain lock` on an outbox | The `NOWAIT` lock of `CaptureMaintenance` |
+| 16 statement timeouts and 14 cancelled calls | Forward and backward steps of a clock |
+| A missing schema, table, column or first copy | An office that was being installed or rebuilt |
+
+Two findings violate no checked promise, and are open:
+
+- **An installation can make an application the deadlock victim.** Before the workload, the query that polls for readiness
+  failed with `deadlock detected` at 4 of the 40 offices. It reads `counter` and then `item`. By reading, `Installer` locks the
+  tables one after another in one transaction, without the short lock timeout of `MigrationTransaction`. The installations succeeded.
+- **`acquire_token` exceeds its timeout while a first copy is merged.** At each of the 6 wiped offices, 5 calls with a timeout
+  of 1 s returned `RS002` after 4 to 12 s, at the end of the merge, which locks the tables (`FirstCopyGuard.removePolicies`).
+  The checker has no check of a call's duration.
