@@ -54,3 +54,7 @@ A state transfer of 20,000 rows took 1.5 s with 10 incarnations, 6.1 s with 20,0
 - `RowStore.replaceRows` writes one `WHEN` for each origin into each statement of a merge.
 - `StateSender.deleteFinishedStates` decodes each outgoing state's header every second.
 - `RecoveryCheck` gets a whole knowledge every second while tokens are suspended, and `LossDetector` every 5 s while an entry waits.
+
+A draft that read the stored change IDs before each merge statement, and gave the sender two arrays instead of a `VALUES` list, took
+12 s instead of 29 s at 100,000 incarnations and 3.9 s instead of 6.1 s at 20,000 (`experiments/many_incarnations.patch`). It was not
+adopted: it adds a second merge path and changes the sender's plan, which was not timed on a large table.

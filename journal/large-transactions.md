@@ -60,3 +60,16 @@ the agent. Which buffers they are was not established.
 
 `bulk` cannot reach the goal with atomic visibility: PostgreSQL cannot commit two backends' work at once, and one backend
 costs what native's does. Overlapping the link with apply would save only 0.3 s on loopback, and was not built.
+
+## The other workloads
+
+Ratios to native, before (commit 5972e8e or earlier, other hosts) and on commit cba04c1. They were not alternated, and native
+was slower in the later runs, so Rowship's own rate is the better comparison: `update` of 2 million rows rose from 173 / 243 / 195
+to 252 / 270 / 285 thousand a second, and `insert` was 370 / 273 and is 266 / 294 / 317.
+
+| Workload | Before | After |
+|---|---|---|
+| `update` | 3.0 / 3.9 / 3.6 | 4.1 / 5.7 / 6.0 |
+| `indexed` | 4.2 / 3.8 / 2.8 | 5.1 / 5.7 / 6.0 |
+
+At half that size and alternately, the baseline commit 2a40418 took 5.9 / 6.2 / 5.8 s, and the code before these changes 5.4 / 5.7 / 4.9 s.

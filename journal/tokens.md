@@ -153,3 +153,6 @@ Next: offices on several machines, a long run with the default compilers, and th
 On 40 offices with C1 alone and 32 clients, handoffs rose from 1,721 to 3,045 a second, and the uncontended p99 fell from 53
 to 35 ms (`live-path.md`; one run each). Before that, 3 keys for each call gave 2,012 and 2,043 a second, and 10 keys gave 1,900
 with a p99 of 12.5 s. The machine was 97% busy.
+
+With the default compilers, a run of 12 s gave 1,000 a second. A run of 60 s gave 2,034, on later code whose calls also wait for
+a flush. That flush was not timed alone.

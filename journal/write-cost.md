@@ -115,3 +115,8 @@ Reading the insert path showed an older fault. A restamp replaces the row versio
 checks, and the replica role queues no new ones. One statement that deleted and inserted a key could store a row
 without its parent, and in 16 of 301 tries a duplicate in a `DEFERRABLE` unique column: each time, presumably, the
 restamp left the page. `restamp.md` describes the fix.
+
+## A repetition
+
+On commit cba04c1, with the same triggers and both offices running, the shares were 90 / 79 / 73% for updates, 89 / 80 / 63% for
+inserts and 86 / 122 / 81% for deletes. The plain table's deletes varied by half, so these show no change.
