@@ -155,6 +155,7 @@ public final class Installer {
         createSchema(connection, officeId);
         String slotName = ReplicationSlot.create(connection);
         connection.setAutoCommit(false);
+        TableLocks.lockTables(connection, tables);
         Sql.update(
             connection,
             "INSERT INTO rowship.local_state VALUES (?, ?, false, ?)",

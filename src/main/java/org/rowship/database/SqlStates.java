@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 public final class SqlStates {
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String DEADLOCK_DETECTED = "40P01";
+  private static final String QUERY_CANCELED = "57014";
   private static final String UNIQUE_VIOLATION = "23505";
   private static final String NOT_NULL_VIOLATION = "23502";
   private static final String CHECK_VIOLATION = "23514";
@@ -22,6 +23,11 @@ public final class SqlStates {
   /** Returns whether {@code failure} is an unavailable lock or a deadlock. */
   public static boolean isLockFailure(@Nullable Throwable failure) {
     return isLockNotAvailable(failure) || hasState(failure, DEADLOCK_DETECTED);
+  }
+
+  /** Returns whether {@code failure} is a statement timeout or a cancel request. */
+  public static boolean isCancellation(@Nullable Throwable failure) {
+    return hasState(failure, QUERY_CANCELED);
   }
 
   public static boolean isUniqueViolation(@Nullable Throwable failure) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,6 +153,28 @@ final class GuardIT {
     assertThatThrownBy(
             () -> Installer.join(database, 9, List.of(new TableConfig("t", false, null))))
         .hasMessageContaining(expectedError);
+  }
+
+  @Test
+  void installationYieldsToATransactionWithAnotherLockOrder() throws Exception {
+    Database database = createDatabase("");
+    List<TableConfig> tables =
+        List.of(new TableConfig("a", false, null), new TableConfig("b", false, null));
+    FutureTask<Database> installation = new FutureTask<>(() -> Installer.join(database, 9, tables));
+    try (var application = database.connectWithDefaults()) {
+      Sql.execute(
+          application,
+          "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (LIKE a INCLUDING ALL)");
+      Sql.execute(application, "BEGIN; TABLE b");
+      new Thread(installation).start();
+      String isWaiting =
+          "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'b'::regclass AND NOT granted)";
+      Waits.waitUntilAsserted(() -> assertThat(Sql.queryBoolean(application, isWaiting)).isTrue());
+      // A waiter checks for a deadlock only once, after a second.
+      Sql.execute(application, "SELECT pg_sleep(1.2); TABLE a; COMMIT");
+      installation.get();
+      assertThat(Sql.queryBoolean(application, "SELECT count(_version) = 0 FROM b")).isTrue();
+    }
   }
 
   /** Under such a publication, PostgreSQL refuses to change a table without a replica identity. */
