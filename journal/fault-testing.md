@@ -207,7 +207,8 @@ No agent exited by itself or logged an error, and no call stayed blocked. The ag
 | 16 statement timeouts and 14 cancelled calls | Forward and backward steps of a clock |
 | A missing schema, table, column or first copy | An office that was being installed or rebuilt |
 
-Two findings violate no checked promise. The first was then fixed (`catalog.TableLocks`), and `docs/tokens.md` states the second:
+Two findings violate no checked promise. The first was then fixed (`catalog.TableLocks`), and `docs/tokens.md` states the second.
+The first version of that fix never reached the deadlock check that cancels an autovacuum, and retried without a limit:
 
 - **An installation can make an application the deadlock victim.** Before the workload, the query that polls for readiness
   failed with `deadlock detected` at 4 of the 40 offices. It reads `counter` and then `item`. By reading, `Installer` locks the

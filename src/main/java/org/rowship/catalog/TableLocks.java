@@ -9,22 +9,29 @@ import java.util.List;
 import org.rowship.database.Sql;
 import org.rowship.database.SqlStates;
 
-/** Locks the tables of an installation without making an application a deadlock victim. */
+/** Locks the tables of an installation in short attempts, so that it yields in a deadlock. */
 final class TableLocks {
   /** For all tables together. It is below PostgreSQL's default deadlock_timeout. */
   private static final int ATTEMPT_TIMEOUT_MILLIS = 400;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+  private static final int MAX_ATTEMPT_COUNT = 100;
+
   private TableLocks() {}
 
-  /** Retries until it has all locks. It must come first in the transaction, which it rolls back. */
+  /** Retries for about a minute. It must come first in the transaction, which it rolls back. */
   static void lockTables(Connection connection, List<TableConfig> tables) throws SQLException {
     List<String> names = new ArrayList<>();
     for (TableConfig table : tables) {
       names.add(TableInstaller.resolveName(connection, table.name()));
     }
-    while (!names.isEmpty() && !tryLockTables(connection, names)) {
+    for (int attempt = 1; !names.isEmpty() && !tryLockTables(connection, names); attempt++) {
+      if (attempt == MAX_ATTEMPT_COUNT) {
+        throw new SQLException(
+            "%s could not be locked in %s attempts of %s ms; repeat the command when no long transaction uses them"
+                .formatted(String.join(", ", names), attempt, ATTEMPT_TIMEOUT_MILLIS));
+      }
       Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
     }
   }
@@ -32,6 +39,8 @@ final class TableLocks {
   private static boolean tryLockTables(Connection connection, List<String> names)
       throws SQLException {
     try {
+      // PostgreSQL cancels a blocking autovacuum only at the waiter's deadlock check.
+      Sql.execute(connection, "SET LOCAL deadlock_timeout = 1");
       Sql.execute(connection, "SET LOCAL statement_timeout = " + ATTEMPT_TIMEOUT_MILLIS);
       Sql.execute(connection, "LOCK TABLE " + String.join(", ", names));
       Sql.execute(connection, "SET LOCAL statement_timeout = 0");

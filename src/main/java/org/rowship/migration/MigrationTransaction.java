@@ -163,6 +163,9 @@ final class MigrationTransaction {
   }
 
   private void limitLockWaits() throws SQLException {
-    Sql.execute(connection, "SET LOCAL lock_timeout = " + LOCK_TIMEOUT_MILLIS);
+    // PostgreSQL cancels a blocking autovacuum only at the waiter's deadlock check.
+    Sql.execute(
+        connection,
+        "SET LOCAL deadlock_timeout = 1; SET LOCAL lock_timeout = " + LOCK_TIMEOUT_MILLIS);
   }
 }

@@ -177,6 +177,30 @@ final class GuardIT {
     }
   }
 
+  @Test
+  void installationCancelsAnAutovacuum() throws Exception {
+    Database database = createDatabase("");
+    try (var connection = database.connectWithDefaults()) {
+      Sql.execute(
+          connection,
+          """
+          CREATE TABLE t (id int PRIMARY KEY) WITH (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1, fillfactor = 10);
+          INSERT INTO t SELECT generate_series(1, 50000)
+          """);
+      Sql.execute(connection, "ALTER SYSTEM SET autovacuum_naptime = 1");
+      Sql.execute(connection, "SELECT pg_reload_conf()");
+      String isVacuumed =
+          "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 't'::regclass AND mode = 'ShareUpdateExclusiveLock')";
+      Waits.waitUntilAsserted(() -> assertThat(Sql.queryBoolean(connection, isVacuumed)).isTrue());
+      Sql.execute(connection, "ALTER SYSTEM RESET autovacuum_naptime");
+      Sql.execute(connection, "SELECT pg_reload_conf()");
+    }
+    // This check runs only once the table is locked.
+    assertThatThrownBy(
+            () -> Installer.join(database, 9, List.of(new TableConfig("t", false, null))))
+        .hasMessageContaining("is not empty");
+  }
+
   /** Under such a publication, PostgreSQL refuses to change a table without a replica identity. */
   @Test
   void replicatesBesideAPublicationOfAllTables() throws SQLException {
