@@ -3,15 +3,11 @@ package org.rowship.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.core.Samples;
-import org.rowship.core.knowledge.Knowledge;
-import org.rowship.log.KnowledgeStore;
+import org.rowship.testing.ClosedIncarnations;
 import org.rowship.testing.TestCluster;
 
 /** A network that knows the incarnations of decades. One copy of that knowledge is over 1 MB. */
@@ -29,18 +25,7 @@ class ManyIncarnationsIT {
 
   @BeforeAll
   static void addIncarnations() throws Exception {
-    Knowledge closed = Samples.createIncarnations(new Random(1), INCARNATION_COUNT);
-    for (String office : cluster.getOfficeNames()) {
-      cluster.kill(office, ProcessKind.AGENT);
-      try (Connection connection = cluster.connectAsAdmin(office)) {
-        KnowledgeStore.APPLIED.append(connection, closed);
-        KnowledgeStore.FLOOR.append(connection, closed);
-      }
-    }
-    for (String office : cluster.getOfficeNames()) {
-      cluster.start(office, ProcessKind.AGENT);
-    }
-    cluster.waitUntilConverged();
+    ClosedIncarnations.addIncarnations(cluster, INCARNATION_COUNT);
   }
 
   @Test

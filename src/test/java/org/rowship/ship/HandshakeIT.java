@@ -3,15 +3,12 @@ package org.rowship.ship;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.core.Samples;
-import org.rowship.core.knowledge.Knowledge;
 import org.rowship.core.shipping.HelloExchange;
 import org.rowship.database.Sql;
-import org.rowship.log.KnowledgeStore;
+import org.rowship.testing.ClosedIncarnations;
 import org.rowship.testing.TestCluster;
 
 /** With many shared incarnations, a handshake takes more than one message in each direction. */
@@ -45,19 +42,7 @@ class HandshakeIT {
   }
 
   private static void addIncarnations() throws Exception {
-    Knowledge closed =
-        Samples.createIncarnations(new Random(1), 4 * HelloExchange.MIN_OMITTED_ORIGIN_COUNT);
-    for (String office : cluster.getOfficeNames()) {
-      cluster.kill(office, ProcessKind.AGENT);
-      try (Connection connection = cluster.connectAsAdmin(office)) {
-        KnowledgeStore.APPLIED.append(connection, closed);
-        KnowledgeStore.FLOOR.append(connection, closed);
-      }
-    }
-    for (String office : cluster.getOfficeNames()) {
-      cluster.start(office, ProcessKind.AGENT);
-    }
-    cluster.waitUntilConverged();
+    ClosedIncarnations.addIncarnations(cluster, 4 * HelloExchange.MIN_OMITTED_ORIGIN_COUNT);
     cluster.waitUntilValue(
         "head", "SELECT max(length(base)) > 10000 FROM rowship.mark WHERE reader_id = 2", "t");
   }

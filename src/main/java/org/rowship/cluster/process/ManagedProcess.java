@@ -1,6 +1,7 @@
 package org.rowship.cluster.process;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -70,8 +71,7 @@ public final class ManagedProcess {
             .redirectInput(new File("/dev/null"))
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
             .redirectErrorStream(true);
-    builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
-    for (String prefix : removedPrefixes) {
+    for (String prefix : Lists.asList("PG", removedPrefixes)) {
       builder.environment().keySet().removeIf(name -> name.startsWith(prefix));
     }
     ExitCleanup.runUnlessExiting(
