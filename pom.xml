@@ -3,12 +3,24 @@
          xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.rowship</groupId>
-  <artifactId>rowship</artifactId>
+  <artifactId>rowship-parent</artifactId>
   <version>0.1.0</version>
+  <packaging>pom</packaging>
   <name>Rowship</name>
   <description>Multi-writer PostgreSQL replication for offices that are often offline</description>
 
+  <modules>
+    <module>product</module>
+    <module>cluster</module>
+  </modules>
+
   <properties>
+    <root.directory>${maven.multiModuleProjectDirectory}</root.directory>
+    <!-- The jars, their libraries and the packages of both modules. -->
+    <distribution.directory>${root.directory}/target</distribution.directory>
+    <!-- A test that is selected by name exists in only one module. -->
+    <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
+    <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Each class of real-process tests runs a cluster, so one for every four cores. -->
@@ -18,87 +30,12 @@
   </properties>
 
   <dependencies>
-    <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
-      <version>42.7.15</version>
-    </dependency>
     <!-- The JDBC driver's annotations, which the compiler warns about if they are absent. -->
     <dependency>
       <groupId>org.checkerframework</groupId>
       <artifactId>checker-qual</artifactId>
       <version>4.3.1</version>
       <scope>provided</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
-      <version>${netty.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler-proxy</artifactId>
-      <version>${netty.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-socks</artifactId>
-      <version>${netty.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-      <version>1.6.0-1</version>
-    </dependency>
-    <dependency>
-      <groupId>com.google.guava</groupId>
-      <artifactId>guava</artifactId>
-      <version>33.8.0-jre</version>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-      <version>4.7.7</version>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-      <version>${jackson.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-yaml</artifactId>
-      <version>${jackson.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.datatype</groupId>
-      <artifactId>jackson-datatype-jsr310</artifactId>
-      <version>${jackson.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
-    </dependency>
-    <dependency>
-      <groupId>io.prometheus</groupId>
-      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
-      <version>1.10.0</version>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-      <version>2.2.2</version>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-simple</artifactId>
-      <version>2.0.20</version>
-    </dependency>
-    <dependency>
-      <groupId>org.jspecify</groupId>
-      <artifactId>jspecify</artifactId>
-      <version>1.0.1</version>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
@@ -121,7 +58,7 @@
   </dependencies>
 
   <build>
-    <finalName>rowship</finalName>
+    <finalName>${project.artifactId}</finalName>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
@@ -143,90 +80,15 @@
         <configuration>
           <!-- bin/rowship compares the jar's modification time with that of the sources. -->
           <forceCreation>true</forceCreation>
+          <skipIfEmpty>true</skipIfEmpty>
+          <outputDirectory>${distribution.directory}</outputDirectory>
           <archive>
             <manifest>
-              <mainClass>org.rowship.cli.Main</mainClass>
               <addClasspath>true</addClasspath>
               <classpathPrefix>lib/</classpathPrefix>
             </manifest>
           </archive>
         </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-assembly-plugin</artifactId>
-        <version>3.8.0</version>
-        <configuration>
-          <finalName>rowship-${project.version}</finalName>
-          <appendAssemblyId>false</appendAssemblyId>
-          <attach>false</attach>
-          <tarLongFileMode>posix</tarLongFileMode>
-          <overrideUid>0</overrideUid>
-          <overrideGid>0</overrideGid>
-          <overrideUserName>root</overrideUserName>
-          <overrideGroupName>root</overrideGroupName>
-          <descriptors>
-            <descriptor>packaging/assembly.xml</descriptor>
-          </descriptors>
-        </configuration>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>single</goal>
-            </goals>
-          </execution>
-        </executions>
-      </plugin>
-      <!-- The Debian package holds the tarball's contents in /usr/share/rowship. -->
-      <plugin>
-        <groupId>org.vafer</groupId>
-        <artifactId>jdeb</artifactId>
-        <version>1.15</version>
-        <configuration>
-          <controlDir>${project.basedir}/packaging/debian</controlDir>
-          <deb>${project.build.directory}/rowship_${project.version}_all.deb</deb>
-          <attach>false</attach>
-          <dataSet>
-            <data>
-              <type>archive</type>
-              <src>${project.build.directory}/rowship-${project.version}.tar.gz</src>
-              <mapper>
-                <type>perm</type>
-                <strip>1</strip>
-                <prefix>/usr/share/rowship</prefix>
-              </mapper>
-            </data>
-            <data>
-              <type>file</type>
-              <src>${project.basedir}/packaging/rowship.service</src>
-              <dst>/lib/systemd/system/rowship.service</dst>
-            </data>
-            <data>
-              <type>file</type>
-              <src>${project.basedir}/packaging/completion.bash</src>
-              <dst>/usr/share/bash-completion/completions/rowship</dst>
-            </data>
-            <data>
-              <type>file</type>
-              <src>${project.basedir}/LICENSE</src>
-              <dst>/usr/share/doc/rowship/copyright</dst>
-            </data>
-            <data>
-              <type>link</type>
-              <linkName>/usr/bin/rowship</linkName>
-              <linkTarget>../share/rowship/bin/rowship</linkTarget>
-              <symlink>true</symlink>
-            </data>
-          </dataSet>
-        </configuration>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>jdeb</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
@@ -239,7 +101,7 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <outputDirectory>${distribution.directory}/lib</outputDirectory>
             </configuration>
           </execution>
         </executions>
@@ -254,6 +116,7 @@
         <configuration>
           <forkCount>${it.forkCount}</forkCount>
           <argLine>-Xmx2g</argLine>
+          <workingDirectory>${root.directory}</workingDirectory>
           <systemPropertyVariables>
             <rowship.version>${project.version}</rowship.version>
           </systemPropertyVariables>

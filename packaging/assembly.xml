@@ -6,26 +6,30 @@
   </formats>
   <files>
     <file>
-      <source>bin/rowship</source>
+      <source>${root.directory}/bin/rowship</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>${project.build.directory}/rowship.jar</source>
+      <source>${distribution.directory}/rowship.jar</source>
       <fileMode>0644</fileMode>
     </file>
     <file>
-      <source>src/main/resources/agent-jvm.options</source>
+      <source>${distribution.directory}/rowship-cluster.jar</source>
       <fileMode>0644</fileMode>
     </file>
     <file>
-      <source>packaging/rowship.classlist</source>
+      <source>${root.directory}/product/src/main/resources/agent-jvm.options</source>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
+      <source>${root.directory}/packaging/rowship.classlist</source>
       <fileMode>0644</fileMode>
     </file>
   </files>
   <fileSets>
     <fileSet>
-      <directory>${project.basedir}</directory>
+      <directory>${root.directory}</directory>
       <outputDirectory/>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
@@ -44,6 +48,10 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <scope>compile</scope>
+      <excludes>
+        <exclude>org.rowship:*</exclude>
+      </excludes>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
     </dependencySet>

@@ -1,0 +1,87 @@
+package org.rowship.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.rowship.app.setup.OfficeSetup;
+import org.rowship.cluster.process.Commands;
+import org.rowship.platform.config.NetworkConfig;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.pki.CertificateAuthority;
+import org.rowship.storage.catalog.Installer;
+
+/** Creates one office's directory by the procedures behind {@code init} and {@code join}. */
+final class OfficeBuilder {
+  private final ClusterLayout layout;
+  private final LocalCluster cluster;
+  private final LocalOffice office;
+
+  /** Exists while the directory holds nothing worth keeping. */
+  private final Path incompleteMarker;
+
+  OfficeBuilder(ClusterLayout layout, LocalCluster cluster, LocalOffice office) {
+    this.layout = layout;
+    this.cluster = cluster;
+    this.office = office;
+    incompleteMarker = office.getDirectory().resolve("incomplete");
+  }
+
+  /** Creates an office of a new cluster. Only the head office runs {@code seedFile}. */
+  void createOffice(Path schemaFile, @Nullable Path seedFile) throws IOException, SQLException {
+    createDatabase(schemaFile);
+    if (isHead()) {
+      if (seedFile != null) {
+        office.getServer().runScript("the seed file", seedFile);
+      }
+      OfficeSetup.initialize(office.getDirectory(), office.createSettings(), cluster.getNetwork());
+    } else {
+      joinNetwork(cluster.getNetwork());
+    }
+    Files.delete(incompleteMarker);
+  }
+
+  void rebuildIfMissing() throws IOException {
+    if (!LocalCluster.isMissingOrEmpty(office.getDirectory()) && !Files.exists(incompleteMarker)) {
+      return;
+    }
+    office.kill(ProcessKind.BOTH);
+    ClusterLayout.deleteRecursively(office.getDirectory());
+    try {
+      createDatabase(layout.getSchemaFile());
+      joinNetwork(cluster.getNetwork());
+    } catch (SQLException e) {
+      throw new IOException("cannot rebuild " + office.getName() + ": " + e.getMessage(), e);
+    }
+    Files.delete(incompleteMarker);
+  }
+
+  private void createDatabase(Path schemaFile) throws IOException, SQLException {
+    Files.createDirectories(office.getDirectory());
+    Files.createFile(incompleteMarker);
+    if (isHead()) {
+      Commands.runCommand(
+          "cp",
+          "-aT",
+          layout.getAuthorityDirectory().toString(),
+          OfficeSetup.getAuthorityDirectory(office.getDirectory()).toString());
+    }
+    office.createServer();
+    Installer.prepare(new Database(office.getServer().getAdminUrl()), office.getId());
+    office.getServer().runScript("the schema file", schemaFile);
+  }
+
+  private void joinNetwork(NetworkConfig network) throws IOException, SQLException {
+    OfficeSetup.join(
+        office.getDirectory(),
+        office.createSettings(),
+        network,
+        CertificateAuthority.open(layout.getAuthorityDirectory())::issue,
+        false);
+  }
+
+  private boolean isHead() {
+    return office.getId() == cluster.getHead().getId();
+  }
+}

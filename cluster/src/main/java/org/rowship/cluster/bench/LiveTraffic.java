@@ -1,0 +1,81 @@
+package org.rowship.cluster.bench;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.rowship.cluster.LocalCluster;
+import org.rowship.cluster.LocalOffice;
+import org.rowship.platform.task.TaskGroup;
+
+/** The applications of all offices. Depots edit shipments and customers; the head office, rates. */
+final class LiveTraffic {
+  private static final double RATE_TABLE_SHARE = 0.01;
+  private static final double EDITS_PER_CONNECTION_SECOND = 200;
+
+  private final List<LiveWriter> writers = new ArrayList<>();
+  private final CountDownLatch ended;
+
+  /** The depot of rank r gets traffic in proportion to 1 / sqrt(r). The last is the busiest. */
+  LiveTraffic(LocalCluster cluster, FreightNetwork network, ScenarioOptions options) {
+    record Share(LocalOffice office, double editsPerSecond) {}
+    List<String> depots = network.getDepotNames();
+    double weightSum =
+        IntStream.rangeClosed(1, depots.size()).mapToDouble(rank -> 1 / Math.sqrt(rank)).sum();
+    double busiestRate = options.editsPerSecond() * (1 - RATE_TABLE_SHARE) / weightSum;
+    List<Share> shares = new ArrayList<>();
+    for (int index = 0; index < depots.size(); index++) {
+      double depotRate = busiestRate / Math.sqrt(depots.size() - index);
+      int connectionCount = (int) Math.ceil(depotRate / EDITS_PER_CONNECTION_SECOND);
+      for (int connection = 0; connection < connectionCount; connection++) {
+        shares.add(new Share(cluster.getOffice(depots.get(index)), depotRate / connectionCount));
+      }
+    }
+    int firstIndex = options.computeOfflineRowCount();
+    for (Share share : shares) {
+      LiveWriter.Partition partition =
+          new LiveWriter.Partition(
+              writers.size(), shares.size(), firstIndex, options.rowCount() - firstIndex, false);
+      writers.add(new LiveWriter(share.office(), share.editsPerSecond(), network, partition));
+    }
+    if (options.editsPerSecond() > 0) {
+      writers.add(
+          new LiveWriter(
+              cluster.getHead(),
+              options.editsPerSecond() * RATE_TABLE_SHARE,
+              network,
+              new LiveWriter.Partition(0, 1, 0, 0, true)));
+    }
+    ended = new CountDownLatch(writers.size());
+  }
+
+  void start(TaskGroup tasks) {
+    for (LiveWriter writer : writers) {
+      tasks.<AutoCloseable>register(writer::stop);
+      tasks.start(
+          "writer-" + writer.getOfficeName(),
+          () -> {
+            writer.writeUntilStopped();
+            ended.countDown();
+          });
+    }
+  }
+
+  /** Returns the effect of all saved edits. */
+  Totals stop() throws InterruptedException {
+    writers.forEach(LiveWriter::stop);
+    ended.await();
+    return writers.stream().map(LiveWriter::getTotals).reduce(new Totals(0, 0, 0, 0), Totals::add);
+  }
+
+  long getEditCount() {
+    return writers.stream().mapToLong(LiveWriter::getEditCount).sum();
+  }
+
+  long getEditCount(String officeName) {
+    return writers.stream()
+        .filter(writer -> writer.getOfficeName().equals(officeName))
+        .mapToLong(LiveWriter::getEditCount)
+        .sum();
+  }
+}

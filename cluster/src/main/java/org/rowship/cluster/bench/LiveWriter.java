@@ -1,0 +1,138 @@
+package org.rowship.cluster.bench;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.rowship.cluster.LocalOffice;
+import org.rowship.platform.database.Sql;
+
+/**
+ * One application connection that commits single-row edits at Poisson arrival times. A slow commit
+ * does not move the later arrivals. No two writers share a row, so live traffic has no conflicts.
+ */
+final class LiveWriter {
+  private static final List<String> STATUSES =
+      List.of("picked up", "in transit", "at depot", "out for delivery", "delivered");
+
+  private final LocalOffice office;
+  private final double editsPerSecond;
+  private final FreightNetwork network;
+  private final Partition partition;
+  private final SplittableRandom random = new SplittableRandom();
+  private final Deque<Long> insertedIds = new ArrayDeque<>();
+  private final AtomicLong editCount = new AtomicLong();
+  private long shipmentRevisions;
+  private long customerRevisions;
+  private long rateRevisions;
+  private volatile boolean stopped;
+
+  /**
+   * Every {@code count}th row from {@code index}: of the rates, or else of the customers and of the
+   * shipments with indexes from {@code firstShipmentIndex}.
+   */
+  record Partition(
+      int index, int count, int firstShipmentIndex, int shipmentCount, boolean rates) {}
+
+  LiveWriter(
+      LocalOffice office, double editsPerSecond, FreightNetwork network, Partition partition) {
+    this.office = office;
+    this.editsPerSecond = editsPerSecond;
+    this.network = network;
+    this.partition = partition;
+  }
+
+  void writeUntilStopped() throws SQLException {
+    try (Connection connection = office.connect()) {
+      long dueNanos = System.nanoTime() + drawIntervalNanos();
+      while (!stopped) {
+        long waitNanos = dueNanos - System.nanoTime();
+        if (waitNanos > 0) {
+          LockSupport.parkNanos(Math.min(waitNanos, TimeUnit.MILLISECONDS.toNanos(100)));
+        } else {
+          writeEdit(connection);
+          editCount.incrementAndGet();
+          dueNanos += drawIntervalNanos();
+        }
+      }
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  String getOfficeName() {
+    return office.getName();
+  }
+
+  long getEditCount() {
+    return editCount.get();
+  }
+
+  /** Returns the effect of the saved edits. The writer's thread must have ended. */
+  Totals getTotals() {
+    return new Totals(insertedIds.size(), shipmentRevisions, customerRevisions, rateRevisions);
+  }
+
+  /** Counts each edit as effective, so a row that has vanished shows in the totals. */
+  private void writeEdit(Connection connection) throws SQLException {
+    int percentile = random.nextInt(100);
+    if (partition.rates()) {
+      Sql.update(
+          connection,
+          "UPDATE rate SET price_per_kg = 0.2 + random() * 3, revision = revision + 1 WHERE id = ?",
+          1 + drawRowIndex(FreightNetwork.RATE_COUNT));
+      rateRevisions++;
+    } else if (percentile < 10) {
+      insertedIds.add(insertShipment(connection));
+    } else if (percentile < 12 && !insertedIds.isEmpty()) {
+      Sql.update(connection, "DELETE FROM shipment WHERE id = ?", insertedIds.remove());
+    } else if (percentile < 20) {
+      Sql.update(
+          connection,
+          "UPDATE customer SET credit_limit = 1000 + random() * 99000, revision = revision + 1 WHERE id = ?",
+          1 + drawRowIndex(network.getCustomerCount()));
+      customerRevisions++;
+    } else {
+      Sql.update(
+          connection,
+          "UPDATE shipment SET status = ?, updated_at = now(), revision = revision + 1 WHERE id = ?",
+          STATUSES.get(random.nextInt(STATUSES.size())),
+          network.getShipmentId(
+              partition.firstShipmentIndex() + drawRowIndex(partition.shipmentCount())));
+      shipmentRevisions++;
+    }
+  }
+
+  private long insertShipment(Connection connection) throws SQLException {
+    return Sql.queryOne(
+        connection,
+        """
+        INSERT INTO shipment (id, customer_id, tracking_code, origin_depot, destination_depot, status,
+          weight_kg, price, updated_at)
+        VALUES (rowship.next_key(), ?, 'PF' || upper(left(md5(random()::text), 12)), ?, random() * 39,
+          'booked', random() * 900, random() * 3000, now())
+        RETURNING id
+        """,
+        row -> row.getLong(1),
+        1 + drawRowIndex(network.getCustomerCount()),
+        office.getId());
+  }
+
+  /** Draws from the partition with a probability of about 1 / rank (Zipf's law). */
+  private long drawRowIndex(int rowCount) {
+    int size = rowCount / partition.count();
+    long rank = Math.min(size, (long) Math.pow(size + 1.0, random.nextDouble())) - 1;
+    return rank * partition.count() + partition.index();
+  }
+
+  private long drawIntervalNanos() {
+    return (long) (random.nextExponential() / editsPerSecond * 1e9);
+  }
+}

@@ -1,0 +1,85 @@
+package org.rowship.cluster.bench;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
+/**
+ * The size of a {@link Scenario}.
+ *
+ * @param rowCount the seeded shipments
+ * @param editsPerSecond the live traffic of all offices together
+ * @param backlogRowCount the shipments that the cut depot changes
+ * @param missedRowCount the shipments that the other offices change meanwhile
+ * @param conflictShare the share of the backlog's rows that are among the missed rows
+ * @param transactionRowCount the rows in each transaction of both backlogs
+ * @param delayMs the one-way delay of every link
+ * @param bandwidthMbitS the bandwidth of every link, or 0 for no limit
+ * @param liveDuration how long live traffic is measured before the cut
+ * @param timeout the limit on each wait for replication
+ */
+public record ScenarioOptions(
+    int officeCount,
+    int rowCount,
+    int editsPerSecond,
+    int backlogRowCount,
+    int missedRowCount,
+    double conflictShare,
+    int transactionRowCount,
+    int delayMs,
+    double bandwidthMbitS,
+    Duration liveDuration,
+    Duration timeout) {
+  static final int MIN_LIVE_ROW_COUNT = 1000;
+  private static final int MAX_OFFICE_COUNT = 400;
+  private static final int MAX_EDITS_PER_SECOND = 100_000;
+
+  public ScenarioOptions {
+    checkArgument(
+        officeCount >= 2 && officeCount <= MAX_OFFICE_COUNT,
+        "--offices must be from 2 to %s, but is %s",
+        MAX_OFFICE_COUNT,
+        officeCount);
+    checkArgument(
+        editsPerSecond >= 0 && editsPerSecond <= MAX_EDITS_PER_SECOND,
+        "--rate must be from 0 to %s, but is %s",
+        MAX_EDITS_PER_SECOND,
+        editsPerSecond);
+    checkArgument(
+        rowCount >= 0 && backlogRowCount >= 0 && missedRowCount >= 0,
+        "--rows, --backlog-rows and --missed-rows must not be negative");
+    checkArgument(
+        delayMs >= 0 && bandwidthMbitS >= 0, "--delay-ms and --mbit-s must not be negative");
+    checkArgument(transactionRowCount > 0, "--transaction-rows must be positive");
+    checkArgument(liveDuration.toMillis() > 0, "--live-duration must be positive");
+    checkArgument(
+        conflictShare >= 0 && conflictShare <= 1,
+        "--conflict-share must be from 0 to 1, but is %s",
+        conflictShare);
+    long conflictCount = computeConflictCount(backlogRowCount, conflictShare);
+    checkArgument(
+        conflictCount <= missedRowCount,
+        "%s conflicts need at least as many --missed-rows, but there are %s",
+        conflictCount,
+        missedRowCount);
+    long minRowCount = backlogRowCount - conflictCount + missedRowCount + MIN_LIVE_ROW_COUNT;
+    checkArgument(
+        rowCount >= minRowCount,
+        "--rows must be at least %s, for both backlogs and the live traffic, but is %s",
+        minRowCount,
+        rowCount);
+  }
+
+  public int computeConflictCount() {
+    return computeConflictCount(backlogRowCount, conflictShare);
+  }
+
+  /** Returns how many distinct shipments the two backlogs change. */
+  int computeOfflineRowCount() {
+    return backlogRowCount + missedRowCount - computeConflictCount();
+  }
+
+  private static int computeConflictCount(int backlogRowCount, double conflictShare) {
+    return (int) Math.round(backlogRowCount * conflictShare);
+  }
+}

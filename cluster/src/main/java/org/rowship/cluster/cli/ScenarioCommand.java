@@ -1,0 +1,142 @@
+package org.rowship.cluster.cli;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rowship.app.cli.JsonOption;
+import org.rowship.app.console.ConsoleSite;
+import org.rowship.cluster.LocalCluster;
+import org.rowship.cluster.bench.Scenario;
+import org.rowship.cluster.bench.ScenarioOptions;
+import org.rowship.cluster.bench.ScenarioResult;
+import org.rowship.cluster.postgres.ServerSettings;
+import org.rowship.platform.config.OfficeDirectory;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What {@code demo} and {@code bench} share: the options and the scenario. */
+abstract class ScenarioCommand implements Callable<Integer> {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final long GIB = 1L << 30;
+
+  @Mixin private TemporaryCluster temporary;
+  @Mixin private JsonOption json;
+
+  @Option(
+      names = "--offices",
+      paramLabel = "N",
+      description = "Default: 40 with 24 cores, 30 GiB of memory and 30 GiB of disk, else 7.")
+  private @Nullable Integer officeCount;
+
+  @Option(
+      names = "--rows",
+      paramLabel = "N",
+      defaultValue = "100000",
+      description = "Seeded shipments. Default: ${DEFAULT-VALUE}.")
+  private int rowCount;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Live edits/s of all offices. Default: 125 a core, up to 3000.")
+  private int editsPerSecond = Math.min(3000, 125 * CORE_COUNT);
+
+  @Option(
+      names = "--backlog-rows",
+      paramLabel = "N",
+      description = "Shipments that the cut depot changes. Default: a fifth.")
+  private @Nullable Integer backlogRowCount;
+
+  @Option(
+      names = "--missed-rows",
+      paramLabel = "N",
+      description = "Shipments that the others change. Default: as many.")
+  private @Nullable Integer missedRowCount;
+
+  @Option(
+      names = "--conflict-share",
+      paramLabel = "X",
+      defaultValue = "0.01",
+      description = "The share of the backlog that both sides change. Default: ${DEFAULT-VALUE}.")
+  private double conflictShare;
+
+  @Option(
+      names = "--transaction-rows",
+      paramLabel = "N",
+      defaultValue = "10",
+      description = "Rows in each transaction of the backlogs. Default: ${DEFAULT-VALUE}.")
+  private int transactionRowCount;
+
+  @Option(
+      names = "--mbit-s",
+      paramLabel = "N",
+      description = "Bandwidth of every link. Default: 0, for no limit.")
+  private double bandwidthMbitS;
+
+  @Option(
+      names = "--live-duration",
+      paramLabel = "DURATION",
+      defaultValue = "20s",
+      description = "Measured time before the cut. Default: ${DEFAULT-VALUE}.")
+  private Duration liveDuration;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "30m",
+      description = "Limit on each wait for replication. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  /** Runs after the scenario, while the cluster is still up. */
+  void inspectCluster(LocalCluster cluster, PrintStream log, Duration timeout) throws Exception {}
+
+  @Override
+  public Integer call() throws Exception {
+    ScenarioOptions options = createOptions();
+    PrintStream log = json.getProgressStream();
+    temporary.run(
+        options,
+        log,
+        cluster -> {
+          log.println(
+              "Web console: "
+                  + ConsoleSite.createLoginUrl(
+                      OfficeDirectory.open(cluster.getHead().getDirectory())));
+          ScenarioResult result = new Scenario(cluster, options, log).run();
+          if (result.problems().isEmpty()) {
+            inspectCluster(cluster, log, timeout);
+          }
+          log.println();
+          json.print(result, result::formatText);
+          result.checkCorrect();
+        });
+    return 0;
+  }
+
+  private ScenarioOptions createOptions() throws IOException {
+    int backlogRows = Objects.requireNonNullElse(backlogRowCount, rowCount / 5);
+    return new ScenarioOptions(
+        officeCount != null ? officeCount : chooseOfficeCount(),
+        rowCount,
+        editsPerSecond,
+        backlogRows,
+        Objects.requireNonNullElse(missedRowCount, backlogRows),
+        conflictShare,
+        transactionRowCount,
+        temporary.getDelayMs(),
+        bandwidthMbitS,
+        liveDuration,
+        timeout);
+  }
+
+  private int chooseOfficeCount() throws IOException {
+    boolean isLarge =
+        CORE_COUNT >= 24
+            && ServerSettings.getMemoryBytes() >= 30 * GIB
+            && temporary.getUsableBytes() >= 30 * GIB;
+    return isLarge ? 40 : 7;
+  }
+}

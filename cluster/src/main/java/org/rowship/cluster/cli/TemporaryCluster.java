@@ -1,0 +1,112 @@
+package org.rowship.cluster.cli;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rowship.cluster.LocalCluster;
+import org.rowship.cluster.bench.FreightNetwork;
+import org.rowship.cluster.bench.ScenarioOptions;
+import org.rowship.cluster.process.ExitCleanup;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A cluster with the freight tables for the length of one command, and its options. */
+final class TemporaryCluster {
+  @Mixin private ServerOptions servers;
+
+  @Option(
+      names = "--directory",
+      paramLabel = "DIR",
+      description = "An empty directory for the cluster. Default: a temporary one.")
+  private @Nullable Path directory;
+
+  @Option(names = "--keep", description = "Leave the cluster running afterwards.")
+  private boolean keep;
+
+  @Option(
+      names = "--delay-ms",
+      paramLabel = "N",
+      description = "One-way delay of every link. Default: 0.")
+  private int delayMs;
+
+  @FunctionalInterface
+  interface Workload {
+    void run(LocalCluster cluster) throws Exception;
+  }
+
+  void run(ScenarioOptions options, PrintStream log, Workload workload) throws Exception {
+    Path clusterDirectory = createDirectory();
+    ExitCleanup cleanup = ExitCleanup.register(() -> deleteCluster(clusterDirectory));
+    try {
+      workload.run(startCluster(clusterDirectory, options, log));
+    } finally {
+      if (keep) {
+        cleanup.cancel();
+        log.println("Stop the cluster with: rowship cluster down --directory " + clusterDirectory);
+      }
+      cleanup.runNow();
+    }
+  }
+
+  int getDelayMs() {
+    return delayMs;
+  }
+
+  /** Returns the free space on the disk that the cluster would use. */
+  long getUsableBytes() throws IOException {
+    Path path =
+        directory != null
+            ? directory.toAbsolutePath()
+            : Path.of(System.getProperty("java.io.tmpdir"));
+    while (!Files.exists(path)) {
+      path = Objects.requireNonNull(path.getParent());
+    }
+    return Files.getFileStore(path).getUsableSpace();
+  }
+
+  private Path createDirectory() throws IOException {
+    if (directory == null) {
+      return Files.createTempDirectory("rowship-");
+    }
+    if (!LocalCluster.isMissingOrEmpty(directory)) {
+      throw new IllegalArgumentException("--directory must be empty, but " + directory + " is not");
+    }
+    return Files.createDirectories(directory);
+  }
+
+  private LocalCluster startCluster(Path clusterDirectory, ScenarioOptions options, PrintStream log)
+      throws IOException {
+    FreightNetwork network = new FreightNetwork(options);
+    log.printf(
+        Locale.ROOT,
+        "Starting %s with %,d shipments in %s%n",
+        network.describeOffices(),
+        options.rowCount(),
+        clusterDirectory);
+    long startNanos = System.nanoTime();
+    FreightNetwork.InputFiles files = network.writeFiles(clusterDirectory);
+    LocalCluster cluster =
+        LocalCluster.create(
+            clusterDirectory, servers.createOptions(files.config(), files.schema(), files.seed()));
+    log.printf(
+        Locale.ROOT,
+        "Every office has the rows after %.1f s%n",
+        (System.nanoTime() - startNanos) / 1e9);
+    return cluster;
+  }
+
+  private void deleteCluster(Path clusterDirectory) throws IOException {
+    LocalCluster.destroyIfPresent(clusterDirectory);
+    for (String name : List.of("network.yaml", "schema.sql", "seed.sql")) {
+      Files.deleteIfExists(clusterDirectory.resolve(name));
+    }
+    if (directory == null) {
+      Files.delete(clusterDirectory);
+    }
+  }
+}

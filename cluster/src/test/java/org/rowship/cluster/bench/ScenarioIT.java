@@ -1,0 +1,125 @@
+package org.rowship.cluster.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.rowship.cluster.LocalCluster;
+import org.rowship.cluster.LocalOffice;
+import org.rowship.cluster.PortRange;
+import org.rowship.platform.config.Json;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.CommandResult;
+
+/** The commands {@code demo} and {@code bench}, and that their checks can fail. */
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ScenarioIT {
+  @TempDir Path directory;
+
+  @AfterEach
+  void destroyCluster() throws IOException {
+    LocalCluster.destroyIfPresent(directory);
+  }
+
+  @Test
+  void demoPassesAndItsCheckerDetectsEachKindOfWrongResult() throws Exception {
+    CommandResult demo =
+        CommandResult.runRowship(buildArguments("demo", 5, "--keep", "--json")).assertSuccess();
+    assertThat(demo.stderr())
+        .contains(
+            "rowship verify: ",
+            "One of the conflicts",
+            "depot-1 set status 'delivered'",
+            "'rerouted'");
+    JsonNode result = demo.parseJson();
+    assertThat(result.get("catch_up_seconds").asDouble()).isPositive();
+    assertThat(result.at("/before/latency/probe_count").asLong()).isPositive();
+    assertThat(result.at("/wire/up_bytes_per_row").asDouble()).isPositive();
+
+    LocalCluster cluster = LocalCluster.open(directory);
+    Totals saved = Json.MAPPER.treeToValue(result.get("saved_totals"), Totals.class);
+    assertThat(ResultChecker.findProblems(cluster, saved, 10)).isEmpty();
+    assertThat(ResultChecker.findProblems(cluster, saved, 11))
+        .contains("head has 10 conflicts, expected 11");
+    assertThat(ResultChecker.findProblems(cluster, saved.add(new Totals(0, 1, 0, 0)), 10))
+        .hasSize(5)
+        .allMatch(problem -> problem.contains("but the saved edits give"));
+    try (Connection connection = cluster.getOffice("hub-2").connectAsAdmin()) {
+      Sql.execute(
+          connection,
+          "SET session_replication_role = replica; UPDATE shipment SET note = 'x' WHERE id = 1");
+    }
+    assertThat(ResultChecker.findProblems(cluster, saved, 10))
+        .containsExactly("hub-2 differs from head in table shipment");
+  }
+
+  @Test
+  void benchFailsWhenASeededRowIsLostEverywhere() throws Exception {
+    Process bench = startUntilLiveTraffic("bench");
+    try (Connection connection = LocalCluster.open(directory).getHead().connect()) {
+      Sql.execute(connection, "DELETE FROM shipment WHERE id = 1");
+    }
+    String output =
+        bench.inputReader(StandardCharsets.UTF_8).lines().collect(Collectors.joining("\n"));
+    assertThat(bench.waitFor()).as(output).isEqualTo(1);
+    assertThat(output).contains("rowship: wrong result", "but the saved edits give");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void terminatedDemoLeavesNothingBehind() throws Exception {
+    Process demo = startUntilLiveTraffic("demo");
+    List<ProcessHandle> processes = demo.descendants().toList();
+    LocalOffice head = LocalCluster.open(directory).getHead();
+    assertThat(processes)
+        .extracting(ProcessHandle::pid)
+        .contains(head.getAgent().getPid(), head.getServer().process().getPid());
+    demo.toHandle().destroy();
+    demo.waitFor();
+    // A process that has ended but has not been reaped has no command.
+    assertThat(processes).allMatch(process -> process.info().commandLine().isEmpty());
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private Process startUntilLiveTraffic(String command) throws IOException {
+    Process process =
+        CommandResult.createRowshipBuilder(buildArguments(command, 2))
+            .redirectErrorStream(true)
+            .start();
+    BufferedReader reader = process.inputReader(StandardCharsets.UTF_8);
+    List<String> lines = new ArrayList<>();
+    assertThat(reader.lines().peek(lines::add).anyMatch(line -> line.startsWith("Warming up")))
+        .as("%s", lines)
+        .isTrue();
+    return process;
+  }
+
+  private String[] buildArguments(String command, int officeCount, String... flags)
+      throws IOException {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                command,
+                "--directory=" + directory,
+                "--base-port=" + PortRange.reservePorts(1 + 4 * officeCount),
+                "--offices=" + officeCount,
+                "--rows=5000",
+                "--rate=100",
+                "--delay-ms=2",
+                "--live-duration=3s",
+                "--timeout=2m"));
+    arguments.addAll(List.of(flags));
+    return arguments.toArray(String[]::new);
+  }
+}

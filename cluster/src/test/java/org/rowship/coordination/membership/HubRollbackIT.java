@@ -1,0 +1,104 @@
+package org.rowship.coordination.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.testing.TestCluster;
+
+/** A hub is rolled back with its origin, and ships to one neighbor before another detects it. */
+class HubRollbackIT {
+  private static final String HUB = "hub";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              """
+              head: {id: 1}
+              hub: {id: 2, parent: head}
+              region: {id: 3, parent: hub}
+              depot: {id: 4, parent: region}
+              sibling: {id: 5, parent: hub}
+              """,
+              "item: {}",
+              "CREATE TABLE item (id bigint PRIMARY KEY, name text)")
+          .withSeed("INSERT INTO item VALUES (1, 'seed')");
+
+  /** The head office and the sibling get the first history; the region and its depot the second. */
+  @Test
+  void recoversEachOfficeWithTheSecondHistoryAndKeepsAllEdits() throws Exception {
+    String definition = HaltIT.pinOrigin(cluster, HUB);
+    cluster.execute(HUB, "INSERT INTO item VALUES (2, 'shared')");
+    cluster.waitUntilConverged();
+    cluster.cutLink("region");
+    Path snapshot = cluster.copyDisk(HUB);
+    cluster.start(HUB, ProcessKind.BOTH);
+    cluster.execute(HUB, "INSERT INTO item SELECT i, 'first' FROM generate_series(100, 109) i");
+    waitUntilRowCount("head", "first", 10);
+    waitUntilRowCount("sibling", "first", 10);
+    long counter =
+        cluster.queryLong(HUB, "SELECT min(_origin_counter) FROM item WHERE name = 'first'");
+    cluster.cutLink(HUB);
+    cluster.cutLink("sibling");
+    cluster.execute("sibling", "UPDATE item SET name = 'sibling' WHERE id = 1");
+
+    cluster.restoreDisk(HUB, snapshot);
+    cluster.start(HUB, ProcessKind.DATABASE);
+    cluster.executeAsAdmin(HUB, "SELECT setval('rowship.change_counter', " + counter + ", false)");
+    cluster.execute(HUB, "INSERT INTO item SELECT i, 'second' FROM generate_series(200, 219) i");
+    cluster.start(HUB, ProcessKind.AGENT);
+    cluster.healLink("region");
+    waitUntilRowCount("depot", "second", 20);
+    cluster.execute("depot", "UPDATE item SET name = 'depot' WHERE id = 200");
+    cluster.execute("region", "INSERT INTO item VALUES (300, 'region')");
+    waitUntilRowCount(HUB, "depot", 1);
+    waitUntilRowCount(HUB, "region", 1);
+
+    cluster.healLink(HUB);
+    waitUntilHalted(HUB);
+    cluster.executeAsAdmin(HUB, definition);
+    recoverOffice(HUB);
+    cluster.healLink("sibling");
+    for (String office : List.of("region", "depot")) {
+      waitUntilHalted(office);
+      assertThat(cluster.queryString(office, "SELECT message FROM rowship.halt"))
+          .contains("office 2 made after a rollback");
+      recoverOffice(office);
+    }
+
+    waitUntilRowCount("head", "depot", 1);
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(
+              cluster.queryStrings(
+                  office, "SELECT name || ' ' || count(*) FROM item GROUP BY name"))
+          .as(office)
+          .containsExactlyInAnyOrder(
+              "sibling 1", "shared 1", "first 10", "second 19", "depot 1", "region 1");
+      assertThat(cluster.queryLong(office, "SELECT count(*) FROM rowship.conflict")).isZero();
+      assertThat(cluster.queryLong(office, "SELECT count(*) FROM rowship.suspect_peer")).isZero();
+    }
+  }
+
+  private static void waitUntilRowCount(String office, String name, int expectedCount) {
+    cluster.waitUntilValue(
+        office, "SELECT count(*) FROM item WHERE name = '" + name + "'", expectedCount);
+  }
+
+  private static void waitUntilHalted(String office) {
+    cluster.waitUntilValue(office, "SELECT EXISTS (TABLE rowship.halt)", "t");
+  }
+
+  /** Follows the runbook. */
+  private static void recoverOffice(String office) throws Exception {
+    cluster.kill(office, ProcessKind.BOTH);
+    cluster.start(office, ProcessKind.DATABASE);
+    cluster.runCommand("office", "recover", "--office", office).assertSuccess();
+    cluster.start(office, ProcessKind.AGENT);
+    cluster.waitUntilValue(office, "SELECT has_rows FROM rowship.local_state", "t");
+    cluster.runCommand("office", "adopt", "--office", office).assertSuccess();
+  }
+}

@@ -1,0 +1,166 @@
+package org.rowship.coordination.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.log.VersionVectorStore;
+import org.rowship.storage.store.VisibleVersionVector;
+import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
+
+/** A snapshot transfer holds the backfill that a pending migration's constraint needs. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+final class SnapshotBackfillIT {
+  /** The constraint's function makes a merge wait for the advisory lock, past its lock timeout. */
+  private static final String SCHEMA =
+      """
+      CREATE TABLE parcel (id int PRIMARY KEY, kg int, note text);
+      CREATE TABLE gate (id int PRIMARY KEY);
+      CREATE FUNCTION pause_at(note text) RETURNS boolean LANGUAGE plpgsql AS $$
+      BEGIN
+        WHILE note = 'pause' AND NOT pg_try_advisory_xact_lock_shared(1) LOOP
+          PERFORM pg_sleep(0.05);
+        END LOOP;
+        RETURN true;
+      END $$;
+      ALTER TABLE parcel ADD CHECK (public.pause_at(note));
+      """;
+
+  private static final String SELECT_FAILURE = "SELECT max(cause) FROM rowship.migration_failure";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(TestCluster.CHAIN, "parcel: {}\ngate: {}", SCHEMA)
+          .withSeed(
+              "INSERT INTO parcel SELECT generate_series(1, 100), 0; INSERT INTO gate VALUES (1)");
+
+  /** The depot gets its state from the hub, which has its rows from a state too. */
+  @Test
+  @Order(1)
+  void mergesTheStateBeforeTheMigrationsAndKeepsLocalEdits() throws Exception {
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.execute("depot-1", "UPDATE parcel SET note = 'offline' WHERE id = 1");
+    applyMigration("ALTER TABLE parcel ADD zone text");
+    cluster.execute("head", "UPDATE parcel SET zone = 'north'; DELETE FROM parcel WHERE id = 2");
+    cluster.execute("head", "UPDATE parcel SET zone = 'south' WHERE id = 1");
+    applyMigration("ALTER TABLE parcel ALTER zone SET NOT NULL");
+    applyMigration("CREATE INDEX ON parcel (zone)");
+    cluster.execute("head", "INSERT INTO parcel (id, kg, zone) VALUES (101, 0, 'west')");
+    raiseLogStart("head");
+    cluster.start("hub-1", ProcessKind.AGENT);
+    assertConverges();
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryStrings(office, "SELECT losing_row ->> 'note' FROM rowship.conflict"))
+          .containsExactly("offline");
+    }
+    assertThat(cluster.readAgentLog("hub-1")).contains("contains null values");
+  }
+
+  /** A new cause of the failure would change the catalog's version, and roll the merge back. */
+  @Test
+  @Order(2)
+  void retriesOfTheMigrationDoNotRollBackALongMerge() throws Exception {
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.execute("head", "UPDATE parcel SET kg = 1, note = 'pause'");
+    applyMigration("ALTER TABLE parcel ADD CHECK (kg > 0)");
+    raiseLogStart("head");
+    String selectVersion = "SELECT count(*) FROM rowship.catalog_change";
+    try (Connection pause = cluster.connect("hub-1")) {
+      Sql.execute(pause, "SELECT pg_advisory_lock(1)");
+      cluster.start("hub-1", ProcessKind.AGENT);
+      cluster.waitUntilValue(
+          "hub-1", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'", 1);
+      long catalogVersion = cluster.queryLong("hub-1", selectVersion);
+      cluster.waitUntilValue("hub-1", "SELECT needs_backfill FROM rowship.migration_failure", "f");
+      assertThat(cluster.queryLong("hub-1", selectVersion)).isEqualTo(catalogVersion);
+    }
+    assertConverges();
+  }
+
+  /** The hub's rows allow the constraint, but a change that it has yet to replay does not. */
+  @Test
+  @Order(3)
+  void stateFromAChildDoesNotEndTheWaitForEarlierChanges() throws Exception {
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.execute("depot-1", "INSERT INTO parcel (id, kg, zone) VALUES (102, 1, 'east')");
+    raiseLogStart("depot-1");
+    cluster.execute("head", "UPDATE gate SET id = id");
+    // A transaction of this size is not applied together with the next one.
+    cluster.execute(
+        "head", "INSERT INTO parcel (id, kg, zone) SELECT generate_series(1001, 50000), 1, ''");
+    cluster.execute("head", "DELETE FROM parcel WHERE zone = ''");
+    applyMigration("ALTER TABLE parcel ADD CHECK (zone <> '')");
+    try (Connection blocker = cluster.connect("hub-1")) {
+      blocker.setAutoCommit(false);
+      Sql.execute(blocker, "SELECT FROM gate FOR UPDATE");
+      cluster.cutLink("depot-1");
+      cluster.start("hub-1", ProcessKind.AGENT);
+      cluster.waitUntilValue(
+          "hub-1", "SELECT count(*) FROM rowship.migration WHERE applied_at IS NULL", 1);
+      cluster.healLink("depot-1");
+      cluster.waitUntilValue(
+          "hub-1",
+          "SELECT EXISTS (SELECT FROM rowship.part WHERE source = 3) OR EXISTS (SELECT FROM parcel WHERE id = 102)",
+          "t");
+      cluster.runCommand("wait", "--timeout", "2s").assertFailure("not converged");
+      assertThat(cluster.runCommand("schema", "list", "--office", "hub-1").stdout())
+          .contains("pending");
+    }
+    assertConverges();
+  }
+
+  /** The state's values of the added column could not be stored before the migration. */
+  @Test
+  @Order(4)
+  void keepsTheStateBehindAMigrationThatChangesColumns() throws Exception {
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.execute(
+        "head", "UPDATE parcel SET kg = 2 WHERE id > 1; DELETE FROM parcel WHERE id = 1");
+    applyMigration("ALTER TABLE parcel ADD CHECK (kg > 1), ADD dock int");
+    cluster.execute("head", "UPDATE parcel SET dock = 4");
+    raiseLogStart("head");
+    cluster.start("hub-1", ProcessKind.AGENT);
+    waitUntilStatusOfHub("changes columns or tables");
+    assertThat(cluster.queryString("hub-1", SELECT_FAILURE)).contains("is violated");
+    assertThat(cluster.queryLong("hub-1", "SELECT max(kg) FROM parcel")).isOne();
+  }
+
+  private static void waitUntilStatusOfHub(String expectedText) {
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.runCommand("status", "--office", "hub-1").stdout())
+                .contains(expectedText));
+  }
+
+  private static void applyMigration(String script) throws Exception {
+    cluster.applyMigration(script, "--allow-constraints", "--assume-current").assertSuccess();
+  }
+
+  /** Has the effect of a retention pass that deletes the whole log. */
+  private static void raiseLogStart(String office) throws Exception {
+    try (Connection connection = cluster.connectAsAdmin(office)) {
+      VersionVector saved = VisibleVersionVector.readVersionVector(connection);
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(VersionVectorStore.APPLIED.read(connection).containsAll(saved)).isTrue());
+      cluster.kill(office, ProcessKind.AGENT);
+      VersionVectorStore.LOG_START.append(connection, saved);
+    }
+    cluster.start(office, ProcessKind.AGENT);
+  }
+
+  private static void assertConverges() throws Exception {
+    cluster.runCommand("wait").assertSuccess();
+    cluster.assertCopiesEqual(cluster.getOfficeNames(), List.of("parcel"));
+    cluster.runCommand("verify").assertSuccess();
+  }
+}

@@ -1,0 +1,63 @@
+package org.rowship.coordination.token;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.rowship.coordination.token.TokenClient.createCall;
+import static org.rowship.coordination.token.TokenClient.formatKeys;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.operations.conflict.UnreportedConflicts;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.TestCluster;
+
+/** A backward step of the clock leaves stored timestamps in the future, which these tests write. */
+class ClockStepIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              TestCluster.CHAIN, "rate: {token: true}\n", "CREATE TABLE rate (id int PRIMARY KEY)")
+          .withSeed("INSERT INTO rate VALUES (1), (2)");
+
+  @Test
+  void cancelsOnlyTheCallsFromBeforeTheStep() throws Exception {
+    String office = cluster.getOfficeNames().get(1);
+    TokenClient client = new TokenClient(cluster, office);
+    cluster.cutLink(office);
+    CompletableFuture<Void> earlierCall =
+        client.executeAsync(createCall("rate", formatKeys(1), "2 min"));
+    cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.token_wait", 1);
+    cluster.executeAsAdmin(
+        office, "UPDATE rowship.token_request SET expires_at = expires_at + interval '5 days'");
+    CompletableFuture<Void> laterCall =
+        client.executeAsync(createCall("rate", formatKeys(2), "3 min"));
+
+    assertThatThrownBy(earlierCall::join).hasMessageContaining("canceling statement");
+    cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.token_wait", 1);
+    cluster.healLink(office);
+    laterCall.get();
+  }
+
+  @Test
+  void treatsAnUnreportedConflictFromBeforeTheStepAsOld() throws SQLException {
+    try (Connection connection = cluster.connectAsAdmin("head")) {
+      connection.setAutoCommit(false);
+      Sql.execute(
+          connection,
+          """
+          INSERT INTO rowship.conflict_entry (origin, counter, version, edited_at, token_epoch, conflict_id,
+            token_holder, table_id, shape_id, is_head, is_reported, key, row_key)
+          VALUES (1, 2, 2, now(), 0, 1, 0, 1, 1, true, false, '', '{}')
+          """);
+      assertThat(UnreportedConflicts.hasEntries(connection, Duration.ofHours(1))).isFalse();
+      Sql.execute(
+          connection, "UPDATE rowship.conflict_entry SET detected_at = now() + interval '5 days'");
+      assertThat(UnreportedConflicts.hasEntries(connection, Duration.ofHours(1))).isTrue();
+      connection.rollback();
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package org.rowship.coordination.token;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rowship.coordination.token.TokenClient.formatKeys;
+
+import java.util.List;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
+
+/** Tokens of evicted rows, of a rebuilt office and of a retired one. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class TokenRecoveryIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              TestCluster.CHAIN,
+              "rate: {token: true}",
+              "CREATE TABLE rate (id bigint PRIMARY KEY, value int NOT NULL DEFAULT 0, code text UNIQUE)")
+          .withSeed("INSERT INTO rate SELECT generate_series(1, 10)");
+
+  private final TokenClient head = new TokenClient(cluster, "head");
+  private final TokenClient hub = new TokenClient(cluster, "hub-1");
+  private final TokenClient depot = new TokenClient(cluster, "depot-1");
+
+  @Test
+  @Order(1)
+  void transferOfAnEvictedRowKeepsItsValues() throws Exception {
+    depot.acquire("rate", formatKeys(1));
+    cluster.cutLink("depot-1");
+    depot.execute("UPDATE rate SET code = 'a' WHERE id = 1");
+    head.execute("UPDATE rate SET code = 'a', value = 7 WHERE id = 2");
+    cluster.healLink("depot-1");
+    cluster.waitUntilValue("head", "SELECT count(*) FROM rate WHERE id = 2", 0);
+    hub.acquire("rate", formatKeys(2));
+    Waits.waitUntilAsserted(
+        () -> {
+          depot.execute("UPDATE rate SET code = NULL WHERE id = 1");
+          hub.execute("UPDATE rate SET code = NULL WHERE id = 2");
+          for (String office : cluster.getOfficeNames()) {
+            assertThat(
+                    cluster.queryStrings(
+                        office, "SELECT value FROM rate WHERE id <= 2 ORDER BY id"))
+                .containsExactly("0", "7");
+          }
+        });
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  @Order(2)
+  void rebuiltOfficeGetsItsTokensBack() throws Exception {
+    depot.acquire("rate", formatKeys(3));
+    cluster.deleteDisk("depot-1");
+    cluster.start("depot-1", ProcessKind.BOTH);
+    depot.acquire("rate", formatKeys(3));
+    depot.execute("UPDATE rate SET value = 1 WHERE id = 3");
+    assertThat(cluster.queryLong("depot-1", "SELECT _token_epoch FROM rate WHERE id = 3")).isOne();
+  }
+
+  @Test
+  @Order(3)
+  void retirementReturnsRowsTombstonesAndHomeKeys() throws Exception {
+    depot.acquire("rate", formatKeys(4, 1004));
+    long homeKey = cluster.queryLong("depot-1", "SELECT rowship.next_key()");
+    cluster.cutLink("depot-1");
+    depot.execute("UPDATE rate SET value = 5 WHERE id = 4");
+    cluster.runCommand("office", "retire", "depot-1").assertSuccess();
+    Waits.waitUntilAsserted(
+        () ->
+            head.execute("UPDATE rate SET value = 1 WHERE id = 4; INSERT INTO rate VALUES (1004)"));
+    hub.acquire("rate", "{\"id\": " + homeKey + "}");
+    hub.execute("INSERT INTO rate VALUES (" + homeKey + ")");
+    cluster.healLink("depot-1");
+    cluster.waitUntilValue(
+        "head",
+        "SELECT losing_row ->> 'value' FROM rowship.conflict WHERE row_key = '{\"id\": 4}'",
+        5);
+    assertThat(cluster.queryLong("head", "SELECT value FROM rate WHERE id = 4")).isOne();
+    Waits.waitUntilAsserted(
+        () -> cluster.assertCopiesEqual(List.of("head", "hub-1"), List.of("rate")));
+  }
+}

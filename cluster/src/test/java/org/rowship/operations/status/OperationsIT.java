@@ -1,0 +1,150 @@
+package org.rowship.operations.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rowship.testing.Waits.waitUntilAsserted;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.admin.AdminClient;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.CommandResult;
+import org.rowship.testing.TestCluster;
+
+/** Runs status, wait, doctor and the monitoring endpoints against real offices. */
+class OperationsIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              TestCluster.CHAIN, "item: {}", "CREATE TABLE item (id int PRIMARY KEY, value int)")
+          .withSeed("INSERT INTO item VALUES (0, 0)");
+
+  @Test
+  void reportsOutageAndWaitsForItsBacklog() throws Exception {
+    cluster.runCommand("wait").assertSuccess();
+    cluster.runCommand("status", "--office", "depot-1").assertSuccess();
+    cluster.cutLink("depot-1");
+    cluster.execute("head", "INSERT INTO item SELECT generate_series(1, 100)");
+    cluster.execute("depot-1", "INSERT INTO item SELECT generate_series(101, 20000)");
+    waitUntilAsserted(
+        () -> {
+          CommandResult result = cluster.runCommand("status", "--json");
+          assertThat(result.exitCode()).isEqualTo(1);
+          JsonNode link = result.parseJson().at("/offices/2/link");
+          assertThat(link.get("state").asText()).isEqualTo("disconnected");
+          assertThat(link.at("/from_parent/backlog_rows").asLong()).isEqualTo(100);
+        });
+    assertThat(cluster.runCommand("status", "--critical-lag", "1ms").exitCode()).isEqualTo(2);
+    cluster.waitUntilValue(
+        "head", "SELECT from_parent_rows FROM rowship.office_status WHERE office = 'depot-1'", 100);
+    cluster.waitUntilValue(
+        "depot-1",
+        "SELECT to_parent_rows FROM rowship.office_status WHERE office = 'depot-1'",
+        19900);
+    assertThat(sendGet("/metrics").body()).contains("rowship_link_connected{office=\"depot-1\"} 0");
+    cluster
+        .runCommand("wait", "--timeout", "1s")
+        .assertFailure("depot-1: the link to hub-1 is down");
+
+    cluster.healLink("depot-1");
+    cluster.runCommand("wait").assertSuccess();
+    cluster.assertCopiesEqual();
+  }
+
+  @Test
+  void namesChannelThatLockBlocks() throws Exception {
+    try (Connection connection = cluster.connect("depot-1")) {
+      connection.setAutoCommit(false);
+      Sql.execute(connection, "SELECT FROM item WHERE id = 0 FOR UPDATE");
+      cluster.execute("head", "UPDATE item SET value = 1 WHERE id = 0");
+      waitUntilAsserted(
+          () ->
+              cluster
+                  .runCommand("wait", "--timeout", "1s")
+                  .assertFailure("depot-1: the changes of head have been blocked"));
+    }
+    cluster.runCommand("wait").assertSuccess();
+    assertThat(cluster.queryLong("depot-1", "SELECT value FROM item WHERE id = 0")).isEqualTo(1);
+  }
+
+  @Test
+  void reportsDatabaseThatIsDown() throws Exception {
+    waitUntilAsserted(() -> assertThat(sendGet("/health/ready").statusCode()).isEqualTo(200));
+    cluster.kill("head", ProcessKind.DATABASE);
+    waitUntilAsserted(() -> assertThat(sendGet("/health/ready").statusCode()).isEqualTo(503));
+    assertThat(sendGet("/health/live").statusCode()).isEqualTo(200);
+    assertThat(sendGet("/metrics").body()).contains("rowship_ready 0");
+    assertThat(cluster.runCommand("status").assertFailure("no database session").exitCode())
+        .isEqualTo(2);
+    assertThat(cluster.runCommand("doctor").exitCode()).isEqualTo(1);
+    cluster.start("head", ProcessKind.DATABASE);
+    cluster.runCommand("wait").assertSuccess();
+  }
+
+  @Test
+  void refusesToRunWithUnsafeSetting() throws Exception {
+    cluster.runCommand("doctor", "--office", "depot-1").assertSuccess();
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.executeAsAdmin(
+        "depot-1", "CREATE ROLE importer; ALTER ROLE importer SET synchronous_commit = off");
+    try {
+      String fix = "ALTER ROLE importer RESET synchronous_commit";
+      assertThat(
+              cluster.runCommand("doctor", "--office", "depot-1").assertFailure("error").stdout())
+          .contains(fix);
+      cluster.runCommand("run", "--office", "depot-1").assertFailure(fix);
+    } finally {
+      cluster.executeAsAdmin("depot-1", "DROP ROLE importer");
+    }
+  }
+
+  @Test
+  void findsServerSettingAndDisabledTrigger() throws Exception {
+    // The catalog is edited directly, because DDL that disables capture is refused.
+    String setTrigger =
+        "UPDATE pg_trigger SET tgenabled = '%s' WHERE tgname = '!rowship_capture' AND tgrelid = 'public.item'::regclass";
+    String original =
+        cluster.queryString(
+            "hub-1",
+            "SELECT tgenabled FROM pg_trigger WHERE tgname = '!rowship_capture' AND tgrelid = 'item'::regclass");
+    cluster.executeAsAdmin("hub-1", setTrigger.formatted("D"));
+    cluster.executeAsAdmin("hub-1", "ALTER SYSTEM SET fsync = off");
+    cluster.executeAsAdmin("hub-1", "SELECT pg_reload_conf()");
+    try {
+      waitUntilAsserted(
+          () ->
+              assertThat(
+                      cluster
+                          .runCommand("doctor", "--office", "hub-1")
+                          .assertFailure("error")
+                          .stdout())
+                  .contains(
+                      "fsync: expected on, actual off", "ENABLE TRIGGER \"!rowship_capture\""));
+    } finally {
+      cluster.executeAsAdmin("hub-1", setTrigger.formatted(original));
+      cluster.executeAsAdmin("hub-1", "ALTER SYSTEM RESET fsync");
+      cluster.executeAsAdmin("hub-1", "SELECT pg_reload_conf()");
+    }
+  }
+
+  private static HttpResponse<String> sendGet(String path) throws Exception {
+    Path directory = cluster.getOffice("head").getDirectory();
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(new AdminClient(OfficeDirectory.open(directory)).getBaseUrl() + path))
+            .header(
+                "Authorization",
+                "Bearer " + Files.readString(directory.resolve("metrics.token")).strip())
+            .build();
+    return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
+  }
+}

@@ -1,0 +1,58 @@
+package org.rowship.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.rowship.app.cli.Main;
+import org.rowship.cluster.process.Commands;
+
+/** Runs the fault test in torture/. After a failure, its record and the logs stay on disk. */
+class TortureIT {
+  private static final String PYTHON =
+      System.getenv().getOrDefault("ROWSHIP_PYTHON", "/usr/bin/python3");
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void checkerCatchesPlantedFaults() throws Exception {
+    assertThat(runPython("unittest discover -s torture/tests -t .")).containsPattern("Ran [1-9]");
+  }
+
+  @Test
+  void promisesHoldUnderRandomFaults() throws Exception {
+    String rowshipCommand =
+        Commands.buildJavaCommand(List.of("-XX:TieredStopAtLevel=1"), Main.class.getName()).stream()
+            .map(word -> "'" + word.replace("'", "'\\''") + "'")
+            .collect(Collectors.joining(" "));
+    String report =
+        runPython(
+            "torture local --seed 1 --offices 5 --seconds 45 --fault-gap 2.5 --edit-rate 300"
+                + " --token-rate 30 --processes 2 --rowship",
+            rowshipCommand,
+            directory.resolve("run").toString());
+    assertThat(report)
+        .contains("\"restore\":", "\"wipe\":", "\"granted\":", "\"concurrent_edit\":");
+  }
+
+  /** Returns the output of a module that exits with 0. */
+  private String runPython(String moduleAndOptions, String... arguments)
+      throws IOException, InterruptedException {
+    Path outputFile = directory.resolve("output.txt");
+    ProcessBuilder builder = new ProcessBuilder(PYTHON, "-B", "-m");
+    builder.command().addAll(List.of(moduleAndOptions.split(" ")));
+    builder.command().addAll(List.of(arguments));
+    int exitCode =
+        builder.redirectErrorStream(true).redirectOutput(outputFile.toFile()).start().waitFor();
+    String output = Files.readString(outputFile);
+    assertThat(exitCode).as("the exit code in %s, after:%n%s", directory, output).isZero();
+    return output;
+  }
+}

@@ -1,0 +1,74 @@
+package org.rowship.replication.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.testing.TestCluster;
+
+/** A first copy that is large enough to be merged while it arrives. */
+class FirstCopyIT {
+  private static final String SCHEMA =
+      """
+      CREATE TYPE color AS ENUM ('red', 'green');
+      CREATE DOMAIN code AS varchar(8) CHECK (VALUE <> '');
+      CREATE TABLE scan (id int PRIMARY KEY, batch int NOT NULL, image bytea);
+      CREATE INDEX scan_batch ON scan (batch DESC) INCLUDE (id) WITH (fillfactor = 70);
+      CREATE INDEX scan_commented ON scan (batch, id);
+      COMMENT ON INDEX scan_commented IS 'kept';
+      CREATE TABLE label (shelf smallint, code code, color color, padded char(4), raw json, weight numeric(6,2),
+        doubled numeric GENERATED ALWAYS AS (weight * 2) STORED, PRIMARY KEY (shelf, code));
+      CREATE TABLE document (id bigint PRIMARY KEY, body jsonb, tags text[]);
+      """;
+
+  private static final String SEED =
+      """
+      INSERT INTO scan SELECT i, i % 7, (SELECT string_agg(sha256(int8send(i * 100::int8 + j)), '') FROM generate_series(1, 32) j)
+        FROM generate_series(1, 40000) i;
+      INSERT INTO label VALUES (-3, 'Čakovec', 'green', 'a', '{"a":  1}', 1.5), (4, 'x', NULL, NULL, NULL, NULL);
+      INSERT INTO document VALUES (1, '{"a": [1]}', '{x,NULL}'), (2, NULL, NULL);
+      """;
+
+  private static final String INDEXES =
+      "SELECT concat(pg_get_indexdef(indexrelid), indisvalid, relowner::regrole, obj_description(indexrelid, 'pg_class'))"
+          + " FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = 'scan'::regclass ORDER BY 1";
+
+  private static final String IS_MERGING =
+      "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'scan'::regclass AND mode = 'AccessExclusiveLock')";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(TestCluster.CHAIN, "scan: {}\nlabel: {}\ndocument: {}", SCHEMA)
+          .withSeed(SEED);
+
+  @Test
+  void rollsBackEarlyMergeWhenLinkIsCut() throws Exception {
+    cluster.deleteDisk("depot-1");
+    cluster.slowLink("depot-1", 5, 40);
+    cluster.start("depot-1", ProcessKind.BOTH);
+    cluster.waitUntilValue("depot-1", IS_MERGING, "t");
+    cluster.cutLink("depot-1");
+    cluster.waitUntilValue("depot-1", IS_MERGING, "f");
+    assertThat(cluster.queryStrings("depot-1", INDEXES))
+        .isEqualTo(cluster.queryStrings("head", INDEXES));
+    cluster.healLink("depot-1");
+    cluster.waitUntilValue("depot-1", "SELECT has_rows FROM rowship.local_state", "t");
+    for (String query :
+        List.of(
+            INDEXES,
+            "SELECT sum(hashtext((id, batch, image, _origin, _origin_counter, _version, _edited_at)::text)) FROM scan",
+            "SELECT (shelf, code, color, padded, raw, weight, doubled)::text FROM label ORDER BY 1",
+            "SELECT (id, body, tags)::text FROM document ORDER BY 1")) {
+      assertThat(cluster.queryStrings("depot-1", query))
+          .isNotEmpty()
+          .isEqualTo(cluster.queryStrings("head", query));
+    }
+    // The images of copied keys must equal those of captured ones.
+    cluster.execute("depot-1", "UPDATE label SET color = 'red'; DELETE FROM scan WHERE id = 1");
+    cluster.waitUntilValue("head", "SELECT count(*) FROM label WHERE color = 'red'", 2);
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.conflict")).isZero();
+  }
+}

@@ -1,0 +1,89 @@
+package org.rowship.app.agent;
+
+import com.google.common.collect.Comparators;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.token.TokenService;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.task.FatalAgentException;
+import org.rowship.platform.task.TaskGroup;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one office: a session after another, until a failure needs an operator. */
+public final class Agent {
+  private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(300);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(5);
+
+  private final OfficeDirectory directory;
+  private @Nullable String lastFailure;
+
+  public Agent(OfficeDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** Blocks until the thread is interrupted or throws {@link FatalAgentException}. */
+  public void run() throws IOException, InterruptedException {
+    WarmUp.startHandshake(directory);
+    try (Operations operations = new Operations(directory)) {
+      runSessions(operations);
+    }
+  }
+
+  private void runSessions(Operations operations) throws InterruptedException {
+    Duration retryDelay = RETRY_DELAY;
+    for (boolean isFirstSession = true; ; isFirstSession = false) {
+      long startNanos = System.nanoTime();
+      Throwable failure = runSession(operations);
+      if (failure instanceof FatalAgentException fatal) {
+        throw fatal;
+      } else if (isFirstSession && DatabaseClaim.isRefusal(failure)) {
+        throw new FatalAgentException(String.valueOf(failure.getMessage()));
+      }
+      // A database that is down is polled often. Any other cause that repeats is unlikely to pass.
+      boolean isRepeated =
+          String.valueOf(failure.getMessage()).equals(lastFailure) && !isUnavailable(failure);
+      retryDelay =
+          isRepeated && System.nanoTime() - startNanos < MAX_RETRY_DELAY.toNanos()
+              ? Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY)
+              : RETRY_DELAY;
+      logFailure(failure);
+      operations
+          .getAdmin()
+          .setUnavailableCause("the agent has no database session: " + lastFailure);
+      Thread.sleep(retryDelay.toMillis());
+    }
+  }
+
+  /** Returns whether the SQLSTATE is a connection exception or an operator intervention. */
+  private static boolean isUnavailable(Throwable failure) {
+    return failure instanceof SQLException sql
+        && String.valueOf(sql.getSQLState()).matches("(08|57).*");
+  }
+
+  private Throwable runSession(Operations operations) throws InterruptedException {
+    try (TaskGroup tasks = new TaskGroup()) {
+      Session session = new Session(directory, operations.getAdmin(), tasks);
+      operations.attachSession(session, new TokenService(session));
+      return tasks.awaitFailure();
+    } catch (InterruptedException e) {
+      throw e;
+    } catch (Exception e) {
+      return e;
+    }
+  }
+
+  /** Logs a cause only when it differs from the last, so a long outage leaves few lines. */
+  private void logFailure(Throwable failure) {
+    String cause = String.valueOf(failure.getMessage());
+    if (!cause.equals(lastFailure)) {
+      boolean isFromDatabase =
+          failure instanceof SQLException || failure.getCause() instanceof SQLException;
+      LOG.warn("replication stopped and will resume: {}", cause, isFromDatabase ? null : failure);
+    }
+    lastFailure = cause;
+  }
+}

@@ -1,0 +1,85 @@
+package org.rowship.app.agent;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.rowship.operations.doctor.SettingChecks;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.task.FatalAgentException;
+import org.rowship.storage.catalog.Installer;
+
+/** Makes this agent the only one on its database. */
+final class DatabaseClaim {
+
+  private DatabaseClaim() {}
+
+  /** Takes a lock that lasts as long as {@code connection}, and returns the office's origin. */
+  static long acquire(Connection connection, int officeId) throws SQLException {
+    requireSafeSettings(connection);
+    checkInstallation(connection, officeId);
+    try {
+      Sql.execute(
+          connection,
+          "SET lock_timeout = '3s'; SELECT pg_advisory_lock('rowship.local_state'::regclass::int, 0); SET lock_timeout = 0");
+    } catch (SQLException e) {
+      throw SqlStates.isLockNotAvailable(e)
+          ? new SQLException(
+              "another agent is already running on this database; stop it first",
+              e.getSQLState(),
+              e)
+          : e;
+    }
+    // A backend of a killed agent could otherwise commit after this agent has read its progress.
+    while (!Sql.query(
+            connection,
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND datname = current_database() AND usename = session_user AND pid <> pg_backend_pid()",
+            row -> true,
+            Database.AGENT_APPLICATION_NAME)
+        .isEmpty()) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+    return Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
+  }
+
+  static boolean isRefusal(Throwable failure) {
+    return SqlStates.isLockNotAvailable(failure);
+  }
+
+  private static void requireSafeSettings(Connection connection) throws SQLException {
+    List<String> errors = SettingChecks.findErrors(connection);
+    if (!errors.isEmpty()) {
+      throw new FatalAgentException(
+          "the database's settings are not safe: " + String.join("\n", errors));
+    }
+  }
+
+  private static void checkInstallation(Connection connection, int officeId) throws SQLException {
+    List<int[]> states =
+        Sql.queryBoolean(connection, "SELECT to_regclass('rowship.local_state') IS NULL")
+            ? List.of()
+            : Sql.query(
+                connection,
+                "SELECT format_version, office_id FROM rowship.local_state",
+                row -> new int[] {row.getInt(1), row.getInt(2)});
+    if (states.isEmpty()) {
+      throw new FatalAgentException(
+          "Rowship is not installed in this database; run 'rowship init' or 'rowship join'");
+    } else if (states.get(0)[0] != Installer.FORMAT_VERSION) {
+      throw new FatalAgentException(
+          "the database has stored format "
+              + states.get(0)[0]
+              + ", expected "
+              + Installer.FORMAT_VERSION);
+    } else if (states.get(0)[1] != officeId) {
+      throw new FatalAgentException(
+          "the database belongs to office "
+              + states.get(0)[1]
+              + ", but office.yaml has id "
+              + officeId);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package org.rowship.app.agent;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import org.rowship.app.console.ConflictEndpoints;
+import org.rowship.app.console.ConsoleSite;
+import org.rowship.app.console.OverviewEndpoint;
+import org.rowship.app.console.TokenEndpoints;
+import org.rowship.app.extension.Extension;
+import org.rowship.coordination.token.TokenService;
+import org.rowship.operations.convergence.LossDetector;
+import org.rowship.operations.convergence.ProbeService;
+import org.rowship.operations.status.MonitoringEndpoints;
+import org.rowship.operations.status.StatusService;
+import org.rowship.platform.admin.AdminServer;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.config.OfficeSettings;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.replication.progress.Replication;
+
+/** What an agent serves to administrators: status, wait, monitoring and the console. */
+final class Operations implements AutoCloseable {
+  private static final String CONNECTING = "the agent is connecting to its database";
+
+  private final AdminServer admin;
+  private final MonitoringEndpoints monitoring;
+  private final boolean hasLinkControls;
+
+  Operations(OfficeDirectory directory) throws IOException {
+    OfficeSettings settings = directory.getSettings();
+    admin = new AdminServer(settings.adminListen(), directory.getPath());
+    admin.setUnavailableCause(CONNECTING);
+    monitoring = new MonitoringEndpoints(admin);
+    ConsoleSite.register(admin);
+    ConflictEndpoints.register(admin, directory.getDatabase());
+    TokenEndpoints.register(admin, directory.getDatabase());
+    hasLinkControls = settings.clusterDirectory() != null;
+    Extension.loadExtensions().forEach(extension -> extension.registerEndpoints(admin, settings));
+  }
+
+  AdminServer getAdmin() {
+    return admin;
+  }
+
+  /** Starts the services that end with {@code session}. */
+  void attachSession(Session session, TokenService tokens) throws SQLException {
+    TaskGroup tasks = session.getTasks();
+    Replication replication = session.getReplication();
+    StatusService status =
+        new StatusService(replication, session.getRpc(), tokens::getSuspendingIds);
+    status.start(session.getDatabase(), tasks);
+    tasks.register(admin.register(StatusService.GET, status::getStatus));
+    tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
+    tasks.register(monitoring.attachSession(status, replication));
+    LossDetector lossDetector = new LossDetector(replication);
+    ProbeService probes =
+        new ProbeService(replication, session.getRpc(), lossDetector::requestCheck, tasks);
+    tasks.start(
+        "loss-detector", () -> lossDetector.run(session.getDatabase().connect(tasks), probes));
+    tasks.register(probes.registerEndpoint(admin));
+    admin.setUnavailableCause(null);
+    tasks.<AutoCloseable>register(() -> admin.setUnavailableCause(CONNECTING));
+  }
+
+  @Override
+  public void close() {
+    admin.close();
+  }
+}

@@ -1,0 +1,15 @@
+package org.rowship.app.cli;
+
+import picocli.CommandLine.Command;
+
+/** The {@code rowship conflict} group. */
+@Command(
+    name = "conflict",
+    description = "Lists and resolves conflicts.",
+    footer = "  rowship conflict list",
+    subcommands = {
+      ConflictListCommand.class,
+      ConflictShowCommand.class,
+      ConflictResolveCommand.class
+    })
+final class ConflictCommand {}

@@ -1,0 +1,71 @@
+package org.rowship.app.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rowship.operations.conflict.Conflict;
+import org.rowship.operations.conflict.ConflictResolver;
+import org.rowship.operations.conflict.ConflictResolver.Result;
+import org.rowship.platform.text.TextTable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code rowship conflict resolve} command. */
+@Command(
+    name = "resolve",
+    description = "Resolves conflicts at all offices. Keeping a loser writes it as a new edit.",
+    footer = {
+      "  rowship conflict resolve 4611686018427387904 --keep loser",
+      "  rowship conflict resolve --all --table shipment --keep winner"
+    })
+final class ConflictResolveCommand implements Callable<Integer> {
+  @Mixin private OfficeOptions office;
+  @Mixin private JsonOption json;
+
+  @Parameters(paramLabel = "ID", arity = "0..*", description = "The conflicts' IDs.")
+  private List<Long> conflictIds = new ArrayList<>();
+
+  @Option(names = "--keep", required = true, paramLabel = "SIDE", description = "winner or loser.")
+  private ConflictResolver.Keep keep;
+
+  @Option(names = "--all", description = "Resolve each open conflict, instead of the given ones.")
+  private boolean all;
+
+  @Option(names = "--table", paramLabel = "NAME", description = "With --all: only this table's.")
+  private @Nullable String table;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    checkArgument(all == conflictIds.isEmpty(), "pass either conflict IDs or --all");
+    checkArgument(all || table == null, "--table needs --all");
+    try (Connection connection = office.open().getDatabase().connect()) {
+      ConflictResolver resolver = new ConflictResolver(connection);
+      Result result = all ? resolveAll(resolver) : resolver.resolveIds(conflictIds, keep);
+      json.print(result, () -> "Resolved: " + result.resolvedCount());
+      if (result.firstError() != null) {
+        System.err.println(
+            TextTable.escapeControls(
+                "rowship: " + result.failedCount() + " not resolved; " + result.firstError()));
+      }
+      return result.failedCount() == 0 ? 0 : 1;
+    }
+  }
+
+  private Result resolveAll(ConflictResolver resolver) throws SQLException {
+    Conflict.Filter filter = new Conflict.Filter(Conflict.State.OPEN, table);
+    Result result = resolver.resolveMatching(filter, null, keep);
+    while (result.nextCursor() != null) {
+      result =
+          result.add(resolver.resolveMatching(filter, Long.valueOf(result.nextCursor()), keep));
+    }
+    return result;
+  }
+}

@@ -1,0 +1,73 @@
+package org.rowship.app.cli;
+
+import com.google.common.base.Ascii;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rowship.operations.conflict.Conflict;
+import org.rowship.operations.conflict.ConflictReader;
+import org.rowship.platform.text.TextTable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The {@code rowship conflict show} command. */
+@Command(
+    name = "show",
+    description =
+        "Compares a conflict's winner and loser by column. Only --json has long values in full.",
+    footer = "  rowship conflict show 4611686018427387904")
+final class ConflictShowCommand implements Callable<Integer> {
+  private static final int MAX_VALUE_LENGTH = 60;
+
+  @Mixin private OfficeOptions office;
+  @Mixin private JsonOption json;
+
+  @Parameters(paramLabel = "ID", description = "The conflict's ID.")
+  private long conflictId;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    try (Connection connection = office.open().getDatabase().connect()) {
+      Conflict.Comparison comparison = new ConflictReader(connection).readComparison(conflictId);
+      json.print(comparison, () -> formatComparison(comparison));
+    }
+    return 0;
+  }
+
+  private static String formatComparison(Conflict.Comparison comparison) {
+    Conflict conflict = comparison.conflict();
+    TextTable table = new TextTable("", "COLUMN", "WINNER", "LOSER");
+    table.addRow(
+        "",
+        "(office)",
+        Objects.toString(conflict.winningOffice(), "-"),
+        Objects.toString(conflict.losingOffice(), "-"));
+    table.addRow(
+        "",
+        "(edited at)",
+        Objects.toString(conflict.winningEditedAt(), "-"),
+        Objects.toString(conflict.losingEditedAt(), "-"));
+    for (Conflict.Column column : comparison.columns()) {
+      table.addRow(
+          column.different() ? "*" : "",
+          column.name(),
+          formatValue(comparison.winnerExists(), column.winningValue()),
+          formatValue(comparison.loserExists(), column.losingValue()));
+    }
+    String title =
+        "%s %s: %s, %s"
+            .formatted(conflict.tableName(), conflict.rowKey(), conflict.kind(), conflict.state());
+    return TextTable.escapeControls(title) + "\n\n" + table;
+  }
+
+  private static String formatValue(boolean rowExists, @Nullable String value) {
+    if (!rowExists) {
+      return "(deleted)";
+    }
+    return value == null ? "(null)" : Ascii.truncate(value, MAX_VALUE_LENGTH, "...");
+  }
+}

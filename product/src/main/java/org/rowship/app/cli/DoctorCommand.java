@@ -1,0 +1,30 @@
+package org.rowship.app.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.rowship.operations.doctor.Doctor;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The {@code rowship doctor} command. */
+@Command(
+    name = "doctor",
+    description = {
+      "Checks an office's database, triggers, disks, certificates and links.",
+      "It prints the fix for each failed check, and exits with 1 if one is an error."
+    },
+    footer = "  rowship doctor --directory /var/lib/rowship")
+final class DoctorCommand implements Callable<Integer> {
+  @Mixin private OfficeOptions office;
+  @Mixin private JsonOption json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Doctor.Report report = Doctor.checkOffice(office.open());
+    json.print(report, report::formatText);
+    if (!report.healthy()) {
+      System.err.println("rowship: at least one check found an error");
+    }
+    return report.healthy() ? 0 : 1;
+  }
+}

@@ -1,0 +1,67 @@
+package org.rowship.app.cli;
+
+import com.google.common.net.HostAndPort;
+import java.time.Duration;
+import java.util.List;
+import org.rowship.app.agent.WarmUp;
+import org.rowship.app.extension.Extension;
+import org.rowship.platform.config.OfficeSettings;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code rowship} command. Subcommands inherit {@code --help} and the error handling. */
+@Command(
+    name = "rowship",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    version = "Rowship 0.1.0",
+    usageHelpWidth = 100,
+    description = "Replicates PostgreSQL tables between offices.",
+    footerHeading = "%nExample:%n",
+    footer = "  rowship demo")
+public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          StatusCommand.class,
+          WaitCommand.class,
+          VerifyCommand.class,
+          DoctorCommand.class,
+          ConsoleCommand.class,
+          PrepareCommand.class,
+          InitCommand.class,
+          JoinCommand.class,
+          RunCommand.class,
+          ConflictCommand.class,
+          TokenCommand.class,
+          OfficeCommand.class,
+          TableCommand.class,
+          SchemaCommand.class,
+          CompletionCommand.class);
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    CommandLine commandLine = new CommandLine(new Main());
+    if (arguments.length > 0 && arguments[0].equals(RunCommand.NAME)) {
+      WarmUp.startLibraries();
+      // Picocli inspects every registered subcommand, which would delay the agent's start.
+      commandLine.addSubcommand(RunCommand.class);
+    } else {
+      SUBCOMMANDS.forEach(commandLine::addSubcommand);
+      Extension.loadExtensions().forEach(extension -> extension.addCommands(commandLine));
+    }
+    System.exit(configureCommandLine(commandLine).execute(arguments));
+  }
+
+  private static CommandLine configureCommandLine(CommandLine commandLine) {
+    ErrorHandler errorHandler = new ErrorHandler();
+    return commandLine
+        .registerConverter(HostAndPort.class, OfficeSettings::parseAddress)
+        .registerConverter(Duration.class, new DurationConverter())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(errorHandler)
+        .setParameterExceptionHandler(errorHandler);
+  }
+}

@@ -1,0 +1,43 @@
+package org.rowship.app.cli;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import org.rowship.coordination.migration.MigrationIssuer;
+import org.rowship.coordination.migration.SchemaChange;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What the commands that issue a migration have in common. */
+final class MigrationOptions {
+  @Mixin private OfficeOptions office;
+  @Mixin private JsonOption json;
+
+  @Option(
+      names = "--dry-run",
+      description = "Runs and checks the change at the head office, then rolls it back.")
+  private boolean isDryRun;
+
+  @Option(
+      names = "--assume-current",
+      description =
+          "States that the head office's database was not restored from a backup, if a neighbor has been offline since it started.")
+  private boolean assumesCurrent;
+
+  int issueMigration(SchemaChange change, boolean allowsConstraints)
+      throws IOException, SQLException, InterruptedException {
+    MigrationIssuer.Report report =
+        new MigrationIssuer(
+                office.open(),
+                new MigrationIssuer.Options(isDryRun, allowsConstraints, assumesCurrent))
+            .issueMigration(change);
+    report.warnings().forEach(warning -> System.err.println("rowship: warning: " + warning));
+    json.print(
+        report,
+        () ->
+            (report.committed()
+                    ? "Committed migration %d (%s). Each office runs it when it is reachable; 'rowship wait' waits for all."
+                    : "Migration %d (%s) would succeed at the head office. Nothing was changed.")
+                .formatted(report.version(), report.description()));
+    return 0;
+  }
+}

@@ -1,0 +1,18 @@
+package org.rowship.app.cli;
+
+import picocli.CommandLine.Command;
+
+/** The {@code rowship office} group. */
+@Command(
+    name = "office",
+    description = "Changes the membership of the network.",
+    footer = "  rowship office move depot-1 --parent hub-2",
+    subcommands = {
+      InviteCommand.class,
+      MoveCommand.class,
+      RetireCommand.class,
+      AdoptCommand.class,
+      RecoverCommand.class,
+      VouchCommand.class,
+    })
+final class OfficeCommand {}

@@ -1,0 +1,56 @@
+package org.rowship.app.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.rowship.platform.config.Json;
+import org.rowship.platform.config.OfficeDirectory;
+import picocli.CommandLine.Option;
+
+/** The options that select the office at which a command runs. */
+public final class OfficeOptions {
+  @Option(
+      names = "--directory",
+      paramLabel = "DIR",
+      defaultValue = "${env:ROWSHIP_DIRECTORY:-.}",
+      description =
+          "An office's or a local cluster's directory. Default: ROWSHIP_DIRECTORY, or the current one.")
+  private Path directory;
+
+  @Option(
+      names = "--office",
+      paramLabel = "NAME",
+      description = "The office, if DIR is a local cluster. Default: the head office.")
+  private @Nullable String officeName;
+
+  /** Opens the office that a command names in a positional parameter. */
+  public OfficeDirectory open(String name) throws IOException {
+    if (officeName != null && !officeName.equals(name)) {
+      throw new IllegalArgumentException(
+          "--office is '" + officeName + "', but OFFICE is '" + name + "'");
+    }
+    officeName = name;
+    return open();
+  }
+
+  public OfficeDirectory open() throws IOException {
+    Path clusterFile = directory.resolve("cluster.json");
+    if (Files.exists(clusterFile)) {
+      var cluster = Json.MAPPER.readTree(clusterFile.toFile());
+      String name = officeName == null ? cluster.path("head").asText() : officeName;
+      if (!cluster.path("offices").has(name)) {
+        throw new IllegalArgumentException(
+            "the cluster in " + directory + " has no office '" + name + "'");
+      }
+      return OfficeDirectory.open(directory.resolve(name));
+    }
+    OfficeDirectory office = OfficeDirectory.open(directory);
+    if (officeName != null && !officeName.equals(office.getSettings().name())) {
+      throw new IllegalArgumentException(
+          "--office is '%s', but %s is the directory of '%s'"
+              .formatted(officeName, directory, office.getSettings().name()));
+    }
+    return office;
+  }
+}

@@ -1,0 +1,48 @@
+package org.rowship.app.cli;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.migration.SchemaChange;
+import org.rowship.platform.config.TableConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code rowship table add}. */
+@Command(
+    name = "add",
+    description = {
+      "Starts to replicate tables that exist at every office. Run it at the head office.",
+      "Each office's existing rows replicate as its inserts."
+    },
+    footer = {"  rowship table add invoice invoice_line", "  rowship table add tariff --token"})
+final class TableAddCommand implements Callable<Integer> {
+  @Mixin private MigrationOptions migration;
+
+  @Parameters(paramLabel = "TABLE", arity = "1..*", description = "Names as in SQL.")
+  private List<String> names;
+
+  @Option(names = "--token", description = "Protects the rows with edit tokens.")
+  private boolean token;
+
+  @Option(
+      names = "--token-condition",
+      paramLabel = "SQL",
+      description = "Protects only the rows that meet this condition when they are inserted.")
+  private @Nullable String tokenCondition;
+
+  @Override
+  public Integer call() throws IOException, SQLException, InterruptedException {
+    List<TableConfig> tables =
+        names.stream()
+            .map(name -> new TableConfig(name, token || tokenCondition != null, tokenCondition))
+            .toList();
+    return migration.issueMigration(
+        new SchemaChange("table add " + String.join(" ", names), "", null, tables, List.of()),
+        false);
+  }
+}

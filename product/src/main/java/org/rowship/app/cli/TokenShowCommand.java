@@ -1,0 +1,58 @@
+package org.rowship.app.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.token.TokenQueues;
+import org.rowship.coordination.token.TokenStatus;
+import org.rowship.platform.admin.AdminClient;
+import org.rowship.platform.config.Json;
+import org.rowship.storage.catalog.TableInstaller;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The {@code rowship token show} command. */
+@Command(
+    name = "show",
+    description = {
+      "Shows the holders of rows, as this office knows them.",
+      "Without arguments, it shows the token manager's queues."
+    },
+    footer = {"  rowship token show rate '{\"id\": 7}'", "  rowship token show"})
+final class TokenShowCommand implements Callable<Integer> {
+  @Mixin private OfficeOptions office;
+  @Mixin private JsonOption json;
+
+  @Parameters(
+      index = "0",
+      arity = "0..1",
+      paramLabel = "TABLE",
+      description = "The table, as in SQL.")
+  private @Nullable String table;
+
+  @Parameters(index = "1..*", paramLabel = "KEY", description = "A primary key as a JSON object.")
+  private List<String> keys = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    if (table == null) {
+      TokenQueues queues = new AdminClient(office.open()).call(TokenQueues.GET, new Json.Empty());
+      json.print(queues, queues::formatText);
+      return 0;
+    }
+    checkArgument(!keys.isEmpty(), "TABLE needs at least one KEY, such as '{\"id\": 7}'");
+    try (Connection connection = office.open().getDatabase().connect()) {
+      List<TokenStatus> statuses =
+          TokenStatus.readAll(connection, TableInstaller.resolveName(connection, table), keys);
+      json.print(statuses, () -> TokenStatus.formatText(statuses));
+    }
+    return 0;
+  }
+}

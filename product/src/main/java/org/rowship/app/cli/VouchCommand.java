@@ -1,0 +1,68 @@
+package org.rowship.app.cli;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.TokenSql;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code rowship office vouch} command. */
+@Command(
+    name = "vouch",
+    description = {
+      "States that this office's disk is current, which resumes its tokens until the next database start.",
+      "Never use it after a restore: two offices could then write one protected row."
+    },
+    footer = "  rowship office vouch depot-1")
+final class VouchCommand implements Callable<Integer> {
+  @Mixin private OfficeOptions office;
+  @Mixin private JsonOption json;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "OFFICE",
+      description = "The office, which must be the one in DIR. The same as --office.")
+  private @Nullable String officeName;
+
+  @Option(names = "--dry-run", description = "Only report whether the tokens are suspended.")
+  private boolean isDryRun;
+
+  record Result(String office, boolean wasSuspended, boolean isSuspended) {
+    String formatText() {
+      return "The tokens of %s %s."
+          .formatted(
+              office,
+              isSuspended
+                  ? "would be resumed"
+                  : wasSuspended ? "are resumed" : "were not suspended");
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    OfficeDirectory directory = officeName == null ? office.open() : office.open(officeName);
+    String name = directory.getSettings().name();
+    try (Connection connection = directory.getDatabase().connect()) {
+      checkState(
+          LocalState.hasRows(connection),
+          "%s does not have its first copy of the rows, so its disk is not current",
+          name);
+      boolean wasSuspended = !TokenSql.areTokensResumed(connection);
+      if (!isDryRun) {
+        TokenSql.resumeTokens(connection);
+      }
+      Result result = new Result(name, wasSuspended, wasSuspended && isDryRun);
+      json.print(result, result::formatText);
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,86 @@
+package org.rowship.app.console;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rowship.platform.admin.Access;
+import org.rowship.platform.admin.AdminServer;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.routing.Endpoint;
+
+/** The console's view of edit tokens. */
+public final class TokenEndpoints {
+  private static final int PAGE_SIZE = 50;
+  private static final Endpoint<HolderRequest, Holders> HOLDERS =
+      new Endpoint<>("console/token-holders", HolderRequest.class, Holders.class);
+
+  private final Database database;
+
+  /**
+   * Without {@code table}, it selects the first protected one; without {@code key}, the first rows.
+   */
+  record HolderRequest(@Nullable String table, @Nullable String key) {}
+
+  record Holders(List<String> tables, List<Holder> holders) {}
+
+  record Holder(String rowKey, @Nullable String office, long epoch) {}
+
+  private TokenEndpoints(Database database) {
+    this.database = database;
+  }
+
+  public static void register(AdminServer admin, Database database) {
+    admin.register(HOLDERS, Access.CONSOLE, new TokenEndpoints(database)::listHolders);
+  }
+
+  private Holders listHolders(HolderRequest request) throws SQLException {
+    try (Connection connection = database.connect()) {
+      List<String> tables =
+          Sql.query(
+              connection,
+              "SELECT relation::text FROM rowship.replicated_table WHERE token ORDER BY 1",
+              row -> row.getString(1));
+      if (tables.isEmpty()) {
+        return new Holders(tables, List.of());
+      }
+      String table = request.table() == null ? tables.get(0) : request.table();
+      if (!tables.contains(table)) {
+        throw new IllegalArgumentException("table " + table + " is not protected by tokens");
+      }
+      return new Holders(tables, readHolders(connection, table, request.key()));
+    }
+  }
+
+  private static List<Holder> readHolders(Connection connection, String table, @Nullable String key)
+      throws SQLException {
+    String keyColumns =
+        Sql.query(
+                connection,
+                "SELECT unnest(rowship.get_key_columns(?::regclass))",
+                row -> row.getString(1),
+                table)
+            .stream()
+            .map(name -> "t." + Sql.quoteIdentifier(name))
+            .collect(Collectors.joining(", "));
+    String condition =
+        key == null
+            ? "true"
+            : Sql.queryOne(
+                connection,
+                "SELECT rowship.get_key_condition(?::regclass, ?::jsonb)",
+                row -> row.getString(1),
+                table,
+                key);
+    return Sql.query(
+        connection,
+        """
+        SELECT (SELECT to_jsonb(k.*) FROM (SELECT %1$s) k), rowship.get_office_name(t._token_holder), t._token_epoch
+        FROM %2$s t WHERE %3$s ORDER BY %1$s LIMIT %4$d
+        """
+            .formatted(keyColumns, table, condition, PAGE_SIZE),
+        row -> new Holder(row.getString(1), row.getString(2), row.getLong(3)));
+  }
+}

@@ -1,0 +1,77 @@
+package org.rowship.coordination.adoption;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import org.rowship.core.change.Change;
+import org.rowship.core.segment.Segment;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Catalog;
+
+/**
+ * Publishes the approved rows that were set aside. Their change IDs are stored with them, so the
+ * log drops a page that is published again after a crash.
+ */
+public final class AdoptionPublisher {
+  private final Connection connection;
+  private final StagedRows rows;
+  private final DemotedChanges demoted;
+
+  /** Takes over the auto-commit {@code connection}. */
+  public AdoptionPublisher(Connection connection, DemotedChanges demoted) throws SQLException {
+    this.connection = connection;
+    this.demoted = demoted;
+    rows = new StagedRows(connection);
+  }
+
+  /** Lets the agent publish all rows that are set aside now. */
+  public static void approveRows(Connection connection) throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.approved_adoption SELECT DISTINCT origin FROM rowship.adopted_row ON CONFLICT DO NOTHING");
+  }
+
+  /** {@code headId} is the first holder of each protected row that the network lacks. */
+  public void publishApprovedRows(Catalog catalog, int headId)
+      throws SQLException, InterruptedException, ExecutionException {
+    DroppedValues.publishValues(connection);
+    List<Long> origins =
+        Sql.query(
+            connection,
+            "SELECT origin FROM rowship.approved_adoption, rowship.local_state WHERE has_rows",
+            row -> row.getLong(1));
+    if (origins.isEmpty()) {
+      return;
+    }
+    List<Change> page = rows.readPage(0);
+    while (!page.isEmpty() && origins.contains(page.get(0).id().origin())) {
+      publishPage(catalog, headId, page);
+      long lastCounter = page.get(page.size() - 1).id().counter();
+      Sql.update(
+          connection,
+          "DELETE FROM rowship.adopted_row WHERE counter BETWEEN ? AND ?",
+          page.get(0).id().counter(),
+          lastCounter);
+      page = rows.readPage(lastCounter);
+    }
+    Sql.update(
+        connection,
+        "DELETE FROM rowship.approved_adoption WHERE origin = ANY (?)",
+        (Object) origins.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  private void publishPage(Catalog catalog, int headId, List<Change> page)
+      throws SQLException, InterruptedException, ExecutionException {
+    long origin = page.get(0).id().origin();
+    List<Change> changes = new ArrayList<>();
+    for (StagedRows.Comparison row : rows.compareRows(catalog, page)) {
+      if (row.outcome() != StagedRows.Outcome.EQUAL) {
+        changes.add(
+            row.change().demote(origin, row.change().stamp().tokenHolder() == 0 ? 0 : headId));
+      }
+    }
+    demoted.appendSegment(origin, Segment.collectCounters(page), changes);
+  }
+}

@@ -1,0 +1,158 @@
+package org.rowship.coordination.adoption;
+
+import java.security.SecureRandom;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.core.change.Change;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.store.Arrival;
+import org.rowship.storage.store.RowStore;
+import org.rowship.storage.store.StoredChanges;
+
+/** Sets an office's rows aside in {@code rowship.adopted_row}, inside the caller's transaction. */
+public final class RowStaging {
+  private static final String INSERT =
+      "INSERT INTO rowship.adopted_row (origin, edited_at, token_holder, table_id, shape_id, key, row_values) SELECT ";
+
+  /**
+   * Deletes, and changes that are only in the conflict log. An evicted row's tombstone is no
+   * delete.
+   */
+  private static final String SIDE_ROWS =
+      """
+      ?, edited_at, token_holder, table_id, shape_id, key, row_values FROM (
+        SELECT origin, counter, edited_at, token_holder, table_id, ? AS shape_id, key, NULL::bytea AS row_values
+        FROM rowship.tombstone d WHERE placeholder_counter IS NULL AND NOT EXISTS (
+          SELECT FROM rowship.violation v
+          WHERE (v.table_id, v.cause, v.key, v.origin, v.counter) = (d.table_id, 'eviction', d.key, d.origin, d.counter))
+        UNION ALL
+        SELECT origin, counter, edited_at, token_holder, table_id, shape_id, key, row_values FROM rowship.conflict_entry
+        UNION ALL
+        SELECT origin, counter, edited_at, token_holder, table_id, shape_id, key, row_values FROM rowship.violation
+        WHERE cause = 'eviction') t
+      WHERE table_id = ? AND origin >> 48 = ? AND
+      """;
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private RowStaging() {}
+
+  /** Moves all rows of the replicated tables. */
+  public static void moveAllRows(Connection connection) throws SQLException {
+    long origin = createOrigin(connection);
+    for (Table table : readTables(connection)) {
+      copyRows(connection, origin, table.schemaVersion(), "true");
+    }
+    deleteRows(connection);
+  }
+
+  /**
+   * Copies the rows and tombstones that this office wrote, except {@code delivered}. Returns their
+   * count.
+   */
+  public static long copyUndeliveredRows(Connection connection, VersionVector delivered)
+      throws SQLException {
+    long origin = createOrigin(connection);
+    int officeId = ChangeId.getOfficeId(origin);
+    VersionVector own = delivered.filterOffice(officeId);
+    long rowCount = 0;
+    for (Table table : readTables(connection)) {
+      rowCount +=
+          copyRows(
+              connection,
+              origin,
+              table.schemaVersion(),
+              "t._origin >> 48 = "
+                  + officeId
+                  + " AND "
+                  + StoredChanges.getUnknownCondition(own, "t._origin", "t._origin_counter"));
+      rowCount +=
+          Sql.update(
+              connection,
+              INSERT + SIDE_ROWS + StoredChanges.getUnknownCondition(own, "t.origin", "t.counter"),
+              origin,
+              table.schemaVersion().id(),
+              table.id(),
+              officeId);
+    }
+    return rowCount;
+  }
+
+  /** Puts back the rows of a table that stops being replicated before they are adopted. */
+  public static void restoreRows(Connection connection, Catalog catalog, Table table)
+      throws SQLException {
+    Sql.execute(connection, "SET LOCAL session_replication_role = replica");
+    Sql.forEachRow(
+        connection,
+        "SELECT counter FROM rowship.adopted_row WHERE table_id = ? AND row_values IS NOT NULL",
+        row -> {
+          List<Change> staged =
+              Sql.query(
+                  connection,
+                  "SELECT "
+                      + StoredChanges.LOSER_RECORD
+                      + " FROM rowship.adopted_row t WHERE counter = ?",
+                  StoredChanges::readChange,
+                  row.getLong(1));
+          if (!new RowStore(connection, table.schemaVersion())
+              .insertRows(catalog.upgradeChanges(staged), change -> new Arrival(0, 0))
+              .isEmpty()) {
+            throw new IllegalArgumentException(
+                "rows of " + table.name() + " are set aside; run 'rowship office adopt' first");
+          }
+        },
+        table.id());
+    Sql.execute(connection, "SET LOCAL session_replication_role = DEFAULT");
+  }
+
+  /** Blocks the applications until the transaction ends. */
+  public static void lockTables(Connection connection) throws SQLException {
+    for (Table table : readTables(connection)) {
+      Sql.execute(connection, "LOCK TABLE " + table.name());
+    }
+  }
+
+  /** Empties the replicated tables without capture, cascades or foreign key checks. */
+  public static void deleteRows(Connection connection) throws SQLException {
+    Sql.execute(connection, "SET LOCAL session_replication_role = replica");
+    for (Table table : readTables(connection)) {
+      Sql.execute(connection, "DELETE FROM " + table.name());
+    }
+  }
+
+  private static int copyRows(
+      Connection connection, long origin, SchemaVersion schemaVersion, String condition)
+      throws SQLException {
+    return Sql.update(
+        connection,
+        INSERT
+            + "?, t._edited_at, t._token_holder, ?, ?, %s, %s FROM %s t WHERE %s"
+                .formatted(
+                    schemaVersion.getKeyImage("t"),
+                    schemaVersion.getValuesImage("t"),
+                    schemaVersion.tableName(),
+                    condition),
+        origin,
+        schemaVersion.tableId(),
+        schemaVersion.id());
+  }
+
+  /** Adopted rows get an origin of their own, which no trigger uses. */
+  private static long createOrigin(Connection connection) throws SQLException {
+    long origin = Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
+    return origin ^ RANDOM.nextLong(1, 1L << ChangeId.INCARNATION_BITS);
+  }
+
+  private static List<Table> readTables(Connection connection) throws SQLException {
+    return CatalogReader.readCatalog(connection).getTables().stream()
+        .filter(table -> !table.isInternal())
+        .toList();
+  }
+}

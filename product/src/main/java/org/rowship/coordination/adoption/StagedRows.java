@@ -1,0 +1,92 @@
+package org.rowship.coordination.adoption;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.store.RowStore;
+import org.rowship.storage.store.StoredChanges;
+import org.rowship.storage.store.TombstoneStore;
+
+/** Reads the rows that were set aside, a page at a time, and compares them with the first copy. */
+final class StagedRows {
+  private static final String PAGE =
+      """
+      SELECT %s FROM (
+        SELECT *, first_value(origin) OVER w AS first_origin,
+          sum(length(key) + coalesce(length(row_values), 0)) OVER (w ROWS UNBOUNDED PRECEDING EXCLUDE CURRENT ROW) AS preceding_bytes
+        FROM (SELECT * FROM rowship.adopted_row WHERE counter > ? ORDER BY counter LIMIT 2000) t WINDOW w AS (ORDER BY counter)) t
+      WHERE origin = first_origin AND coalesce(preceding_bytes, 0) < ? ORDER BY counter
+      """
+          .formatted(StoredChanges.LOSER_RECORD);
+
+  /** How a row relates to the network's row with its key. */
+  enum Outcome {
+    EQUAL,
+    EXTRA,
+    DIFFERING
+  }
+
+  record Comparison(Change change, Outcome outcome) {}
+
+  private final Connection connection;
+
+  /** Takes over {@code connection}, on which each row is then found by an index probe. */
+  StagedRows(Connection connection) throws SQLException {
+    this.connection = connection;
+    Sql.execute(
+        connection,
+        "SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off");
+  }
+
+  /** Returns the next rows, which have one origin and ascending counters. */
+  List<Change> readPage(long afterCounter) throws SQLException {
+    return readPage(connection, afterCounter);
+  }
+
+  static List<Change> readPage(Connection connection, long afterCounter) throws SQLException {
+    return Sql.query(
+        connection, PAGE, StoredChanges::readChange, afterCounter, BlockCodec.TARGET_BYTES);
+  }
+
+  List<Comparison> compareRows(Catalog catalog, List<Change> staged) throws SQLException {
+    List<Change> page = catalog.upgradeChanges(staged);
+    Map<RowKey, Change> stored = new HashMap<>();
+    for (List<Change> group :
+        page.stream().collect(Collectors.groupingBy(change -> change.key().tableId())).values()) {
+      SchemaVersion schemaVersion = catalog.getTable(group.get(0).key().tableId()).schemaVersion();
+      new TombstoneStore(connection, schemaVersion)
+          .readTombstones(group)
+          .forEach(row -> stored.put(row.key(), row));
+      new RowStore(connection, schemaVersion)
+          .readRows(group, false)
+          .forEach(row -> stored.put(row.key(), row));
+    }
+    List<Comparison> comparisons = new ArrayList<>();
+    page.forEach(
+        change ->
+            comparisons.add(new Comparison(change, compareRow(change, stored.get(change.key())))));
+    return comparisons;
+  }
+
+  private static Outcome compareRow(Change staged, @Nullable Change stored) {
+    if (stored == null) {
+      return staged.isDelete() ? Outcome.EQUAL : Outcome.EXTRA;
+    }
+    return staged.schemaVersionId() == stored.schemaVersionId()
+            && Arrays.equals(staged.values(), stored.values())
+        ? Outcome.EQUAL
+        : Outcome.DIFFERING;
+  }
+}

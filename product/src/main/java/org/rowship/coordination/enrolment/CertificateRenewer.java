@@ -1,0 +1,76 @@
+package org.rowship.coordination.enrolment;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import org.rowship.platform.pki.Certificates;
+import org.rowship.platform.pki.OfficeCredentials;
+import org.rowship.platform.routing.Endpoint;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.routing.RpcException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Renews this office's certificate early, so that a long outage cannot outlast it. */
+final class CertificateRenewer {
+  static final Endpoint<byte[], byte[]> ENDPOINT =
+      new Endpoint<>("enrolment/renew", byte[].class, byte[].class);
+  static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
+
+  private static final Logger LOG = LoggerFactory.getLogger(CertificateRenewer.class);
+  private static final Duration RENEWAL_AGE = Duration.ofDays(90);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration IDLE_INTERVAL = Duration.ofHours(1);
+
+  private final Path tlsDirectory;
+  private final Rpc rpc;
+  private long nextCheckNanos = System.nanoTime();
+
+  CertificateRenewer(Path tlsDirectory, Rpc rpc) {
+    this.tlsDirectory = tlsDirectory;
+    this.rpc = rpc;
+  }
+
+  /** Never fails the agent: the current certificate stays in use. */
+  void renewIfDue(int headId) throws InterruptedException {
+    if (System.nanoTime() - nextCheckNanos < 0) {
+      return;
+    }
+    try {
+      OfficeCredentials current = OfficeCredentials.read(tlsDirectory);
+      Instant issuedAt =
+          current.certificate().getNotAfter().toInstant().minus(Certificates.OFFICE_LIFETIME);
+      if (Instant.now().isAfter(issuedAt.plus(RENEWAL_AGE))) {
+        byte[] response =
+            rpc.call(headId, ENDPOINT, current.certificate().getEncoded(), CALL_TIMEOUT);
+        installCertificate(current, Certificates.parseCertificate(response));
+      }
+    } catch (IOException | GeneralSecurityException e) {
+      if (e instanceof RpcException failure && failure.isTimeout()) {
+        return; // The head office is unreachable, and the next check tries again.
+      }
+      LOG.warn("Cannot renew this office's certificate: {}", e.getMessage());
+    }
+    nextCheckNanos = System.nanoTime() + IDLE_INTERVAL.toNanos();
+  }
+
+  private void installCertificate(OfficeCredentials current, X509Certificate renewed)
+      throws IOException, GeneralSecurityException {
+    renewed.verify(current.authorityCertificate().getPublicKey());
+    renewed.checkValidity();
+    Instant expiresAt = renewed.getNotAfter().toInstant();
+    // `rowship join` may have replaced the key during the call.
+    if (expiresAt.isAfter(current.certificate().getNotAfter().toInstant())
+        && OfficeCredentials.read(tlsDirectory)
+            .certificate()
+            .getPublicKey()
+            .equals(renewed.getPublicKey())) {
+      new OfficeCredentials(current.privateKey(), renewed, current.authorityCertificate())
+          .write(tlsDirectory);
+      LOG.info("Renewed this office's certificate until {}", expiresAt);
+    }
+  }
+}

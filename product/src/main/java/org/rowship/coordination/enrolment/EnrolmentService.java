@@ -1,0 +1,53 @@
+package org.rowship.coordination.enrolment;
+
+import java.time.Duration;
+import org.rowship.platform.admin.AdminServer;
+import org.rowship.platform.config.Json;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.link.EnrolmentHandler;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.replication.progress.Replication;
+
+/** Forwards invitation and enrolment requests to the head office, and renews the certificate. */
+public final class EnrolmentService {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
+
+  private EnrolmentService() {}
+
+  /** Serves until {@code tasks} is closed. Returns the handler for invited offices' connections. */
+  public static EnrolmentHandler startService(
+      OfficeDirectory office,
+      Replication replication,
+      Rpc rpc,
+      AdminServer admin,
+      TaskGroup tasks) {
+    int headId = replication.getTopology().getHead().id();
+    if (headId == office.getOfficeId()) {
+      var unused = new HeadEnrolmentService(office, replication, rpc);
+    }
+    tasks.register(
+        admin.register(
+            InvitationRequest.ENDPOINT,
+            request -> rpc.call(headId, InvitationRequest.ENDPOINT, request, CALL_TIMEOUT)));
+    CertificateRenewer renewer = new CertificateRenewer(office.getTlsDirectory(), rpc);
+    tasks.startPeriodic(
+        "certificate-renewer",
+        CertificateRenewer.CHECK_INTERVAL,
+        () -> {
+          int parentId = replication.getTopology().getParentId(office.getOfficeId());
+          if (headId == office.getOfficeId()
+              || replication.getPeerStatuses().stream()
+                  .anyMatch(peer -> peer.peerId() == parentId && peer.connected())) {
+            renewer.renewIfDue(headId);
+          }
+        });
+    return (invitation, request) -> {
+      var redemption =
+          new HeadEnrolmentService.Redemption(
+              invitation.getSerialNumber(), Json.decode(request, Enrolment.Request.class));
+      return rpc.callAsync(headId, HeadEnrolmentService.REDEEM, redemption, CALL_TIMEOUT)
+          .thenApply(Json::encode);
+    };
+  }
+}

@@ -1,0 +1,19 @@
+package org.rowship.coordination.enrolment;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.rowship.platform.routing.Endpoint;
+
+/**
+ * Asks for an invitation. A new office also has {@code id}, {@code parentName} and maybe {@code
+ * address}.
+ */
+public record InvitationRequest(
+    String officeName,
+    @Nullable Integer id,
+    @Nullable String parentName,
+    @Nullable String address,
+    Duration lifetime) {
+  public static final Endpoint<InvitationRequest, Invitation> ENDPOINT =
+      new Endpoint<>("enrolment/invite", InvitationRequest.class, Invitation.class);
+}

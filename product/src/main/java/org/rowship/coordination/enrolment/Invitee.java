@@ -1,0 +1,57 @@
+package org.rowship.coordination.enrolment;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import org.rowship.platform.config.Json;
+import org.rowship.platform.config.NetworkConfig;
+import org.rowship.platform.config.PrivateFiles;
+import org.rowship.platform.link.EnrolmentClient;
+import org.rowship.platform.pki.Certificates;
+import org.rowship.platform.pki.OfficeCredentials;
+
+/** The invited office's side of an enrolment. Only its public key is sent. */
+public final class Invitee {
+  private static final String PENDING_KEY_FILE = "pending-key.json";
+
+  private Invitee() {}
+
+  public record Result(OfficeCredentials credentials, NetworkConfig network) {}
+
+  record PendingKey(byte[] privateKey, byte[] publicKey) {}
+
+  /** Can be repeated with the same invitation until {@link #deletePendingKey} is called. */
+  public static Result redeemInvitation(Invitation invitation, Path tlsDirectory)
+      throws IOException, GeneralSecurityException {
+    Path keyFile = tlsDirectory.resolve(PENDING_KEY_FILE);
+    if (!Files.exists(keyFile)) {
+      KeyPair keys = Certificates.generateKeyPair();
+      PrivateFiles.writeBytes(
+          keyFile,
+          Json.encode(
+              new PendingKey(keys.getPrivate().getEncoded(), keys.getPublic().getEncoded())));
+    }
+    PendingKey key = Json.decode(Files.readAllBytes(keyFile), PendingKey.class);
+    OfficeCredentials invitationCredentials = invitation.getCredentials();
+    byte[] response =
+        EnrolmentClient.sendRequest(
+            invitationCredentials,
+            HostAndPort.fromString(invitation.parentAddress()),
+            invitation.parentId(),
+            Json.encode(new Enrolment.Request(invitation.officeName(), key.publicKey())));
+    Enrolment enrolment = Json.decode(response, Enrolment.class);
+    return new Result(
+        new OfficeCredentials(
+            Certificates.parsePrivateKey(key.privateKey()),
+            Certificates.parseCertificate(enrolment.certificate()),
+            invitationCredentials.authorityCertificate()),
+        enrolment.createNetworkConfig());
+  }
+
+  public static void deletePendingKey(Path tlsDirectory) throws IOException {
+    Files.deleteIfExists(tlsDirectory.resolve(PENDING_KEY_FILE));
+  }
+}

@@ -1,0 +1,117 @@
+package org.rowship.coordination.membership;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.rowship.core.topology.MembershipRules;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.Table;
+
+/** Makes one change to {@code rowship.office}. The head office's database serializes them. */
+public final class MembershipEditor {
+  /** The outcome of a move. */
+  public record Move(String office, String oldParent, String newParent, boolean dryRun) {}
+
+  /**
+   * The outcome of a retirement.
+   *
+   * @param tokenCount the rows whose token the office holds, as far as the head office knows
+   */
+  public record Retirement(
+      String office, long tokenCount, boolean acceptsLateEdits, boolean dryRun) {}
+
+  private final Connection connection;
+  private final boolean isDryRun;
+  private final Topology topology;
+
+  /** Starts a transaction on {@code connection} that excludes other membership changes. */
+  public MembershipEditor(Connection connection, boolean isDryRun) throws SQLException {
+    this.connection = connection;
+    this.isDryRun = isDryRun;
+    connection.setAutoCommit(false);
+    Sql.execute(connection, "LOCK TABLE rowship.office IN SHARE ROW EXCLUSIVE MODE");
+    topology =
+        OfficeTable.readTopology(connection)
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "this office does not have its first copy of the rows; try again later"));
+    if (Sql.queryBoolean(
+        connection, "SELECT rowship.get_office_id() <> ?", topology.getHead().id())) {
+      throw new IllegalArgumentException(
+          "run this command at the head office, " + topology.getHead().name());
+    }
+  }
+
+  public Move moveOffice(String officeName, String parentName) throws SQLException {
+    Office office = getOffice(officeName);
+    Office parent = getOffice(parentName);
+    MembershipRules.checkMove(topology, office, parent);
+    Sql.update(
+        connection,
+        "UPDATE rowship.office SET parent_id = ? WHERE id = ? AND parent_id <> ?",
+        parent.id(),
+        office.id(),
+        parent.id());
+    if (office.parentId() != parent.id()) {
+      recordMove(office, parent.id());
+    }
+    endTransaction();
+    return new Move(officeName, topology.getName(office.parentId()), parentName, isDryRun);
+  }
+
+  /** Can be repeated to change {@code acceptsLateEdits}. */
+  public Retirement retireOffice(String officeName, boolean acceptsLateEdits) throws SQLException {
+    Office office = getOffice(officeName);
+    MembershipRules.checkRetirement(topology, office);
+    long tokenCount = 0;
+    for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+      if (table.token()) {
+        tokenCount +=
+            Sql.queryOne(
+                connection,
+                "SELECT count(*) FROM " + table.name() + " WHERE _token_holder = ?",
+                row -> row.getLong(1),
+                office.id());
+      }
+    }
+    Sql.update(
+        connection,
+        "UPDATE rowship.office SET retired = true, accepts_late_edits = ? WHERE id = ?",
+        acceptsLateEdits,
+        office.id());
+    if (!office.retired()) {
+      recordMove(office, Office.NONE);
+    }
+    endTransaction();
+    return new Retirement(officeName, tokenCount, acceptsLateEdits, isDryRun);
+  }
+
+  private void recordMove(Office office, int newParentId) throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.office_move (id, office_id, old_parent_id, new_parent_id)"
+            + " VALUES (rowship.next_key(), ?, ?, ?)",
+        office.id(),
+        office.parentId(),
+        newParentId);
+  }
+
+  private Office getOffice(String name) {
+    Office office = topology.findOffice(name);
+    if (office == null) {
+      throw new IllegalArgumentException("there is no office '" + name + "'");
+    }
+    return office;
+  }
+
+  private void endTransaction() throws SQLException {
+    if (isDryRun) {
+      connection.rollback();
+    } else {
+      connection.commit();
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package org.rowship.coordination.membership;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.rowship.core.topology.MembershipRules;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.OfficeMove;
+import org.rowship.core.topology.Topology;
+import org.rowship.platform.database.Sql;
+
+/** Reads {@code rowship.office} and its history. */
+public final class OfficeTable {
+  private OfficeTable() {}
+
+  /** Returns nothing until the office has its first copy. */
+  public static Optional<Topology> readTopology(Connection connection) throws SQLException {
+    List<Office> offices = readOffices(connection);
+    return offices.isEmpty()
+        ? Optional.empty()
+        : Optional.of(MembershipRules.repairTree(new Topology(offices)));
+  }
+
+  /** Returns the rows as they are stored, which need not form a tree. */
+  public static List<Office> readOffices(Connection connection) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT id, name, parent_id, address, retired FROM rowship.office ORDER BY id",
+        row ->
+            new Office(
+                row.getInt(1),
+                row.getString(2),
+                row.getInt(3),
+                row.getString(4),
+                row.getBoolean(5)));
+  }
+
+  public static List<OfficeMove> readMoves(Connection connection) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT id, office_id, old_parent_id, new_parent_id FROM rowship.office_move",
+        row -> new OfficeMove(row.getLong(1), row.getInt(2), row.getInt(3), row.getInt(4)));
+  }
+
+  /** Returns the retired offices that may still hand over their edits. */
+  public static Set<Integer> readLateEditorIds(Connection connection) throws SQLException {
+    return Set.copyOf(
+        Sql.query(
+            connection,
+            "SELECT id FROM rowship.office WHERE retired AND accepts_late_edits",
+            row -> row.getInt(1)));
+  }
+}

@@ -1,0 +1,151 @@
+package org.rowship.coordination.membership;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
+import org.rowship.core.topology.MembershipRules;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+import org.rowship.platform.link.AdmissionProbe;
+import org.rowship.platform.link.LinkConfig;
+import org.rowship.platform.routing.Endpoint;
+import org.rowship.platform.routing.Router;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.routing.RpcException;
+import org.rowship.replication.progress.Replication;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the new parent of an office that was moved but cannot learn of it through the tree. While
+ * the head office is unreachable, it asks other offices whether they admit it. The known parent is
+ * dialed all the while.
+ */
+public final class ParentFinder {
+  /** Tells an office that it is retired, so that it stays with the parent that takes its edits. */
+  static final String RETIRED_TOPIC = "membership.retired";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ParentFinder.class);
+  private static final Endpoint<Boolean, Boolean> PING =
+      new Endpoint<>("membership/ping", Boolean.class, Boolean.class);
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MIN_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration PING_INTERVAL = Duration.ofSeconds(30);
+  private static final int MAX_INTERVAL_FACTOR = 10;
+  private static final int CHILDLESS_CANDIDATE_COUNT = 3;
+
+  private final Replication replication;
+  private final Rpc rpc;
+  private final LinkConfig config;
+  private final IntConsumer onParentFound;
+  private final AtomicBoolean isRetired = new AtomicBoolean();
+  private long nextPingNanos = System.nanoTime();
+  private int searchCount;
+
+  public ParentFinder(
+      Replication replication,
+      Router router,
+      Rpc rpc,
+      LinkConfig config,
+      IntConsumer onParentFound) {
+    this.replication = replication;
+    this.rpc = rpc;
+    this.config = config;
+    this.onParentFound = onParentFound;
+    rpc.register(PING, (senderId, request) -> true);
+    router.subscribe(
+        RETIRED_TOPIC,
+        (senderId, body) -> {
+          if (!isRetired.getAndSet(true)) {
+            LOG.warn(
+                "this office is retired: it gets no changes, and its edits lose every conflict");
+          }
+        });
+  }
+
+  /** Runs until the thread is interrupted. At the head office, it returns at once. */
+  public void run() throws InterruptedException {
+    while (replication.getTopology().getParentId(config.officeId()) != Office.NONE) {
+      Thread.sleep(MIN_INTERVAL.toMillis() * Math.min(MAX_INTERVAL_FACTOR, 1 + searchCount / 10));
+      if (isHeadReachable()) {
+        searchCount = 0;
+      } else {
+        searchParent();
+      }
+    }
+  }
+
+  private boolean isHeadReachable() throws InterruptedException {
+    Topology topology = replication.getTopology();
+    int parentId = topology.getParentId(config.officeId());
+    if (replication.getPeerStatuses().stream()
+        .noneMatch(peer -> peer.peerId() == parentId && peer.connected())) {
+      return false;
+    } else if (isRetired.get() || System.nanoTime() - nextPingNanos < 0) {
+      return true;
+    }
+    try {
+      rpc.call(topology.getHead().id(), PING, true, PING_TIMEOUT);
+      nextPingNanos = System.nanoTime() + PING_INTERVAL.toNanos();
+      return true;
+    } catch (RpcException e) {
+      return false;
+    }
+  }
+
+  private void searchParent() throws InterruptedException {
+    for (Office candidate : listCandidates(replication.getTopology())) {
+      if (isAdmittedBy(candidate)) {
+        LOG.info(
+            "{} admits this office as its child, and is now dialed as the parent",
+            candidate.name());
+        onParentFound.accept(candidate.id());
+        searchCount = 0;
+        return;
+      }
+    }
+    searchCount++;
+  }
+
+  /** A socket ignores interrupts, so the probe has its own thread and cannot delay a restart. */
+  private boolean isAdmittedBy(Office candidate) throws InterruptedException {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    Thread thread =
+        new Thread(
+            () -> result.complete(AdmissionProbe.isAdmittedBy(config, candidate)),
+            "admission-probe");
+    thread.setDaemon(true);
+    thread.start();
+    try {
+      return result.get(MIN_INTERVAL.toMillis() * MAX_INTERVAL_FACTOR, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      return false;
+    }
+  }
+
+  /** Returns each office that has children, and in rotation a few of the others. */
+  private List<Office> listCandidates(Topology topology) {
+    List<Office> candidates = new ArrayList<>();
+    List<Office> childless = new ArrayList<>();
+    for (Office office : topology.getActiveOffices()) {
+      if (office.address() != null
+          && office.id() != topology.getParentId(config.officeId())
+          && !MembershipRules.getPathToRoot(topology, office.id()).contains(config.officeId())) {
+        (topology.offices().stream().anyMatch(child -> child.parentId() == office.id())
+                ? candidates
+                : childless)
+            .add(office);
+      }
+    }
+    Collections.rotate(childless, searchCount * CHILDLESS_CANDIDATE_COUNT);
+    candidates.addAll(childless.subList(0, Math.min(CHILDLESS_CANDIDATE_COUNT, childless.size())));
+    return candidates;
+  }
+}

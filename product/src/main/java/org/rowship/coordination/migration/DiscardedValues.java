@@ -1,0 +1,66 @@
+package org.rowship.coordination.migration;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.store.StoredChanges;
+
+/** Keeps what a migration discards, if this office saved it and the head office had not seen it. */
+final class DiscardedValues {
+  private static final String INSERT =
+      "INSERT INTO rowship.discarded_entry (version, table_id, table_name, row_key, row_values, edited_at) SELECT ?, ?, ?, ";
+
+  private DiscardedValues() {}
+
+  static void saveColumns(
+      Connection connection, Migration migration, Table table, List<String> names, int officeId)
+      throws SQLException {
+    // The lock keeps applications from saving further values before the column is dropped.
+    Sql.execute(connection, "LOCK TABLE " + table.name());
+    String values =
+        names.stream()
+            .map(
+                name ->
+                    "rowship.convert_to_jsonb(t.%1$s) AS %1$s".formatted(Sql.quoteIdentifier(name)))
+            .collect(Collectors.joining(", "));
+    String columns =
+        names.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", t.", "t.", ""));
+    String key =
+        table.schemaVersion().keyColumns().stream()
+            .map(Column::getQuotedName)
+            .collect(Collectors.joining(", t.", "t.", ""));
+    VersionVector known = migration.headVersionVector().filterOffice(officeId);
+    String isUnknown =
+        " AND " + StoredChanges.getUnknownCondition(known, "t._origin", "t._origin_counter");
+    Sql.update(
+        connection,
+        INSERT
+            + "(SELECT to_jsonb(k.*) FROM (SELECT %1$s) k), (SELECT to_jsonb(v.*) FROM (SELECT %2$s) v), t._edited_at FROM %3$s t WHERE t._origin >> 48 = ? AND num_nonnulls(%5$s) > 0%4$s"
+                .formatted(key, values, table.name(), isUnknown, columns),
+        migration.version(),
+        table.id(),
+        table.name(),
+        officeId);
+  }
+
+  /** Keeps this office's unresolved losers of a table whose conflict log is about to be deleted. */
+  static void saveLosers(Connection connection, int version, Table table, int officeId)
+      throws SQLException {
+    Sql.execute(connection, "LOCK TABLE " + table.name());
+    Sql.update(
+        connection,
+        INSERT
+            + "row_key, losing_row, edited_at FROM rowship.conflict_log e WHERE table_id = ? AND origin >> 48 = ? AND losing_row IS NOT NULL"
+            + " AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)",
+        version,
+        table.id(),
+        table.name(),
+        table.id(),
+        officeId);
+  }
+}

@@ -1,0 +1,26 @@
+package org.rowship.coordination.migration;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
+import java.util.List;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.catalog.SchemaVersionStep;
+
+/**
+ * A schema change that the head office has committed.
+ *
+ * @param id random; it tells apart two migrations that a restored head office gave one version
+ * @param previousId 0 for the first migration
+ * @param steps the effect at the head office, which each office must reproduce
+ * @param headVersionVector the changes that the head office had applied or saved
+ * @param addsConstraints whether changes in {@code headVersionVector} may violate its constraints
+ */
+public record Migration(
+    int version,
+    int id,
+    int previousId,
+    Instant createdAt,
+    SchemaChange change,
+    List<SchemaVersionStep> steps,
+    @JsonProperty("head_knowledge") VersionVector headVersionVector,
+    boolean addsConstraints) {}

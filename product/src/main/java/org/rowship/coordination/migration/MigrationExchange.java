@@ -1,0 +1,116 @@
+package org.rowship.coordination.migration;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.routing.Endpoint;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.replication.progress.Replication;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes migrations between neighbors, upwards too, so that a restored office gets them back. An
+ * agent states its last version when it starts, and sends the next migration to whoever has fewer.
+ */
+final class MigrationExchange {
+  private static final Logger LOG = LoggerFactory.getLogger(MigrationExchange.class);
+  private static final Endpoint<Offer, Reply> ENDPOINT =
+      new Endpoint<>("migration/offer", Offer.class, Reply.class);
+  private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final int SLOWEST_CHARACTERS_PER_SECOND = 4000;
+
+  private final Connection connection;
+  private final Replication replication;
+  private final Rpc rpc;
+  private final Map<Integer, Integer> versionsByNeighbor = new HashMap<>();
+  private final Map<Integer, CompletableFuture<Reply>> callsByNeighbor = new HashMap<>();
+
+  record Offer(int lastVersion, int lastId, @Nullable Migration migration) {}
+
+  record Reply(int lastVersion) {}
+
+  MigrationExchange(Connection connection, Replication replication, Rpc rpc) {
+    this.connection = connection;
+    this.replication = replication;
+    this.rpc = rpc;
+  }
+
+  void registerEndpoint() {
+    rpc.register(ENDPOINT, this::receiveOffer);
+  }
+
+  synchronized void sendOffers() throws SQLException {
+    int lastVersion = MigrationStore.readLastVersion(connection);
+    for (int neighborId : replication.getTopology().getNeighborIds(replication.getOfficeId())) {
+      CompletableFuture<Reply> call = callsByNeighbor.get(neighborId);
+      if (call != null && !call.isDone()) {
+        continue;
+      }
+      boolean hasFailed = call != null && call.isCompletedExceptionally();
+      if (call != null && !hasFailed) {
+        recordVersion(neighborId, call.join().lastVersion(), lastVersion);
+      }
+      callsByNeighbor.remove(neighborId);
+      Integer version = versionsByNeighbor.get(neighborId);
+      if (version == null || version != lastVersion) {
+        // After a failure the link is probed first, so that an outage queues no large messages.
+        Migration next =
+            version == null || version > lastVersion || hasFailed
+                ? null
+                : MigrationStore.readMigration(connection, version + 1);
+        Duration timeout =
+            MIN_CALL_TIMEOUT.plusSeconds(
+                next == null ? 0 : next.change().script().length() / SLOWEST_CHARACTERS_PER_SECOND);
+        Offer offer = new Offer(lastVersion, MigrationStore.readId(connection, lastVersion), next);
+        callsByNeighbor.put(neighborId, rpc.callAsync(neighborId, ENDPOINT, offer, timeout));
+      }
+    }
+  }
+
+  private synchronized Reply receiveOffer(int senderId, Offer offer) throws SQLException {
+    if (!replication.getTopology().getNeighborIds(replication.getOfficeId()).contains(senderId)) {
+      throw new IllegalArgumentException("office " + senderId + " is not a neighbor");
+    }
+    int lastVersion = MigrationStore.readLastVersion(connection);
+    if (offer.lastVersion() <= lastVersion) {
+      checkSameHistory(senderId, offer.lastVersion(), offer.lastId());
+    }
+    Migration migration = offer.migration();
+    if (migration != null && migration.version() == lastVersion + 1) {
+      checkSameHistory(senderId, lastVersion, migration.previousId());
+      MigrationStore.insertMigration(connection, migration);
+      lastVersion++;
+    }
+    recordVersion(senderId, offer.lastVersion(), lastVersion);
+    return new Reply(lastVersion);
+  }
+
+  private void checkSameHistory(int senderId, int version, int id) throws SQLException {
+    if (MigrationStore.readId(connection, version) != id) {
+      String cause =
+          "migration %d differs from that of %s, because a restored head office has reused the number; rebuild the offices of one side"
+              .formatted(version, replication.getTopology().getName(senderId));
+      if (MigrationStore.recordFailure(connection, cause)) {
+        LOG.error(cause);
+      }
+      throw new IllegalStateException(cause);
+    }
+  }
+
+  private void recordVersion(int neighborId, int version, int ownVersion) throws SQLException {
+    versionsByNeighbor.put(neighborId, version);
+    if (version <= ownVersion) {
+      Sql.update(
+          connection,
+          "INSERT INTO rowship.migration_sync VALUES (?, ?) ON CONFLICT (neighbor_id) DO UPDATE SET origin = excluded.origin",
+          neighborId,
+          replication.getOrigin());
+    }
+  }
+}

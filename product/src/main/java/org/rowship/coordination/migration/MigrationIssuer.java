@@ -1,0 +1,151 @@
+package org.rowship.coordination.migration;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.DdlGuard;
+import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.SchemaVersionStep;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TableInstaller;
+import org.rowship.storage.store.VisibleVersionVector;
+
+/** Makes a schema change at the head office. Its agent then passes the migration on. */
+public final class MigrationIssuer {
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  private static final String UNSYNCED_NEIGHBORS =
+      """
+      SELECT name FROM rowship.office o WHERE parent_id = rowship.get_office_id() AND NOT retired AND NOT EXISTS (
+        SELECT FROM rowship.migration_sync s WHERE s.neighbor_id = o.id AND s.origin = rowship.get_origin())
+      """;
+
+  private final OfficeDirectory office;
+  private final Options options;
+
+  /** The checks that an administrator has waived, and whether to roll back. */
+  public record Options(boolean isDryRun, boolean allowsConstraints, boolean assumesCurrent) {}
+
+  /** The outcome. After a dry run, {@code version} is the one that the migration would have. */
+  public record Report(int version, String description, boolean committed, List<String> warnings) {}
+
+  public MigrationIssuer(OfficeDirectory office, Options options) {
+    this.office = office;
+    this.options = options;
+  }
+
+  public Report issueMigration(SchemaChange change) throws SQLException, InterruptedException {
+    try (Connection connection = office.getDatabase().connect()) {
+      checkHeadOffice(connection);
+      waitUntilCurrent(connection);
+    }
+    for (long startNanos = System.nanoTime(); ; Thread.sleep(RETRY_DELAY.toMillis())) {
+      try (Connection connection = office.getDatabase().connect()) {
+        return tryMigration(connection, change);
+      } catch (SQLException e) {
+        if (!SqlStates.isLockFailure(e)) {
+          throw e;
+        } else if (System.nanoTime() - startNanos > LOCK_TIMEOUT.toNanos()) {
+          throw new IllegalStateException(
+              "other transactions have held locks on the tables for %d s; nothing was changed"
+                  .formatted(LOCK_TIMEOUT.toSeconds()),
+              e);
+        }
+      }
+    }
+  }
+
+  private Report tryMigration(Connection connection, SchemaChange change) throws SQLException {
+    MigrationTransaction transaction = new MigrationTransaction(connection, office.getOfficeId());
+    if (MigrationStore.readPendingVersion(connection) != 0) {
+      throw new IllegalStateException(
+          "this office has not finished the earlier migrations; see 'rowship schema list'");
+    }
+    checkNoOpenConflicts(connection, change.removedTables());
+    int version = MigrationStore.readLastVersion(connection) + 1;
+    int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
+    List<SchemaVersionStep> steps =
+        transaction.applyChange(change, version, id, options.allowsConstraints());
+    for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+      TableInstaller.checkValidated(connection, table.name());
+    }
+    MigrationStore.insertMigration(
+        connection,
+        new Migration(
+            version,
+            id,
+            MigrationStore.readId(connection, version - 1),
+            Instant.now(),
+            change,
+            steps,
+            VisibleVersionVector.readVersionVector(connection),
+            options.allowsConstraints()));
+    MigrationStore.markApplied(connection, version);
+
+    List<String> warnings = DdlGuard.findLocalCascades(connection);
+    if (!options.isDryRun()) {
+      connection.commit();
+    }
+    return new Report(version, change.description(), !options.isDryRun(), warnings);
+  }
+
+  private void checkHeadOffice(Connection connection) throws SQLException {
+    if (!LocalState.hasRows(connection)) {
+      throw new IllegalStateException(
+          "this office does not have its first copy of the rows; try again later");
+    }
+    String head =
+        Sql.queryOne(
+            connection,
+            "SELECT name FROM rowship.office WHERE parent_id = 0",
+            row -> row.getString(1));
+    if (!head.equals(office.getSettings().name())) {
+      throw new IllegalArgumentException(
+          "only the head office changes the schema; run this command at " + head);
+    }
+  }
+
+  /**
+   * A restored head office could otherwise give a second migration the version of a forgotten one.
+   */
+  private void waitUntilCurrent(Connection connection) throws SQLException, InterruptedException {
+    for (long startNanos = System.nanoTime();
+        !options.assumesCurrent();
+        Thread.sleep(RETRY_DELAY.toMillis())) {
+      List<String> names = Sql.query(connection, UNSYNCED_NEIGHBORS, row -> row.getString(1));
+      if (names.isEmpty()) {
+        return;
+      } else if (System.nanoTime() - startNanos > SYNC_TIMEOUT.toNanos()) {
+        throw new IllegalStateException(
+            "the agent has not reached %s since this database started, so a migration may be missing here; if the database was not restored from a backup, pass --assume-current"
+                .formatted(String.join(", ", names)));
+      }
+    }
+  }
+
+  private static void checkNoOpenConflicts(Connection connection, List<String> tables)
+      throws SQLException {
+    for (String table : tables) {
+      long conflictCount =
+          Sql.queryOne(
+              connection,
+              "SELECT count(*) FROM rowship.conflict_detail WHERE relation = ?::regclass AND state = 'open'",
+              row -> row.getLong(1),
+              TableInstaller.resolveName(connection, table));
+      if (conflictCount > 0) {
+        throw new IllegalArgumentException(
+            "table %s has %d open conflicts; resolve them first with 'rowship conflict resolve'"
+                .formatted(table, conflictCount));
+      }
+    }
+  }
+}

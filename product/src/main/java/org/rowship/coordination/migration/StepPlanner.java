@@ -1,0 +1,249 @@
+package org.rowship.coordination.migration;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.RowImage;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.DdlGuard;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.SchemaVersionStep;
+
+/**
+ * Compares a table before and after a script. It refuses each difference that could not be
+ * reproduced on a change that an offline office saves in the earlier schema version.
+ */
+final class StepPlanner {
+  private static final String NOT_IMMUTABLE = "42P17";
+  private static final Pattern CONVERSION =
+      Pattern.compile("(?i)\\bALTER\\b[^;]*\\bTYPE\\b[^;]*\\bUSING\\b");
+  private static final Pattern RELATIVE_TIME =
+      Pattern.compile("(?i)\\bDEFAULT\\b[^;,']*'(now|today|tomorrow|yesterday)'");
+
+  private final Connection connection;
+  private final TableDefinition before;
+  private final TableDefinition after;
+  private final String script;
+
+  StepPlanner(Connection connection, TableDefinition before, TableDefinition after, String script) {
+    this.connection = connection;
+    this.before = before;
+    this.after = after;
+    this.script = script;
+  }
+
+  void checkStructure() throws SQLException {
+    List<String> identities =
+        after.invariants().stream().map(TableDefinition.Invariant::identity).toList();
+    for (TableDefinition.Invariant invariant : before.invariants()) {
+      boolean isNeeded =
+          invariant.typeOid() == 0
+              || after.invariants().stream()
+                  .anyMatch(other -> other.typeOid() == invariant.typeOid());
+      if (isNeeded && !identities.contains(invariant.identity())) {
+        throw createRefusal(
+            "it changes or drops "
+                + invariant.description()
+                + ", which offline offices may still use");
+      }
+    }
+    if (!before.fileNodes().equals(after.fileNodes()) && CONVERSION.matcher(script).find()) {
+      throw createRefusal(
+          "USING would not be applied to the changes of offline offices; widen the type without it");
+    }
+  }
+
+  void checkTokenCondition() {
+    String condition = after.table().tokenCondition();
+    if (condition != null) {
+      try {
+        Sql.execute(
+            connection,
+            "SELECT FROM " + after.table().name() + " t WHERE (\n" + condition + "\n) LIMIT 0");
+      } catch (SQLException e) {
+        throw createRefusal(
+            "its token_condition '" + condition + "' would fail: " + e.getMessage());
+      }
+    }
+  }
+
+  /** Refuses an attached partition with rows, which no other office would get. */
+  void checkNewPartitions(List<Long> earlierOids) throws SQLException {
+    for (String member : DdlGuard.getTableTree(connection, after.table().name())) {
+      if (Sql.queryBoolean(
+          connection,
+          "SELECT ?::regclass::int8 <> ALL (?) AND EXISTS (TABLE ONLY " + member + ")",
+          member,
+          earlierOids.stream().mapToLong(Long::longValue).toArray())) {
+        throw createRefusal(
+            "the new partition " + member + " has rows; insert them after the migration");
+      }
+    }
+  }
+
+  /** Refuses a constraint that a row which an offline office has already saved could violate. */
+  void checkConstraints() {
+    for (TableDefinition.Constraint constraint : after.constraints()) {
+      String name = before.findName(constraint.columnNumber());
+      if (name == null && constraint.columnNumber() > 0) {
+        continue;
+      }
+      // Widening a column rebuilds its constraints with other expressions.
+      boolean isRetyped =
+          name != null
+              && after.columns().values().stream()
+                  .anyMatch(
+                      column ->
+                          column.number() == constraint.columnNumber()
+                              && !column.type().equals(before.getColumn(name).type()));
+      if (before.constraints().stream()
+          .noneMatch(
+              earlier ->
+                  earlier.identity().equals(constraint.identity())
+                      || (isRetyped && earlier.description().equals(constraint.description())))) {
+        throw createRefusal(
+            "a row that an offline office has saved could violate "
+                + constraint.description()
+                + " and block that office's changes; pass --allow-constraints if no application writes such rows");
+      }
+    }
+  }
+
+  /** Returns whether a replicated column was added, dropped, renamed or given another type. */
+  boolean changesSchemaVersion() {
+    return !describeColumns(before).equals(describeColumns(after));
+  }
+
+  /**
+   * Returns the conversion to {@code schemaVersion}, which has the columns of the later snapshot.
+   */
+  SchemaVersionStep planStep(SchemaVersion schemaVersion) throws SQLException {
+    SchemaVersion earlier = before.table().schemaVersion();
+    Map<String, String> renamedColumns = new TreeMap<>();
+    List<String> droppedColumns = new ArrayList<>();
+    for (Column column : earlier.getColumns()) {
+      String name = after.findName(before.getColumn(column.name()).number());
+      if (name == null) {
+        droppedColumns.add(column.name());
+        continue;
+      }
+      checkType(
+          column,
+          schemaVersion.getColumns().stream()
+              .filter(other -> other.name().equals(name))
+              .findFirst()
+              .orElseThrow());
+      if (!name.equals(column.name())) {
+        renamedColumns.put(column.name(), name);
+      }
+    }
+    List<String> earlierNames = earlier.valueColumns().stream().map(Column::name).toList();
+    List<SchemaVersionStep.Source> sources = new ArrayList<>();
+    for (Column column : schemaVersion.valueColumns()) {
+      TableDefinition.Attribute attribute = after.getColumn(column.name());
+      String name = before.findName(attribute.number());
+      if (name != null && !earlierNames.contains(name)) {
+        throw createRefusal(
+            "changes in the earlier shape have no value for the generated column " + name);
+      }
+      sources.add(
+          name == null
+              ? new SchemaVersionStep.Source(
+                  -1, evaluateDefault(column, attribute), column.getImageType(), 0)
+              : new SchemaVersionStep.Source(
+                  earlierNames.indexOf(name),
+                  null,
+                  column.getImageType(),
+                  Math.max(0, attribute.type().getScale())));
+    }
+    return new SchemaVersionStep(
+        schemaVersion.tableId(),
+        earlier.id(),
+        schemaVersion.id(),
+        sources,
+        renamedColumns,
+        droppedColumns);
+  }
+
+  private void checkType(Column earlier, Column column) {
+    ColumnType earlierType = before.getColumn(earlier.name()).type();
+    ColumnType type = after.getColumn(column.name()).type();
+    boolean changesKeyImage =
+        before.table().schemaVersion().keyColumns().contains(earlier)
+            && (earlier.wireType() != column.wireType()
+                || earlierType.getScale() != type.getScale()
+                || (type.baseName().equals("numeric") && type.modifier() < 0));
+    if (changesKeyImage || !earlierType.canWidenTo(type)) {
+      throw createRefusal(
+          "changing %s from %s to %s is not a supported widening; add a column, fill it with UPDATE, and drop the old one later"
+              .formatted(column.name(), earlier.declaredType(), column.declaredType()));
+    }
+  }
+
+  /** Returns the value that the existing rows have in an added column. */
+  private byte @Nullable [] evaluateDefault(Column column, TableDefinition.Attribute attribute)
+      throws SQLException {
+    String remedy =
+        "the default of the new column "
+            + column.name()
+            + " must be a constant, so that all offices compute the same value; ALTER COLUMN SET DEFAULT can follow in the same file";
+    String expression =
+        Sql.queryOne(
+            connection,
+            "SELECT coalesce(first_default, 'NULL') FROM rowship.migration_column WHERE relation = ?::regclass AND column_number = ?",
+            row -> row.getString(1),
+            after.table().name(),
+            attribute.number());
+    if (attribute.isNotNull() && expression.equals("NULL")) {
+      throw createRefusal(remedy);
+    } else if (!expression.equals("NULL")
+        && column.baseType().matches("date|time.*")
+        && RELATIVE_TIME.matcher(script).find()) {
+      throw createRefusal(remedy);
+    }
+    try {
+      // PostgreSQL accepts only an immutable expression for a generated column.
+      Sql.execute(
+          connection,
+          "CREATE TEMP TABLE probe (%s %s GENERATED ALWAYS AS (%s) STORED); INSERT INTO pg_temp.probe DEFAULT VALUES"
+              .formatted(column.getQuotedName(), column.declaredType(), expression));
+    } catch (SQLException e) {
+      if (NOT_IMMUTABLE.equals(e.getSQLState())) {
+        throw createRefusal(remedy);
+      }
+      throw e;
+    }
+    byte[] image = readFirstImage(column, "pg_temp.probe").get(0);
+    Sql.execute(connection, "DROP TABLE pg_temp.probe");
+    if (!readFirstImage(column, after.table().name()).stream()
+        .allMatch(stored -> Arrays.equals(stored, image))) {
+      throw createRefusal(remedy);
+    }
+    return SchemaVersionStep.readValue(image, RowImage.FIRST_COLUMN_OFFSET);
+  }
+
+  private List<byte[]> readFirstImage(Column column, String table) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT record_send(ROW(" + column.toWire("t") + ")) FROM " + table + " t LIMIT 1",
+        row -> row.getBytes(1));
+  }
+
+  private static List<List<Object>> describeColumns(TableDefinition snapshot) {
+    return snapshot.table().schemaVersion().getColumns().stream()
+        .map(column -> List.<Object>of(column, snapshot.getColumn(column.name()).number()))
+        .toList();
+  }
+
+  private IllegalArgumentException createRefusal(String cause) {
+    return new IllegalArgumentException(
+        "the migration is refused for " + before.table().name() + ": " + cause);
+  }
+}

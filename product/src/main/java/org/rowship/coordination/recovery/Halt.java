@@ -1,0 +1,80 @@
+package org.rowship.coordination.recovery;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Optional;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.shipping.History.Fork;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.FatalAgentException;
+import org.rowship.storage.log.VersionVectorStore;
+
+/**
+ * A durable stop of this office's replication.
+ *
+ * @param origin the origin that must not be used again
+ * @param delivered what a neighbor had acknowledged before the histories diverged
+ * @param peerId that neighbor
+ * @param fork the rollback, of this office or of one whose changes it has received
+ */
+public record Halt(
+    Kind kind, String message, long origin, VersionVector delivered, int peerId, Fork fork) {
+  /** Why the office halted. */
+  public enum Kind {
+    /** Another copy of the office has connected since. The change IDs of both are valid. */
+    CLONE,
+    /** The office has reused change IDs, is about to, or has received such changes. */
+    ROLLBACK
+  }
+
+  /** Throws {@link FatalAgentException} if the office is halted. */
+  public static void checkAbsent(Connection connection) throws SQLException {
+    Optional<Halt> halt = read(connection);
+    if (halt.isPresent()) {
+      throw halt.get().toException();
+    }
+  }
+
+  static Optional<Halt> read(Connection connection) throws SQLException {
+    // Of several halts, a rollback needs the more thorough recovery.
+    return Sql.query(
+            connection,
+            "SELECT kind, message, origin, delivered, peer_id, forked_office_id, common FROM rowship.halt ORDER BY kind DESC",
+            row ->
+                new Halt(
+                    Kind.valueOf(row.getString(1)),
+                    row.getString(2),
+                    row.getLong(3),
+                    new Decoder(row.getBytes(4)).readVersionVector(),
+                    row.getInt(5),
+                    new Fork(row.getInt(6), new Decoder(row.getBytes(7)).readVersionVector())))
+        .stream()
+        .findFirst();
+  }
+
+  void write(Connection connection) throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.halt VALUES (?, ?, ?, ?, ?, ?, ?)",
+        kind.name(),
+        message,
+        origin,
+        VersionVectorStore.encode(delivered),
+        peerId,
+        fork.officeId(),
+        VersionVectorStore.encode(fork.common()));
+  }
+
+  boolean isOwnFork() {
+    return fork.officeId() == ChangeId.getOfficeId(origin);
+  }
+
+  FatalAgentException toException() {
+    return new FatalAgentException(
+        "replication is halted: "
+            + message
+            + ". This office's edits are kept; see 'rowship office recover --help'");
+  }
+}

@@ -1,0 +1,81 @@
+package org.rowship.coordination.recovery;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.coordination.adoption.RowStaging;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.snapshot.FirstCopyGuard;
+
+/** Ends a halt without losing the edits that only the halted office has. */
+public final class HaltRecovery {
+  /** What describes the discarded copy. */
+  private static final List<String> DISCARDED_TABLES =
+      List.of(
+          "office",
+          "resolution",
+          "tombstone",
+          "missing_base",
+          "violation",
+          "pending_check",
+          "conflict_entry",
+          "segment",
+          "part",
+          "outgoing_state",
+          "knowledge",
+          "mark",
+          "confirmed_change",
+          "outbox_0",
+          "outbox_1",
+          "outbox_2");
+
+  /**
+   * The outcome of a recovery.
+   *
+   * @param stagedRowCount the undelivered rows and deletes that were set aside for adoption
+   */
+  public record Result(Halt.Kind kind, String cause, long stagedRowCount, boolean dryRun) {}
+
+  private HaltRecovery() {}
+
+  /** A clone only resumes. An office that was rolled back discards its copy and takes a new one. */
+  public static Result recoverOffice(Connection connection, boolean isDryRun) throws SQLException {
+    connection.setAutoCommit(false);
+    Sql.execute(connection, "LOCK TABLE rowship.halt");
+    Halt halt =
+        Halt.read(connection)
+            .orElseThrow(() -> new IllegalStateException("this office is not halted"));
+    if (!isDryRun
+        && Sql.queryBoolean(connection, "SELECT rowship.get_origin() = ?", halt.origin())) {
+      throw new IllegalStateException(
+          "restart this office's PostgreSQL server first, so that its changes get a new origin");
+    }
+    long stagedRowCount = 0;
+    if (halt.kind() == Halt.Kind.ROLLBACK && isDryRun) {
+      stagedRowCount = RowStaging.copyUndeliveredRows(connection, halt.delivered());
+    } else if (halt.kind() == Halt.Kind.ROLLBACK) {
+      stagedRowCount = discardCopy(connection, halt);
+    }
+    Sql.execute(connection, "DELETE FROM rowship.halt");
+    if (isDryRun) {
+      connection.rollback();
+    } else {
+      connection.commit();
+    }
+    return new Result(halt.kind(), halt.message(), stagedRowCount, isDryRun);
+  }
+
+  private static long discardCopy(Connection connection, Halt halt) throws SQLException {
+    RowStaging.lockTables(connection);
+    long stagedRowCount = RowStaging.copyUndeliveredRows(connection, halt.delivered());
+    RowStaging.deleteRows(connection);
+    FirstCopyGuard.installPolicies(connection);
+    SuspectPeers.recordPeers(connection, halt);
+    for (String table : DISCARDED_TABLES) {
+      Sql.execute(connection, "DELETE FROM rowship." + table);
+    }
+    // Without its name, the slot is replaced, and with it the discarded changes that it holds.
+    Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = false, slot_name = NULL");
+    return stagedRowCount;
+  }
+}

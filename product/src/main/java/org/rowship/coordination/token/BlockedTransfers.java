@@ -1,0 +1,60 @@
+package org.rowship.coordination.token;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.rowship.core.token.Transfer;
+import org.rowship.platform.task.Signal;
+
+/**
+ * Waits in the lock queues of the rows that a batch skipped, one row at a time and in a thread of
+ * its own. Otherwise overlapping transactions could keep a recalled row locked forever.
+ */
+final class BlockedTransfers {
+  private static final int ROUND_MILLIS = 500;
+  private static final int MIN_LOCK_TIMEOUT_MILLIS = 10;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(5);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
+  private final Signal signal = new Signal();
+  private volatile List<Transfer> transfers = List.of();
+
+  List<Transfer> get() {
+    return transfers;
+  }
+
+  /** Replaces the list, so a transfer that is no longer decided is not started. */
+  void set(List<Transfer> blocked) {
+    transfers = blocked;
+    if (!blocked.isEmpty()) {
+      signal.notifyWaiter();
+    }
+  }
+
+  void run(TokenStore store, Runnable onTransfer) throws SQLException, InterruptedException {
+    while (true) {
+      signal.await(transfers.isEmpty() ? IDLE_TIMEOUT : RETRY_DELAY);
+      List<Transfer> round = new ArrayList<>(transfers);
+      if (round.isEmpty()) {
+        continue;
+      }
+      store.setLockTimeout(
+          Duration.ofMillis(Math.max(MIN_LOCK_TIMEOUT_MILLIS, ROUND_MILLIS / round.size())));
+      for (Transfer transfer : round) {
+        if (transfers.stream().anyMatch(current -> isSame(current, transfer))
+            && !store.transferTokens(List.of(transfer), true).isEmpty()) {
+          onTransfer.run();
+        }
+      }
+      Thread.sleep(RETRY_DELAY.toMillis());
+    }
+  }
+
+  /** The row's version may differ, because applications keep writing it. */
+  private static boolean isSame(Transfer first, Transfer second) {
+    return first.key().equals(second.key())
+        && first.token().epoch() == second.token().epoch()
+        && first.newHolderId() == second.newHolderId();
+  }
+}

@@ -1,0 +1,76 @@
+package org.rowship.coordination.token;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.rowship.app.agent.Session;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.token.Transfer;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+import org.rowship.storage.catalog.Table;
+
+/** Returns all tokens of retired offices to the manager, without waiting for a request. */
+final class RetiredHolders {
+  private static final int BATCH_SIZE = 2000;
+  private static final Duration LOCK_TIMEOUT = Duration.ofMillis(100);
+
+  private final Session session;
+  private final Set<Integer> finishedIds = new HashSet<>();
+
+  RetiredHolders(Session session) {
+    this.session = session;
+  }
+
+  static Set<Integer> getRetiredIds(Topology topology) {
+    return topology.offices().stream()
+        .filter(Office::retired)
+        .map(Office::id)
+        .collect(Collectors.toSet());
+  }
+
+  /** Runs at the head office, while its tokens are not suspended. */
+  void returnTokens() throws SQLException {
+    Set<Integer> retiredIds = getRetiredIds(session.getReplication().getTopology());
+    if (finishedIds.containsAll(retiredIds)) {
+      return;
+    }
+    TokenStore store = new TokenStore(session);
+    try {
+      boolean isFinished = true;
+      for (Table table : session.getCatalog().getTables()) {
+        isFinished &= !table.token() || returnTokens(store, table, retiredIds);
+      }
+      if (isFinished) {
+        finishedIds.addAll(retiredIds);
+      }
+    } finally {
+      store.getConnection().close();
+    }
+  }
+
+  /** Returns false if some rows were locked. */
+  private boolean returnTokens(TokenStore store, Table table, Set<Integer> retiredIds)
+      throws SQLException {
+    int[] officeIds = retiredIds.stream().mapToInt(Integer::intValue).toArray();
+    int managerId = session.getReplication().getOfficeId();
+    while (true) {
+      store.setLockTimeout(Duration.ZERO);
+      List<RowKey> keys =
+          new TokenTable(store.getConnection(), table.schemaVersion())
+              .findKeysHeldBy(officeIds, BATCH_SIZE);
+      store.setLockTimeout(LOCK_TIMEOUT);
+      List<Transfer> transfers =
+          store.readTokens(keys).entrySet().stream()
+              .filter(entry -> retiredIds.contains(entry.getValue().holderId()))
+              .map(entry -> new Transfer(entry.getKey(), entry.getValue(), managerId, true))
+              .toList();
+      if (store.transferTokens(transfers, false).isEmpty()) {
+        return keys.isEmpty();
+      }
+    }
+  }
+}

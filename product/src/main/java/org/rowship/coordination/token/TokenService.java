@@ -1,0 +1,200 @@
+package org.rowship.coordination.token;
+
+import com.google.common.collect.Lists;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import org.postgresql.PGConnection;
+import org.rowship.app.agent.Session;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.token.Actions;
+import org.rowship.core.token.Observation;
+import org.rowship.core.token.TokenCodec;
+import org.rowship.core.token.TokenMessage;
+import org.rowship.core.token.TokenNode;
+import org.rowship.core.token.Transfer;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.Signal;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.replication.progress.Replication;
+import org.rowship.storage.catalog.Table;
+
+/** Connects an office's {@link TokenNode} to its database and to the other offices. */
+public final class TokenService {
+  private static final String TOPIC = "token1";
+  private static final int MAX_MESSAGES_PER_BODY = 256;
+  private static final Duration LOCK_TIMEOUT = Duration.ofMillis(10);
+  private static final Duration WRITE_POLL_INTERVAL = Duration.ofMillis(4);
+  private static final Duration ACTIVE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration RETIREMENT_INTERVAL = Duration.ofMillis(500);
+
+  private final Session session;
+  private final Replication replication;
+  private final TokenNode node;
+  private final TokenStore store;
+  private final RequestStore requests;
+  private final Suspension suspension;
+  private final BlockedTransfers blocked = new BlockedTransfers();
+  private final Signal signal = new Signal();
+  private final Queue<Delivery> inbox = new ConcurrentLinkedQueue<>();
+  private volatile boolean hasActiveKeys;
+
+  private record Delivery(int senderId, List<TokenMessage> messages) {}
+
+  public TokenService(Session session) throws SQLException {
+    this.session = session;
+    replication = session.getReplication();
+    node = new TokenNode(replication.getOrigin(), replication.getTopology().getHead().id());
+    // Only the store's connection meets applications' locks and has a lock timeout.
+    Connection connection = session.getDatabase().connect(session.getTasks());
+    store = new TokenStore(session);
+    requests = new RequestStore(connection);
+    suspension = new Suspension(connection, replication, session.getRpc());
+    session.getTasks().start("tokens", this::run);
+    TokenQueues.register(session, this::getQueues);
+  }
+
+  /** Returns the offices that the tokens here wait for, or none if no table is protected. */
+  public List<Integer> getSuspendingIds() {
+    return hasProtectedTables() ? suspension.getPendingIds() : List.of();
+  }
+
+  private boolean hasProtectedTables() {
+    return session.getCatalog().getTables().stream().anyMatch(Table::token);
+  }
+
+  private Map<RowKey, List<Integer>> getQueues() {
+    synchronized (node) {
+      return node.getQueues();
+    }
+  }
+
+  private void run() throws SQLException, InterruptedException {
+    while (!hasProtectedTables() || !replication.hasRows()) {
+      suspension.update(List.of());
+      Thread.sleep(ACTIVE_INTERVAL.toMillis());
+    }
+    store.setLockTimeout(LOCK_TIMEOUT);
+    startHelperThreads();
+    long cleanedAtMillis = getMonotonicMillis();
+    while (true) {
+      signal.await(runStep());
+      if (getMonotonicMillis() - cleanedAtMillis > IDLE_INTERVAL.toMillis()) {
+        requests.cancelRequestsAfterClockStep();
+        requests.deleteAbandonedRequests();
+        cleanedAtMillis = getMonotonicMillis();
+      }
+    }
+  }
+
+  private void startHelperThreads() {
+    TaskGroup tasks = session.getTasks();
+    session
+        .getRouter()
+        .subscribe(TOPIC, (senderId, body) -> deliver(senderId, TokenCodec.decode(body)));
+    replication.addApplyListener(
+        () -> {
+          if (hasActiveKeys) {
+            signal.notifyWaiter();
+          }
+        });
+    tasks.start("token-requests", this::listenForRequests);
+    tasks.start("token-locks", () -> blocked.run(new TokenStore(session), signal::notifyWaiter));
+    if (replication.getOfficeId() == replication.getTopology().getHead().id()) {
+      RetiredHolders retired = new RetiredHolders(session);
+      tasks.startPeriodic(
+          "token-retirement",
+          RETIREMENT_INTERVAL,
+          () -> {
+            if (!suspension.isSuspended()) {
+              retired.returnTokens();
+            }
+          });
+    }
+  }
+
+  private void listenForRequests() throws SQLException {
+    Connection connection = session.getDatabase().connect(session.getTasks());
+    Sql.execute(connection, "LISTEN rowship_token_request");
+    while (true) {
+      signal.notifyWaiter();
+      connection.unwrap(PGConnection.class).getNotifications(0);
+    }
+  }
+
+  private void deliver(int senderId, List<TokenMessage> messages) {
+    inbox.add(new Delivery(senderId, messages));
+    signal.notifyWaiter();
+  }
+
+  /** Returns the time until the next step, unless something arrives first. */
+  private Duration runStep() throws SQLException {
+    Actions actions = decide();
+    actions.getMessages().forEach(this::sendMessages);
+    requests.writeAnswers(actions.getAnswers(), replication.getTopology());
+    if (writeTransfers(actions.getTransfers())) {
+      return Duration.ZERO;
+    } else if (actions.awaitsLocalWrite()) {
+      return WRITE_POLL_INTERVAL;
+    }
+    return hasActiveKeys || suspension.isSuspended() ? ACTIVE_INTERVAL : IDLE_INTERVAL;
+  }
+
+  private Actions decide() throws SQLException {
+    synchronized (node) {
+      for (Delivery delivery = inbox.poll(); delivery != null; delivery = inbox.poll()) {
+        node.receive(delivery.senderId(), delivery.messages(), getMonotonicMillis());
+      }
+      suspension.update(node.takeWatermarks());
+      Map<Long, List<RowKey>> waiting = requests.readRequests();
+      Set<RowKey> keys = node.getKeys();
+      waiting.values().forEach(keys::addAll);
+      hasActiveKeys = !keys.isEmpty();
+      return node.step(
+          new Observation(
+              getMonotonicMillis(),
+              waiting,
+              store.readTokens(keys),
+              suspension.isSuspended(),
+              node.needsChangeCounter() ? readChangeCounter() : 0,
+              RetiredHolders.getRetiredIds(replication.getTopology())));
+    }
+  }
+
+  private long readChangeCounter() throws SQLException {
+    return Sql.queryOne(
+        store.getConnection(),
+        "SELECT pg_sequence_last_value('rowship.change_counter')",
+        row -> row.getLong(1));
+  }
+
+  private void sendMessages(int officeId, List<TokenMessage> messages) {
+    for (List<TokenMessage> part : Lists.partition(messages, MAX_MESSAGES_PER_BODY)) {
+      session.getRouter().send(officeId, TOPIC, TokenCodec.encode(part));
+    }
+  }
+
+  /** Returns whether any transfer was committed. */
+  private boolean writeTransfers(List<Transfer> transfers) throws SQLException {
+    // A tombstone's lock cannot be skipped, so one that has blocked a batch stays out of the next.
+    Set<Transfer> wasBlocked = new HashSet<>(blocked.get());
+    List<Transfer> batch = new ArrayList<>(transfers);
+    batch.removeIf(transfer -> !transfer.token().isLive() && wasBlocked.contains(transfer));
+    Set<Transfer> committed = new HashSet<>(store.transferTokens(batch, false));
+    blocked.set(transfers.stream().filter(transfer -> !committed.contains(transfer)).toList());
+    return !committed.isEmpty();
+  }
+
+  private static long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

@@ -1,0 +1,127 @@
+package org.rowship.coordination.token;
+
+import com.google.common.collect.Multimaps;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rowship.app.agent.Session;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.token.Token;
+import org.rowship.core.token.Transfer;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.Table;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads and transfers tokens on one connection. A table that is locked, or that a migration has
+ * changed, yields no result and delays no other table.
+ */
+final class TokenStore {
+  private static final Logger LOG = LoggerFactory.getLogger(TokenStore.class);
+
+  private final Session session;
+  private final Connection connection;
+  private String lastFailure = "";
+
+  @FunctionalInterface
+  private interface TableWork<T> {
+    List<T> run(TokenTable table) throws SQLException;
+  }
+
+  TokenStore(Session session) throws SQLException {
+    this.session = session;
+    connection = session.getDatabase().connect(session.getTasks());
+    Sql.execute(
+        connection,
+        "SET session_replication_role = replica; SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off");
+  }
+
+  Connection getConnection() {
+    return connection;
+  }
+
+  void setLockTimeout(Duration timeout) throws SQLException {
+    Sql.execute(connection, "SET lock_timeout = " + timeout.toMillis());
+  }
+
+  Map<RowKey, Token> readTokens(Collection<RowKey> keys) throws SQLException {
+    Map<RowKey, Token> tokens = new HashMap<>();
+    Map<Integer, List<RowKey>> keysByTable =
+        Multimaps.asMap(Multimaps.index(keys, RowKey::tableId));
+    for (Table table : session.getCatalog().getTables()) {
+      List<RowKey> tableKeys = keysByTable.get(table.id());
+      if (tableKeys != null && table.token()) {
+        try {
+          tokens.putAll(new TokenTable(connection, table.schemaVersion()).readTokens(tableKeys));
+        } catch (SQLException e) {
+          tolerateFailure(table, e);
+        }
+      }
+    }
+    return tokens;
+  }
+
+  /** Returns the transfers that were committed. */
+  List<Transfer> transferTokens(Collection<Transfer> transfers, boolean waitsForRowLocks)
+      throws SQLException {
+    List<Transfer> committed = new ArrayList<>();
+    Catalog catalog = session.getCatalog();
+    for (Table table : catalog.getTables()) {
+      List<Transfer> live = new ArrayList<>();
+      List<Transfer> absent = new ArrayList<>();
+      for (Transfer transfer : transfers) {
+        if (transfer.key().tableId() == table.id()) {
+          (transfer.token().isLive() ? live : absent).add(transfer);
+        }
+      }
+      if (!live.isEmpty()) {
+        committed.addAll(commit(catalog, table, rows -> rows.transferRows(live, waitsForRowLocks)));
+      }
+      if (!absent.isEmpty()) {
+        committed.addAll(commit(catalog, table, rows -> rows.transferTombstones(absent)));
+      }
+    }
+    return committed;
+  }
+
+  /**
+   * The table's lock keeps its columns fixed, so a current catalog has described the written rows.
+   */
+  private <T> List<T> commit(Catalog catalog, Table table, TableWork<T> work) throws SQLException {
+    connection.setAutoCommit(false);
+    try {
+      List<T> result = work.run(new TokenTable(connection, table.schemaVersion()));
+      if (CatalogReader.readVersion(connection) == catalog.getVersion()) {
+        connection.commit();
+        return result;
+      }
+      connection.rollback();
+    } catch (SQLException e) {
+      connection.rollback();
+      tolerateFailure(table, e);
+    } finally {
+      connection.setAutoCommit(true);
+    }
+    return List.of();
+  }
+
+  private void tolerateFailure(Table table, SQLException failure) throws SQLException {
+    if (connection.isClosed()) {
+      throw failure;
+    }
+    String cause = String.valueOf(failure.getMessage());
+    if (!SqlStates.isLockFailure(failure) && !cause.equals(lastFailure)) {
+      LOG.warn("the tokens of {} cannot move, and will be retried: {}", table.name(), cause);
+      lastFailure = cause;
+    }
+  }
+}

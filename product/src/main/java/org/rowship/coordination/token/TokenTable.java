@@ -1,0 +1,220 @@
+package org.rowship.coordination.token;
+
+import static java.util.Objects.requireNonNull;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.token.Token;
+import org.rowship.core.token.Transfer;
+import org.rowship.core.version.ChangeId;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.WireType;
+import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.TokenSql;
+import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.TombstoneStore;
+
+/** Set-based statements on the tokens of one table. Writing needs the replica role. */
+final class TokenTable {
+  private static final String OUTBOX_COLUMNS =
+      "(origin, counter, version, edited_at, token_epoch, token_holder, table_id, base_origin,"
+          + " base_counter, shape_id, key, row_values)";
+
+  /** The row lock assigns the transaction ID before a counter is drawn, as gap closing requires. */
+  private static final String ROW_TRANSFER =
+      """
+      WITH locked AS MATERIALIZED (
+        SELECT k.*, u.n AS _counter, u.new_holder AS _token_holder, u.new_epoch AS _token_epoch, t._origin, t._origin_counter
+        FROM %1$s, %2$s t WHERE %3$s AND t._token_holder = u.holder AND t._token_epoch = u.epoch
+        FOR NO KEY UPDATE OF t %4$s),
+      stamped AS MATERIALIZED (SELECT *, nextval('rowship.change_counter') AS _version FROM locked),
+      written AS (
+        UPDATE %2$s t SET _counter = k._version, _origin_counter = k._version, _origin = rowship.get_origin(),
+          _source = rowship.get_office_id(), _version = t._version + 1, _edited_at = clock_timestamp(),
+          _token_holder = k._token_holder, _token_epoch = k._token_epoch
+        FROM stamped k WHERE %3$s
+        RETURNING k._counter AS n, t._origin, t._origin_counter, t._version, t._edited_at, t._token_epoch, t._token_holder,
+          k._origin AS base_origin, k._origin_counter AS base_counter, %5$s AS key, %6$s AS row_values),
+      captured AS (
+        INSERT INTO rowship.outbox_%7$s %8$s
+        SELECT _origin, _origin_counter, _version, _edited_at, _token_epoch, _token_holder, %9$s,
+          base_origin, base_counter, %10$s, key, row_values FROM written)
+      SELECT n FROM written
+      """;
+
+  /**
+   * A placeholder without a row stands for a key that never existed. An evicted row keeps its
+   * values.
+   */
+  private static final String TOMBSTONE_TRANSFER =
+      """
+      WITH locked AS MATERIALIZED (
+        SELECT u.n, u.key, u.new_holder, u.new_epoch, s.version,
+          CASE WHEN d.placeholder_counter IS NULL THEN d.origin ELSE 0 END AS base_origin,
+          CASE WHEN d.placeholder_counter IS NULL THEN d.counter ELSE 0 END AS base_counter
+        FROM %1$s, LATERAL (%2$s) s, rowship.tombstone d
+        WHERE NOT s.is_live AND s.holder = u.holder AND s.epoch = u.epoch AND d.table_id = %3$s AND d.key = u.key),
+      written AS (
+        UPDATE rowship.tombstone t SET origin = rowship.get_origin(), counter = nextval('rowship.change_counter'),
+          version = l.version + 1, edited_at = clock_timestamp(), token_epoch = l.new_epoch,
+          token_holder = l.new_holder, placeholder_counter = NULL
+        FROM locked l WHERE t.table_id = %3$s AND t.key = l.key
+        RETURNING t.*, l.n, l.base_origin, l.base_counter),
+      evicted AS (
+        UPDATE rowship.violation e SET (origin, counter, version, edited_at, token_epoch, token_holder)
+          = (w.origin, w.counter, w.version, w.edited_at, w.token_epoch, w.token_holder)
+        FROM written w WHERE (e.table_id, e.cause, e.key, e.origin, e.counter) = (w.table_id, 'eviction', w.key, w.base_origin, w.base_counter)
+        RETURNING e.key, e.row_values),
+      captured AS (
+        INSERT INTO rowship.outbox_%4$s %5$s
+        SELECT origin, counter, version, edited_at, token_epoch, token_holder, table_id,
+          base_origin, base_counter, %6$s, key, row_values FROM written LEFT JOIN evicted USING (key))
+      SELECT n FROM written
+      """;
+
+  private static final Stamp NO_STAMP = new Stamp(ChangeId.NONE, 0, 0, 0, 0);
+
+  private final Connection connection;
+  private final SchemaVersion schemaVersion;
+
+  TokenTable(Connection connection, SchemaVersion schemaVersion) {
+    this.connection = connection;
+    this.schemaVersion = schemaVersion;
+  }
+
+  Map<RowKey, Token> readTokens(List<RowKey> keys) throws SQLException {
+    ChangeRelation relation = createKeyRelation(keys);
+    Map<RowKey, Token> tokens = new HashMap<>();
+    Sql.forEachRow(
+        connection,
+        "SELECT u.n, s.* FROM %s, LATERAL (%s) s"
+            .formatted(getKeySource(relation), TokenSql.getTokenQuery(schemaVersion)),
+        row ->
+            tokens.put(
+                keys.get(row.getInt(1)),
+                new Token(
+                    row.getInt(2),
+                    row.getLong(3),
+                    row.getLong(4),
+                    row.getInt(5),
+                    row.getBoolean(6),
+                    row.getBoolean(7))),
+        relation.getParameters());
+    return tokens;
+  }
+
+  /** Returns each key as a JSON object. */
+  List<String> formatKeys(List<RowKey> keys) throws SQLException {
+    ChangeRelation relation = createKeyRelation(keys);
+    return Sql.query(
+        connection,
+        "SELECT %s FROM %s ORDER BY u.n"
+            .formatted(TokenSql.getKeyJson(schemaVersion, "k"), getKeySource(relation)),
+        row -> row.getString(1),
+        relation.getParameters());
+  }
+
+  /** Scans the table and its tombstones for at most {@code limit} keys that these offices hold. */
+  List<RowKey> findKeysHeldBy(int[] officeIds, int limit) throws SQLException {
+    return Sql.query(
+        connection,
+        """
+        SELECT %s FROM %s t WHERE t._token_holder = ANY (?) UNION ALL
+        SELECT key FROM rowship.tombstone WHERE table_id = ? AND token_holder = ANY (?) AND placeholder_counter IS NULL
+        LIMIT ?
+        """
+            .formatted(schemaVersion.getKeyImage("t"), schemaVersion.tableName()),
+        row -> new RowKey(schemaVersion.tableId(), row.getBytes(1)),
+        officeIds,
+        schemaVersion.tableId(),
+        officeIds,
+        limit);
+  }
+
+  /** Transfers tokens of live rows, and returns the transfers that happened. */
+  List<Transfer> transferRows(List<Transfer> transfers, boolean waitsForLocks) throws SQLException {
+    ChangeRelation relation = createTransferRelation(transfers);
+    String sql =
+        ROW_TRANSFER.formatted(
+            getKeySource(relation),
+            schemaVersion.tableName(),
+            TokenSql.getKeyMatch(schemaVersion),
+            waitsForLocks ? "" : "SKIP LOCKED",
+            schemaVersion.getKeyImage("t"),
+            schemaVersion.getValuesImage("t"),
+            readOutboxIndex(),
+            OUTBOX_COLUMNS,
+            schemaVersion.tableId(),
+            schemaVersion.id());
+    return Sql.query(
+        connection, sql, row -> transfers.get(row.getInt(1)), relation.getParameters());
+  }
+
+  /** Like {@link #transferRows}, for keys without a row. It waits for any open insert of them. */
+  List<Transfer> transferTombstones(List<Transfer> transfers) throws SQLException {
+    if (transfers.stream()
+        .anyMatch(transfer -> transfer.isRevocation() && transfer.token().authorId() == 0)) {
+      // The applier may be inserting the retired office's row, which locks no tombstone entry.
+      Sql.execute(connection, "LOCK TABLE " + schemaVersion.tableName() + " IN SHARE MODE");
+    }
+    new TombstoneStore(connection, schemaVersion)
+        .lockKeys(toChanges(transfers.stream().map(Transfer::key).toList()));
+    ChangeRelation relation =
+        createTransferRelation(transfers).withBytes("key", change -> change.key().image());
+    String sql =
+        TOMBSTONE_TRANSFER.formatted(
+            getKeySource(relation),
+            TokenSql.getTokenQuery(schemaVersion),
+            schemaVersion.tableId(),
+            readOutboxIndex(),
+            OUTBOX_COLUMNS,
+            schemaVersion.id());
+    return Sql.query(
+        connection, sql, row -> transfers.get(row.getInt(1)), relation.getParameters());
+  }
+
+  private int readOutboxIndex() throws SQLException {
+    return Sql.queryOne(
+        connection, "SELECT pg_sequence_last_value('rowship.outbox_index')", row -> row.getInt(1));
+  }
+
+  private ChangeRelation createTransferRelation(List<Transfer> transfers) {
+    Map<RowKey, Transfer> byKey =
+        transfers.stream().collect(Collectors.toMap(Transfer::key, transfer -> transfer));
+    Function<Change, Transfer> find = change -> requireNonNull(byKey.get(change.key()));
+    return createKeyRelation(transfers.stream().map(Transfer::key).toList())
+        .withNumber("holder", WireType.INT4, change -> find.apply(change).token().holderId())
+        .withNumber("epoch", WireType.INT8, change -> find.apply(change).token().epoch())
+        .withNumber("new_epoch", WireType.INT8, change -> find.apply(change).getNewEpoch())
+        .withNumber("new_holder", WireType.INT4, change -> find.apply(change).newHolderId());
+  }
+
+  private ChangeRelation createKeyRelation(List<RowKey> keys) {
+    return new ChangeRelation(toChanges(keys)).withKeyColumns(schemaVersion.keyColumns());
+  }
+
+  private List<Change> toChanges(List<RowKey> keys) {
+    return keys.stream()
+        .map(key -> new Change(key, schemaVersion.id(), null, NO_STAMP, ChangeId.NONE))
+        .toList();
+  }
+
+  /** Returns the relation {@code u}, and {@code k} with its keys in the table's names and types. */
+  private String getKeySource(ChangeRelation relation) {
+    List<String> columns = new ArrayList<>();
+    for (Column column : schemaVersion.keyColumns()) {
+      columns.add(column.fromWire("u.k" + columns.size()) + " AS " + column.getQuotedName());
+    }
+    return relation.toSql() + ", LATERAL (SELECT " + String.join(", ", columns) + ") k";
+  }
+}

@@ -1,0 +1,70 @@
+package org.rowship.core.change;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.version.ChangeId;
+
+/**
+ * One version of a row.
+ *
+ * @param schemaVersionId names the columns of {@code values}
+ * @param values the columns outside the key as a {@link RowImage}, or null for a delete
+ * @param base the change that this one replaced
+ */
+public record Change(
+    RowKey key, int schemaVersionId, byte @Nullable [] values, Stamp stamp, ChangeId base) {
+  /** The capture trigger refuses larger rows, which bounds the agent's memory. */
+  public static final int MAX_IMAGE_BYTES = 32 << 20;
+
+  /** The table in which each office's migration transactions leave one row each. */
+  public static final int MIGRATION_TABLE_ID = 1;
+
+  /** The part of {@link #getByteCount()} that stands for the stamp. */
+  public static final int STAMP_BYTES = 16;
+
+  public ChangeId id() {
+    return stamp.id();
+  }
+
+  public Change withBase(ChangeId newBase) {
+    return newBase.equals(base) ? this : new Change(key, schemaVersionId, values, stamp, newBase);
+  }
+
+  /**
+   * Returns the same row as a change of {@code origin} without a base, which ranks below every
+   * edit.
+   */
+  public Change demote(long origin, int tokenHolder) {
+    return new Change(
+        key,
+        schemaVersionId,
+        values,
+        new Stamp(new ChangeId(origin, id().counter()), 0, stamp.editedAtMicros(), tokenHolder, 0),
+        ChangeId.NONE);
+  }
+
+  /**
+   * Returns whether {@code changes} include a migration's transaction. It never shares a segment
+   * with earlier transactions, because a receiver may need those before it can run the migration.
+   */
+  public static boolean containsMigration(List<Change> changes) {
+    return changes.stream().anyMatch(change -> change.key.tableId() == MIGRATION_TABLE_ID);
+  }
+
+  public static long sumByteCounts(List<Change> changes) {
+    long byteCount = 0;
+    for (Change change : changes) {
+      byteCount += change.getByteCount();
+    }
+    return byteCount;
+  }
+
+  public boolean isDelete() {
+    return values == null;
+  }
+
+  /** Returns the size by which segments and batches are limited. */
+  public int getByteCount() {
+    return STAMP_BYTES + key.image().length + (values == null ? 0 : values.length);
+  }
+}

@@ -1,0 +1,111 @@
+package org.rowship.core.constraint;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.rowship.core.version.DependencyVector;
+import org.rowship.core.version.VersionVector;
+
+/** Decides how long a channel that meets a collision waits for what its origin had applied. */
+public final class DependencyVectorWaits {
+  /** Lets the applier shrink its batches first, which removes the cycles that batching made. */
+  static final Duration CYCLE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The awaited changes may have been destroyed with the only offices that had them. */
+  static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
+
+  /** A dependency vector that is further ahead than this many counters belongs to a backlog. */
+  static final long BACKLOG_COUNT = 500;
+
+  /** How long after its last collision a channel still counts as part of an interleaved backlog. */
+  static final Duration INTERLEAVED_LIFETIME = Duration.ofSeconds(10);
+
+  /** What the channel does about its collision. */
+  public enum Decision {
+    WAIT,
+    /**
+     * Channels wait for each other, because merged segments have the dependency vector of their
+     * last part.
+     */
+    EVICT_UNREPORTED,
+    EVICT
+  }
+
+  private record Wait(
+      DependencyVector dependencyVector, long missingCount, long startNanos, long progressNanos) {}
+
+  private final Map<Integer, Wait> waitsByChannel = new HashMap<>();
+  private final Map<Integer, Long> interleavedAtNanosByChannel = new HashMap<>();
+
+  /** Returns the decision for a batch of {@code channel} alone. */
+  public Decision decide(
+      int channel, DependencyVector dependencyVector, VersionVector applied, long nowNanos) {
+    Map<Integer, Long> missingCounts = dependencyVector.getMissingCounts(applied);
+    long missingCount = missingCounts.values().stream().mapToLong(Long::longValue).sum();
+    if (missingCount == 0) {
+      return Decision.EVICT;
+    }
+    Wait previous = waitsByChannel.get(channel);
+    long progressNanos =
+        previous != null && previous.missingCount() == missingCount
+            ? previous.progressNanos()
+            : nowNanos;
+    long startNanos = previous == null ? nowNanos : previous.startNanos();
+    waitsByChannel.put(
+        channel, new Wait(dependencyVector, missingCount, startNanos, progressNanos));
+    // Backlogs that depend on each other would meet a new cycle at almost every collision.
+    if (missingCount > BACKLOG_COUNT
+        && (missingCounts.keySet().stream().anyMatch(awaited -> isInterleaved(awaited, nowNanos))
+            || (nowNanos - startNanos >= CYCLE_TIMEOUT.toNanos()
+                && findAwaitedChannels(channel, applied).contains(channel)))) {
+      interleavedAtNanosByChannel.put(channel, nowNanos);
+      return Decision.EVICT_UNREPORTED;
+    }
+    if (nowNanos - progressNanos >= STALL_TIMEOUT.toNanos()) {
+      return Decision.EVICT;
+    }
+    return nowNanos - progressNanos >= CYCLE_TIMEOUT.toNanos() && isInCycle(channel, applied)
+        ? Decision.EVICT_UNREPORTED
+        : Decision.WAIT;
+  }
+
+  public void recordCommit(int channel) {
+    waitsByChannel.remove(channel);
+  }
+
+  private boolean isInterleaved(int channel, long nowNanos) {
+    Long interleavedAtNanos = interleavedAtNanosByChannel.get(channel);
+    return interleavedAtNanos != null
+        && nowNanos - interleavedAtNanos < INTERLEAVED_LIFETIME.toNanos();
+  }
+
+  /**
+   * Returns whether {@code channel} waits for itself, and for no channel that can still progress.
+   */
+  private boolean isInCycle(int channel, VersionVector applied) {
+    Set<Integer> awaited = findAwaitedChannels(channel, applied);
+    return awaited.contains(channel)
+        && awaited.stream().noneMatch(other -> getMissingChannels(other, applied).isEmpty());
+  }
+
+  /** Returns the channels for which {@code channel} waits, directly or through others. */
+  private Set<Integer> findAwaitedChannels(int channel, VersionVector applied) {
+    Set<Integer> awaited = new HashSet<>();
+    Deque<Integer> unvisited = new ArrayDeque<>(Set.of(channel));
+    while (!unvisited.isEmpty()) {
+      getMissingChannels(unvisited.remove(), applied).stream()
+          .filter(awaited::add)
+          .forEach(unvisited::add);
+    }
+    return awaited;
+  }
+
+  private Set<Integer> getMissingChannels(int channel, VersionVector applied) {
+    Wait wait = waitsByChannel.get(channel);
+    return wait == null ? Set.of() : wait.dependencyVector().getMissingCounts(applied).keySet();
+  }
+}

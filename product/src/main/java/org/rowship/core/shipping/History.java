@@ -1,0 +1,68 @@
+package org.rowship.core.shipping;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.Encoder;
+import org.rowship.core.topology.Office;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+
+/**
+ * What an office remembers of a neighbor's past, by which that neighbor can tell that it was rolled
+ * back or cloned.
+ *
+ * @param witnesses one counter from each of the newest segments in the neighbor's channel, newest
+ *     first, and from older ones if the neighbor went back in time
+ * @param supersededOrigins the origins with which the neighbor connected before its newest one
+ * @param forks the rollbacks of which the neighbor has the discarded history
+ */
+public record History(List<Witness> witnesses, List<Long> supersededOrigins, List<Fork> forks) {
+  public static final History EMPTY = new History(List.of(), List.of(), List.of());
+
+  /** A rollback of {@code officeId}. Its change IDs outside {@code common} are ambiguous. */
+  public record Fork(int officeId, VersionVector common) {
+    /** Returns whether {@code versionVector} has an ambiguous change ID. */
+    public boolean isExceededBy(VersionVector versionVector) {
+      return !common.containsAll(versionVector.filterOffice(officeId));
+    }
+  }
+
+  /** A change ID with the edit time of its change, or with {@link #CLOSED_GAP}. */
+  public record Witness(ChangeId id, long editedAtMicros) {
+    /** The edit time of a counter that belongs to no committed change. */
+    public static final long CLOSED_GAP = Long.MIN_VALUE;
+  }
+
+  void encode(Encoder output) {
+    output.writeUnsigned(witnesses.size());
+    for (Witness witness : witnesses) {
+      output
+          .writeUnsigned(witness.id().origin())
+          .writeUnsigned(witness.id().counter())
+          .writeSigned(witness.editedAtMicros());
+    }
+    output.writeUnsigned(supersededOrigins.size());
+    supersededOrigins.forEach(output::writeUnsigned);
+    output.writeUnsigned(forks.size());
+    forks.forEach(fork -> output.writeUnsigned(fork.officeId()).writeVersionVector(fork.common()));
+  }
+
+  static History decode(Decoder input) {
+    List<Witness> witnesses = new ArrayList<>();
+    for (int count = input.readCount("a witness count"); count > 0; count--) {
+      witnesses.add(
+          new Witness(
+              new ChangeId(input.readUnsigned(), input.readUnsigned()), input.readSigned()));
+    }
+    List<Long> origins = new ArrayList<>();
+    for (int count = input.readCount("an origin count"); count > 0; count--) {
+      origins.add(input.readUnsigned());
+    }
+    List<Fork> forks = new ArrayList<>();
+    for (int count = input.readCount("a fork count"); count > 0; count--) {
+      forks.add(new Fork(input.readInt("an office ID", Office.MAX_ID), input.readVersionVector()));
+    }
+    return new History(witnesses, origins, forks);
+  }
+}

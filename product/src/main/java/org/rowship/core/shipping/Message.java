@@ -1,0 +1,101 @@
+package org.rowship.core.shipping;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.version.VersionVector;
+
+/**
+ * The replication protocol between neighbors, which is the same in both directions. A frame holds
+ * one or more messages. Each frame that does not start with {@link Acknowledgement} is acknowledged
+ * once its content is in the log.
+ */
+public sealed interface Message {
+  int PROTOCOL_VERSION = 1;
+
+  /** Precedes all other messages of a link, except acknowledgements. */
+  sealed interface HandshakeMessage extends Message {}
+
+  /**
+   * What the sender states before anything is shipped. {@link HelloExchange} delivers it.
+   *
+   * @param hasRows false until the sender has its first copy
+   * @param observesEachChange whether a trigger at the sender could tell a snapshot transfer from a
+   *     replay
+   * @param chunkCounts how many chunks the sender has of each incomplete chunked payload
+   */
+  record Hello(
+      long origin,
+      boolean hasRows,
+      boolean observesEachChange,
+      VersionVector logged,
+      Map<Long, Integer> chunkCounts,
+      History history)
+      implements HandshakeMessage {
+    /** Creates a hello to a peer of whose past the sender states nothing. */
+    public Hello(
+        long origin,
+        boolean hasRows,
+        boolean observesEachChange,
+        VersionVector logged,
+        Map<Long, Integer> chunkCounts) {
+      this(origin, hasRows, observesEachChange, logged, chunkCounts, History.EMPTY);
+    }
+
+    Hello withLogged(VersionVector newLogged) {
+      return new Hello(origin, hasRows, observesEachChange, newLogged, chunkCounts, history);
+    }
+  }
+
+  /** The origins in which the sender's version vector differs from its mark for the receiver. */
+  record ChangedOrigins(List<Long> origins) implements HandshakeMessage {}
+
+  /** A hello with only the changed origins of both sides, and a digest of the others. */
+  record ShortHello(Hello hello, VersionVector.Digest omitted) implements HandshakeMessage {}
+
+  /** The sender has logged the first {@code frameCount} frames, the last in this time. */
+  record Acknowledgement(long frameCount, int handlingMicros) implements Message {}
+
+  /**
+   * How the sender's version vector has grown.
+   *
+   * @param isCaughtUp whether the sender has all that an old disk could lack from its side of the
+   *     link
+   * @param logged what it has logged since its hello or its last such message
+   * @param unflushed the part of all its logged version vector that a crash of the database can
+   *     lose
+   * @param unapplied the chunk whose apply it has not flushed, or null unless the receiver is its
+   *     child
+   */
+  record Progress(
+      boolean hasRows,
+      boolean isCaughtUp,
+      VersionVector logged,
+      VersionVector unflushed,
+      @Nullable VersionVector unapplied)
+      implements Message {}
+
+  /** A segment. The parts of its chunked payload precede it. */
+  record SegmentData(Segment segment) implements Message {}
+
+  record Chunk(long payloadId, int index, byte[] bytes) implements Message {}
+
+  /**
+   * The sender offers a snapshot transfer. {@code withheld} is a part of what it will not replay.
+   */
+  record SnapshotOffer(VersionVector withheld) implements Message {}
+
+  record SnapshotRequest(VersionVector applied) implements Message {}
+
+  /** Precedes the parts of a state. */
+  record SnapshotStart(SnapshotHeader header) implements Message {}
+
+  /** A later header of the last {@link SnapshotStart}, whose shared fields it does not repeat. */
+  record SnapshotGrowth(SnapshotHeader header) implements Message {}
+
+  /** A control message on its way along the tree. */
+  record Routed(int senderId, int receiverId, int hopCount, String topic, byte[] body)
+      implements Message {}
+}

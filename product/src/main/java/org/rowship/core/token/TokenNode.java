@@ -1,0 +1,114 @@
+package org.rowship.core.token;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.token.TokenMessage.Watermark;
+import org.rowship.core.token.TokenMessage.WatermarkRequest;
+import org.rowship.core.version.ChangeId;
+
+/**
+ * All token decisions of one incarnation of an office. The caller delivers messages, then reads an
+ * {@link Observation} of {@link #getKeys()} and the requested keys, and performs the step's
+ * actions. Losing this object loses only time.
+ */
+public final class TokenNode {
+  private final long origin;
+  private final int officeId;
+  private final TokenManager manager;
+  private final TokenHolder holder;
+
+  /** The first watermark drawn for each office's incarnation. A later one would cover less. */
+  private final Map<Integer, Watermark> issuedWatermarks = new HashMap<>();
+
+  private final Set<Long> watermarkRequesters = new LinkedHashSet<>();
+  private final List<Watermark> receivedWatermarks = new ArrayList<>();
+
+  public TokenNode(long origin, int managerId) {
+    this.origin = origin;
+    officeId = ChangeId.getOfficeId(origin);
+    manager = new TokenManager(officeId);
+    holder = new TokenHolder(officeId, managerId);
+  }
+
+  public void receive(int senderId, List<TokenMessage> messages, long nowMillis) {
+    for (TokenMessage message : messages) {
+      if (message instanceof WatermarkRequest request) {
+        watermarkRequesters.add(request.origin());
+      } else if (message instanceof Watermark watermark) {
+        if (watermark.localOrigin() == origin) {
+          receivedWatermarks.add(watermark);
+        }
+      } else {
+        manager.receive(senderId, message, nowMillis);
+        holder.receive(message, nowMillis);
+      }
+    }
+  }
+
+  /** Returns the watermarks that arrived since the last call, for the database's guard. */
+  public List<Watermark> takeWatermarks() {
+    List<Watermark> watermarks = List.copyOf(receivedWatermarks);
+    receivedWatermarks.clear();
+    return watermarks;
+  }
+
+  /** Returns a new set of the keys that are queued, recalled, requested or reserved. */
+  public Set<RowKey> getKeys() {
+    Set<RowKey> keys = new LinkedHashSet<>(manager.getKeys());
+    keys.addAll(holder.getKeys());
+    return keys;
+  }
+
+  /** Returns the waiting offices of each key, in order. Only the head office has any. */
+  public Map<RowKey, List<Integer>> getQueues() {
+    return manager.getQueues();
+  }
+
+  /** Returns whether the next step reads {@link Observation#changeCounter()}. */
+  public boolean needsChangeCounter() {
+    return !watermarkRequesters.isEmpty();
+  }
+
+  /** The result's messages can include some for this office. */
+  public Actions step(Observation observation) {
+    Actions actions = new Actions();
+    manager.step(observation, actions);
+    // The holder must know whose turn it is before it sees a token that the manager has seen.
+    List<TokenMessage> local = actions.getMessages().remove(officeId);
+    if (local != null) {
+      receive(officeId, local, observation.nowMillis());
+    }
+    holder.step(observation, actions);
+    if (observation.isSuspended()) {
+      actions
+          .getMessages()
+          .forEach(
+              (receiverId, messages) -> {
+                if (receiverId != officeId) {
+                  messages.add(0, new WatermarkRequest(origin));
+                }
+              });
+    }
+    actions.getMessages().values().removeIf(List::isEmpty);
+    sendWatermarks(observation.changeCounter(), actions);
+    return actions;
+  }
+
+  private void sendWatermarks(long changeCounter, Actions actions) {
+    for (long requester : watermarkRequesters) {
+      int requesterId = ChangeId.getOfficeId(requester);
+      Watermark watermark = issuedWatermarks.get(requesterId);
+      if (watermark == null || watermark.localOrigin() != requester) {
+        watermark = new Watermark(requester, origin, changeCounter);
+        issuedWatermarks.put(requesterId, watermark);
+      }
+      actions.send(requesterId, watermark);
+    }
+    watermarkRequesters.clear();
+  }
+}

@@ -1,0 +1,70 @@
+package org.rowship.operations.conflict;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of {@code rowship.conflict}, without the row values.
+ *
+ * @param conflictId a string, because many JSON readers round integers above 2^53
+ * @param rowKey JSON text
+ */
+public record Conflict(
+    String conflictId,
+    String tableName,
+    String rowKey,
+    String kind,
+    String state,
+    @Nullable String winningOffice,
+    @Nullable Instant winningEditedAt,
+    @Nullable String losingOffice,
+    @Nullable Instant losingEditedAt) {
+  static final String COLUMNS =
+      "conflict_id, table_name, row_key, kind, state, winning_office, winning_edited_at, losing_office, losing_edited_at";
+
+  /** The state of a conflict, as in SQL. */
+  public enum State {
+    OPEN,
+    SUPERSEDED,
+    RESOLVED
+  }
+
+  /** Selects conflicts. {@code table} is a name as in SQL, or null for all tables. */
+  public record Filter(State state, @Nullable String table) {}
+
+  /** Conflicts in the order of their IDs. {@code nextCursor} is null on the last page. */
+  public record Page(List<Conflict> conflicts, @Nullable String nextCursor) {}
+
+  /** A conflict with both rows. A row that does not exist was deleted. */
+  public record Comparison(
+      Conflict conflict, boolean winnerExists, boolean loserExists, List<Column> columns) {}
+
+  /** One column's values in text form. */
+  public record Column(
+      String name,
+      @Nullable String winningValue,
+      @Nullable String losingValue,
+      boolean different) {}
+
+  static Conflict read(ResultSet row) throws SQLException {
+    return new Conflict(
+        row.getString("conflict_id"),
+        row.getString("table_name"),
+        row.getString("row_key"),
+        row.getString("kind"),
+        row.getString("state"),
+        row.getString("winning_office"),
+        readInstant(row, "winning_edited_at"),
+        row.getString("losing_office"),
+        readInstant(row, "losing_edited_at"));
+  }
+
+  private static @Nullable Instant readInstant(ResultSet row, String column) throws SQLException {
+    OffsetDateTime time = row.getObject(column, OffsetDateTime.class);
+    return time == null ? null : time.toInstant();
+  }
+}

@@ -1,0 +1,191 @@
+package org.rowship.operations.convergence;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.version.VersionVector;
+import org.rowship.operations.status.NetworkStatus;
+import org.rowship.operations.status.OfficeStatus;
+import org.rowship.operations.status.ProblemFinder;
+import org.rowship.operations.status.StatusRequest;
+import org.rowship.operations.status.StatusService;
+import org.rowship.platform.admin.AdminClient;
+import org.rowship.platform.admin.AdminException;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.text.TextTable;
+import org.rowship.platform.text.Units;
+import org.rowship.storage.catalog.MigrationProgress;
+
+/**
+ * Waits until each active office has applied and flushed everything that was saved anywhere before
+ * the call. That includes the rows that an earlier migration captures at an office that runs it
+ * after the call. Later edits do not delay it. It works through any one agent, and outlasts that
+ * agent's restarts.
+ */
+public final class Convergence {
+  private static final Duration MIN_PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration FIRST_PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MAX_PROBE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(5);
+  private static final long RETRY_DELAY_MILLIS = 50;
+
+  private final AdminClient client;
+  private final Stopwatch stopwatch = Stopwatch.createStarted();
+  private final Set<Integer> capturedIds = new HashSet<>();
+  private final Set<Integer> appliedIds = new HashSet<>();
+  private Set<Integer> activeIds = Set.of();
+  private VersionVector target = VersionVector.EMPTY;
+  private MigrationProgress capturedVersions = MigrationProgress.EMPTY;
+
+  /** The last migration that the first round found. A later one does not start another round. */
+  private int requiredVersion = Integer.MAX_VALUE;
+
+  private @Nullable AdminException unavailability;
+
+  /** {@code behind} is empty if {@code converged}. */
+  public record Result(boolean converged, double elapsedSeconds, List<Delay> behind) {
+    public String formatText() {
+      String elapsed = Units.formatSeconds(elapsedSeconds);
+      return converged ? "Converged after " + elapsed + "." : formatDelays("not converged");
+    }
+
+    public String formatDelays(String heading) {
+      String prefix = heading + " after " + Units.formatSeconds(elapsedSeconds) + ":\n";
+      return behind.stream()
+          .map(delay -> TextTable.escapeControls("  " + delay.office() + ": " + delay.cause()))
+          .collect(Collectors.joining("\n", prefix, ""));
+    }
+  }
+
+  /** Why {@code office} has not converged. */
+  public record Delay(String office, String cause) {}
+
+  private Convergence(AdminClient client) {
+    this.client = client;
+  }
+
+  /** Throws {@link TimeoutException} with the offices that are behind and why. */
+  public static void await(OfficeDirectory office, Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    Result result = tryAwait(new AdminClient(office), timeout);
+    if (!result.converged()) {
+      throw new TimeoutException(result.formatText());
+    }
+  }
+
+  /** Throws {@link AdminException} if the agent is unavailable when the timeout expires. */
+  public static Result tryAwait(AdminClient client, Duration timeout)
+      throws IOException, InterruptedException {
+    return tryAwait(client, timeout, result -> {});
+  }
+
+  /** Also passes the offices that are behind to {@code onDelay}, after each incomplete probe. */
+  public static Result tryAwait(AdminClient client, Duration timeout, Consumer<Result> onDelay)
+      throws IOException, InterruptedException {
+    return new Convergence(client).runProbes(timeout, onDelay);
+  }
+
+  private Result runProbes(Duration timeout, Consumer<Result> onDelay)
+      throws IOException, InterruptedException {
+    Duration probeTimeout = FIRST_PROBE_TIMEOUT;
+    while (true) {
+      boolean wasCaptured = isCaptured();
+      Duration remaining = Comparators.max(timeout.minus(stopwatch.elapsed()), MIN_PROBE_TIMEOUT);
+      sendProbe(Comparators.min(probeTimeout, remaining));
+      double elapsedSeconds = stopwatch.elapsed().toMillis() / 1000.0;
+      if (isCaptured() && appliedIds.containsAll(activeIds)) {
+        requiredVersion = Math.min(requiredVersion, capturedVersions.maxReceived());
+        if (capturedVersions.minApplied() >= requiredVersion) {
+          return new Result(true, elapsedSeconds, List.of());
+        }
+        // An office captured before it ran a migration, so target lacks the changes of that
+        // migration.
+        capturedIds.clear();
+        capturedVersions = MigrationProgress.EMPTY;
+        if (stopwatch.elapsed().compareTo(timeout) < 0) {
+          Thread.sleep(RETRY_DELAY_MILLIS);
+          continue;
+        }
+      } else if (isCaptured() && !wasCaptured) {
+        continue;
+      }
+      if (stopwatch.elapsed().compareTo(timeout) >= 0) {
+        return new Result(false, elapsedSeconds, explainDelays());
+      }
+      try {
+        onDelay.accept(new Result(false, elapsedSeconds, explainDelays()));
+      } catch (AdminException e) {
+        if (!e.isUnavailable()) {
+          throw e;
+        }
+      }
+      probeTimeout = Comparators.min(probeTimeout.multipliedBy(2), MAX_PROBE_TIMEOUT);
+      Thread.sleep(RETRY_DELAY_MILLIS);
+    }
+  }
+
+  /** Becomes false again when a probe discovers an office that has joined. */
+  private boolean isCaptured() {
+    return !activeIds.isEmpty() && capturedIds.containsAll(activeIds);
+  }
+
+  private void sendProbe(Duration timeout) throws IOException {
+    boolean captured = isCaptured();
+    Probe probe = new Probe(captured ? target : null, timeout.toMillis(), Set.of());
+    try {
+      Probe.Result result = client.call(Probe.ENDPOINT, probe, timeout.plus(RESPONSE_MARGIN));
+      unavailability = null;
+      activeIds = result.activeIds();
+      if (captured) {
+        appliedIds.addAll(result.doneIds());
+      } else {
+        capturedIds.addAll(result.doneIds());
+        target = target.union(result.captured());
+        capturedVersions = capturedVersions.merge(result.versions());
+        appliedIds.clear();
+      }
+    } catch (AdminException e) {
+      if (!e.isUnavailable()) {
+        throw e;
+      }
+      unavailability = e;
+    }
+  }
+
+  /** An office that only waits for others is left out when one of those has a cause to show. */
+  private List<Delay> explainDelays() throws IOException {
+    if (unavailability != null) {
+      throw unavailability;
+    }
+    NetworkStatus status = client.call(StatusService.GET, StatusRequest.ONCE);
+    Set<Integer> pendingIds = Sets.difference(activeIds, isCaptured() ? appliedIds : capturedIds);
+    List<Delay> delays = new ArrayList<>();
+    List<Delay> otherDelays = new ArrayList<>();
+    for (OfficeStatus office : status.offices()) {
+      if (office.bottleneck() != OfficeStatus.Bottleneck.NONE
+          || Boolean.FALSE.equals(office.hasRows())) {
+        delays.add(new Delay(office.name(), ProblemFinder.describeDelay(office)));
+      } else if (pendingIds.contains(office.id())) {
+        String cause =
+            isCaptured()
+                ? ProblemFinder.describeDelay(office)
+                : "it has not responded, or has not sealed its committed transactions";
+        otherDelays.add(new Delay(office.name(), cause));
+      }
+    }
+    if (delays.isEmpty() || !isCaptured()) {
+      delays.addAll(otherDelays);
+    }
+    return delays;
+  }
+}

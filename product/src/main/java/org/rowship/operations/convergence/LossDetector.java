@@ -1,0 +1,97 @@
+package org.rowship.operations.convergence;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.rowship.core.version.VersionVector;
+import org.rowship.operations.conflict.UnreportedConflicts;
+import org.rowship.platform.admin.AdminException;
+import org.rowship.replication.progress.Replication;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reports the conflicts that wait for destroyed changes. A change that was committed before a probe
+ * is destroyed if this office still lacks it after applying all that every active office had logged
+ * in that probe. While any office does not answer, nothing is reported.
+ */
+public final class LossDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(LossDetector.class);
+
+  private static final Duration INTERVAL = Duration.ofSeconds(5);
+
+  /** Younger unreported entries are normal in a catch-up, so they cause no periodic probe. */
+  private static final Duration MIN_ENTRY_AGE = Duration.ofSeconds(20);
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
+  private static final long POLL_INTERVAL_MILLIS = 20;
+
+  /**
+   * One probe misses a change that moves to an office that has answered, from one that then loses
+   * its disk and answers.
+   */
+  private static final int PROBE_COUNT = 2;
+
+  private final Replication replication;
+  private final BlockingQueue<CompletableFuture<Boolean>> requests = new LinkedBlockingQueue<>();
+
+  public LossDetector(Replication replication) {
+    this.replication = replication;
+  }
+
+  /** Completes with whether a check that started after the call has reached its result. */
+  public CompletableFuture<Boolean> requestCheck() {
+    CompletableFuture<Boolean> request = new CompletableFuture<>();
+    requests.add(request);
+    return request;
+  }
+
+  public void run(Connection connection, ProbeService probes)
+      throws SQLException, InterruptedException, AdminException {
+    while (true) {
+      List<CompletableFuture<Boolean>> batch = new ArrayList<>();
+      CompletableFuture<Boolean> first = requests.poll(INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+      if (first != null) {
+        batch.add(first);
+        requests.drainTo(batch);
+      }
+      boolean isComplete =
+          !UnreportedConflicts.hasEntries(
+                  connection, batch.isEmpty() ? MIN_ENTRY_AGE : Duration.ZERO)
+              || tryReport(new UnreportedConflicts(connection), probes);
+      batch.forEach(request -> request.complete(isComplete));
+    }
+  }
+
+  private boolean tryReport(UnreportedConflicts conflicts, ProbeService probes)
+      throws SQLException, InterruptedException, AdminException {
+    VersionVector surviving = VersionVector.EMPTY;
+    for (int index = 0; index < PROBE_COUNT; index++) {
+      Probe.Result result = probes.runProbe(new Probe(null, PROBE_TIMEOUT.toMillis(), Set.of()));
+      if (!result.doneIds().containsAll(result.activeIds())) {
+        return false;
+      }
+      surviving = surviving.union(result.captured());
+    }
+    long startNanos = System.nanoTime();
+    while (!replication.getCheckedVersionVector().containsAll(surviving)) {
+      if (System.nanoTime() - startNanos > APPLY_TIMEOUT.toNanos()) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+    int entryCount = conflicts.reportEntries();
+    if (entryCount > 0) {
+      LOG.warn("reported {} conflicts that waited for changes that no office has", entryCount);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,33 @@
+package org.rowship.operations.convergence;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.routing.Endpoint;
+import org.rowship.storage.catalog.MigrationProgress;
+
+/**
+ * A request that spreads over the tree, one message pair per link, and returns when each office has
+ * done its step or the time is up.
+ *
+ * @param target what each office must have applied and flushed; if null, each captures its
+ *     committed changes
+ * @param visitedIds the offices that the probe has passed
+ */
+record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> visitedIds) {
+  static final Endpoint<Probe, Result> ENDPOINT =
+      new Endpoint<>("convergence/probe", Probe.class, Result.class);
+
+  /**
+   * @param captured the union of what the offices had logged after capturing
+   * @param versions the migrations that the offices had before capturing
+   * @param activeIds the offices that any of the offices counts as a neighbor
+   * @param doneIds the offices that have done the step
+   */
+  record Result(
+      @JsonProperty("sealed") VersionVector captured,
+      MigrationProgress versions,
+      Set<Integer> activeIds,
+      Set<Integer> doneIds) {}
+}

@@ -1,0 +1,188 @@
+package org.rowship.operations.convergence;
+
+import com.google.common.collect.ImmutableSet;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.admin.AdminException;
+import org.rowship.platform.admin.AdminServer;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.replication.progress.Replication;
+import org.rowship.replication.ship.PeerStatus;
+import org.rowship.storage.catalog.MigrationProgress;
+
+/** Answers each {@link Probe} for this office and the offices behind it. */
+public final class ProbeService {
+  private static final long POLL_INTERVAL_MILLIS = 10;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  private final Replication replication;
+  private final Rpc rpc;
+  private final Supplier<CompletableFuture<Boolean>> lossChecks;
+  private volatile boolean closed;
+
+  /** {@code lossChecks} is {@link LossDetector#requestCheck}. */
+  public ProbeService(
+      Replication replication,
+      Rpc rpc,
+      Supplier<CompletableFuture<Boolean>> lossChecks,
+      TaskGroup tasks) {
+    this.lossChecks = lossChecks;
+    this.replication = replication;
+    this.rpc = rpc;
+    tasks.<AutoCloseable>register(() -> closed = true);
+    rpc.register(Probe.ENDPOINT, (senderId, probe) -> runProbe(probe));
+  }
+
+  /** Serves {@link Convergence} until the result is closed. */
+  public AutoCloseable registerEndpoint(AdminServer admin) {
+    return admin.register(Probe.ENDPOINT, this::runProbe);
+  }
+
+  Probe.Result runProbe(Probe probe) throws InterruptedException, AdminException {
+    Visit visit = new Visit(probe);
+    // Both steps run in each iteration, so that the neighbors work while this office does.
+    while (true) {
+      boolean neighborsDone = visit.pollNeighbors();
+      boolean ownStepDone = visit.pollOwnStep();
+      if (closed) {
+        throw AdminException.createUnavailable("the agent's database session has ended");
+      } else if ((neighborsDone && ownStepDone) || visit.getRemainingMillis() <= 0) {
+        return visit.getResult();
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  /** The state of one probe at this office. */
+  private final class Visit {
+    private final Probe probe;
+    private final long startNanos = System.nanoTime();
+    private final CompletableFuture<MigrationProgress> capture;
+    private final Map<Integer, Call> calls = new HashMap<>();
+    private final Set<Integer> answeredIds = new HashSet<>();
+    private final VersionVector.Builder captured = new VersionVector.Builder();
+    private final Set<Integer> activeIds = new HashSet<>();
+    private final Set<Integer> doneIds = new HashSet<>();
+    private MigrationProgress versions = MigrationProgress.EMPTY;
+    private @Nullable CompletableFuture<Boolean> lossCheck;
+    private @Nullable CompletableFuture<Void> flush;
+
+    private record Call(long startNanos, CompletableFuture<Probe.Result> result) {}
+
+    Visit(Probe probe) {
+      this.probe = probe;
+      capture =
+          probe.target() == null
+              ? replication.captureCommitted()
+              : CompletableFuture.completedFuture(MigrationProgress.EMPTY);
+      answeredIds.addAll(probe.visitedIds());
+    }
+
+    long getRemainingMillis() {
+      return probe.timeoutMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    boolean pollOwnStep() {
+      VersionVector target = probe.target();
+      if (doneIds.contains(replication.getOfficeId())) {
+        return true;
+      } else if (!capture.isDone()
+          || capture.isCompletedExceptionally()
+          || !replication.hasRows()) {
+        return false;
+      } else if (target == null) {
+        // All of it: this office may hold the only copy of a retired or restored office's changes.
+        captured.add(replication.getLoggedVersionVector());
+        versions = versions.merge(capture.join());
+      } else if (!replication.getCheckedVersionVector().containsAll(target)
+          || !replication.getUnmergedNeighborIds().isEmpty()
+          || !pollLossCheck()
+          || !pollFlush()) {
+        return false;
+      }
+      doneIds.add(replication.getOfficeId());
+      return true;
+    }
+
+    /** Converged offices show the same conflicts, also those that wait for destroyed changes. */
+    private boolean pollLossCheck() {
+      if (lossCheck == null) {
+        lossCheck = lossChecks.get();
+      }
+      return lossCheck.getNow(false);
+    }
+
+    /** Apply and the constraint checks commit asynchronously, so a crash could still undo them. */
+    private boolean pollFlush() {
+      if (flush == null) {
+        flush = replication.flushCommits();
+      }
+      return flush.isDone();
+    }
+
+    boolean pollNeighbors() {
+      for (PeerStatus peer : replication.getPeerStatuses()) {
+        if (!answeredIds.contains(peer.peerId())) {
+          pollNeighbor(peer);
+        }
+      }
+      return answeredIds.containsAll(getNeighborIds());
+    }
+
+    /** Sends the probe again after a reconnection, which may have dropped it or its result. */
+    private void pollNeighbor(PeerStatus peer) {
+      Call call = calls.get(peer.peerId());
+      if (call != null && call.result().isDone() && !call.result().isCompletedExceptionally()) {
+        Probe.Result result = call.result().join();
+        captured.add(result.captured());
+        versions = versions.merge(result.versions());
+        activeIds.addAll(result.activeIds());
+        doneIds.addAll(result.doneIds());
+        answeredIds.add(peer.peerId());
+      } else if (!peer.connected()) {
+        calls.remove(peer.peerId());
+      } else if (call == null
+          || (call.result().isDone()
+              && System.nanoTime() - call.startNanos() > RETRY_DELAY.toNanos())) {
+        calls.put(peer.peerId(), forwardProbe(peer.peerId()));
+      }
+    }
+
+    /** The neighbor's timeout is shorter, so that its partial result arrives in time. */
+    private Call forwardProbe(int neighborId) {
+      long remainingMillis = Math.max(0, getRemainingMillis());
+      Set<Integer> visitedIds =
+          ImmutableSet.<Integer>builder()
+              .addAll(probe.visitedIds())
+              .add(replication.getOfficeId())
+              .build();
+      Probe forwarded = new Probe(probe.target(), remainingMillis * 7 / 8, visitedIds);
+      return new Call(
+          System.nanoTime(),
+          rpc.callAsync(neighborId, Probe.ENDPOINT, forwarded, Duration.ofMillis(remainingMillis)));
+    }
+
+    Probe.Result getResult() {
+      activeIds.add(replication.getOfficeId());
+      activeIds.addAll(getNeighborIds());
+      if (probe.visitedIds().isEmpty()) {
+        replication.getTopology().getActiveOffices().forEach(office -> activeIds.add(office.id()));
+      }
+      return new Probe.Result(captured.build(), versions, activeIds, doneIds);
+    }
+
+    private List<Integer> getNeighborIds() {
+      return replication.getTopology().getNeighborIds(replication.getOfficeId());
+    }
+  }
+}

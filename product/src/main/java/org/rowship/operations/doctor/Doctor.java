@@ -1,0 +1,153 @@
+package org.rowship.operations.doctor;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import org.rowship.operations.status.NetworkStatus;
+import org.rowship.operations.status.OfficeStatus;
+import org.rowship.operations.status.ProblemFinder;
+import org.rowship.operations.status.StatusRequest;
+import org.rowship.operations.status.StatusService;
+import org.rowship.platform.admin.AdminClient;
+import org.rowship.platform.admin.AdminException;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.ThreadPools;
+import org.rowship.platform.text.TextTable;
+
+/** Checks one office. It changes nothing, and works while the agent is stopped. */
+public final class Doctor {
+  private static final int DATABASE_TIMEOUT_SECONDS = 20;
+
+  private Doctor() {}
+
+  /** {@code healthy} is false if a check has the level error. */
+  public record Report(boolean healthy, List<Check> checks) {
+    public String formatText() {
+      TextTable table = new TextTable("RESULT", "CHECK", "ACTUAL");
+      checks.forEach(check -> table.addRow(check.level().toString(), check.name(), check.actual()));
+      return checks.stream()
+          .filter(check -> check.level() != Check.Level.OK)
+          .map(check -> TextTable.escapeControls(check.level() + ": " + check.formatFailure()))
+          .collect(Collectors.joining("\n", table + "\n", ""));
+    }
+  }
+
+  public static Report checkOffice(OfficeDirectory office)
+      throws IOException, InterruptedException {
+    List<Check> checks = new ArrayList<>(checkDatabaseWithTimeout(office));
+    checks.add(FileChecks.checkFreeSpace("free space for the office directory", office.getPath()));
+    checks.add(FileChecks.checkSecretFiles(office));
+    checks.addAll(FileChecks.checkCertificates(office));
+    checks.addAll(checkAgent(office));
+    return new Report(
+        checks.stream().noneMatch(check -> check.level() == Check.Level.ERROR), checks);
+  }
+
+  /** A paused server accepts the connection and never answers. */
+  private static List<Check> checkDatabaseWithTimeout(OfficeDirectory office)
+      throws InterruptedException {
+    String failure;
+    try {
+      return ThreadPools.createBounded("doctor", 1)
+          .submit(() -> checkDatabase(office))
+          .get(DATABASE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      failure = String.valueOf(Objects.requireNonNull(e.getCause()).getMessage());
+    } catch (TimeoutException e) {
+      failure = "no answer in " + DATABASE_TIMEOUT_SECONDS + " s";
+    }
+    return List.of(
+        Check.require(
+            "database",
+            false,
+            "answers queries",
+            failure,
+            "start PostgreSQL, or correct 'database' in office.yaml"));
+  }
+
+  private static List<Check> checkDatabase(OfficeDirectory office)
+      throws SQLException, IOException {
+    try (Connection connection = office.getDatabase().connect()) {
+      List<Check> checks = new ArrayList<>();
+      checks.addAll(SettingChecks.checkSettings(connection));
+      checks.addAll(SchemaChecks.checkSchema(connection, office.getOfficeId()));
+      checks.add(checkDatabaseDisk(connection));
+      return checks;
+    }
+  }
+
+  /** SQL cannot report free space, so this needs a server on this host. */
+  private static Check checkDatabaseDisk(Connection connection) throws SQLException, IOException {
+    String name = "free space for the database";
+    List<Path> directories =
+        Sql.query(
+            connection,
+            "SELECT current_setting('data_directory') WHERE inet_server_addr() IS NOT DISTINCT FROM inet_client_addr()",
+            row -> Path.of(row.getString(1)));
+    if (directories.isEmpty() || !Files.isDirectory(directories.get(0))) {
+      return Check.recommend(
+          name,
+          false,
+          "measurable",
+          "the data directory is not accessible from here",
+          "monitor the free space on the database's host");
+    }
+    return FileChecks.checkFreeSpace(name, directories.get(0));
+  }
+
+  private static List<Check> checkAgent(OfficeDirectory directory) throws IOException {
+    NetworkStatus status;
+    try {
+      status = new AdminClient(directory).call(StatusService.GET, StatusRequest.ONCE);
+    } catch (AdminException e) {
+      return List.of(
+          Check.recommend(
+              "agent",
+              false,
+              "running",
+              String.valueOf(e.getMessage()),
+              "start it with 'rowship run', or read its log; links are checked only while it runs"));
+    }
+    List<Check> checks =
+        new ArrayList<>(List.of(Check.recommend("agent", true, "running", "running", "")));
+    for (OfficeStatus office : status.offices()) {
+      boolean isOwn = office.name().equals(status.office());
+      OfficeStatus.Link link = office.link();
+      if (link != null && (isOwn || status.office().equals(office.parent()))) {
+        boolean connected = link.state() == OfficeStatus.LinkState.CONNECTED;
+        checks.add(
+            Check.recommend(
+                "link " + office.name() + " to " + office.parent(),
+                connected,
+                "connected",
+                connected ? "connected" : ProblemFinder.describeDelay(office),
+                "check that both agents run, and that %s can reach the address of %s"
+                    .formatted(office.name(), office.parent())));
+      }
+      if (isOwn) {
+        office
+            .blockedChannels()
+            .forEach(
+                channel ->
+                    checks.add(
+                        Check.recommend(
+                            "changes of " + channel.origin(),
+                            false,
+                            "applied",
+                            channel.cause(),
+                            "remove the cause; the apply resumes by itself")));
+      }
+    }
+    return checks;
+  }
+}

@@ -1,0 +1,103 @@
+package org.rowship.operations.doctor;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.text.Units;
+
+/** Checks what Rowship has installed in the database. */
+final class SchemaChecks {
+  private static final long MAX_RETAINED_WAL_BYTES = 4_000_000_000L;
+
+  private SchemaChecks() {}
+
+  static List<Check> checkSchema(Connection connection, int officeId) throws SQLException {
+    Check installation = checkInstallation(connection, officeId);
+    List<Check> checks = new ArrayList<>(List.of(installation));
+    if (installation.level() == Check.Level.OK) {
+      checks.addAll(checkTables(connection));
+      checks.add(checkEventTriggers(connection));
+      checks.add(checkRetainedWal(connection));
+    }
+    return checks;
+  }
+
+  private static Check checkInstallation(Connection connection, int officeId) throws SQLException {
+    boolean hasSchema =
+        Sql.queryBoolean(connection, "SELECT to_regclass('rowship.local_state') IS NOT NULL");
+    List<Integer> officeIds =
+        hasSchema
+            ? Sql.query(
+                connection, "SELECT office_id FROM rowship.local_state", row -> row.getInt(1))
+            : List.of();
+    return Check.require(
+        "installation",
+        officeIds.equals(List.of(officeId)),
+        "office ID " + officeId,
+        officeIds.isEmpty() ? "not installed" : "office ID " + officeIds.get(0),
+        "correct 'database' in office.yaml, or rebuild the office with 'rowship join'");
+  }
+
+  private static List<Check> checkTables(Connection connection) throws SQLException {
+    return Sql.query(
+        connection,
+        """
+        WITH member AS (
+          SELECT t.relation, c.oid::regclass AS part, c.relpersistence
+          FROM rowship.replicated_table t LEFT JOIN LATERAL pg_partition_tree(t.relation) p ON true
+            LEFT JOIN pg_class c ON c.oid = coalesce(p.relid, t.relation)),
+        fault AS (
+          SELECT relation, format('trigger %I on %s is %s', name, part, CASE WHEN g.oid IS NULL THEN 'missing' ELSE 'disabled' END) AS actual,
+            CASE WHEN g.oid IS NULL THEN 'rebuild the office with ''rowship join'''
+              ELSE format('ALTER TABLE %s ENABLE TRIGGER %I, then run ''rowship verify''', part, name) END AS fix
+          FROM member CROSS JOIN unnest(ARRAY['~rowship_stamp', '!rowship_capture']) name
+            LEFT JOIN pg_trigger g ON g.tgrelid = part AND g.tgname = name
+          WHERE g.oid IS NULL OR g.tgenabled NOT IN ('O', 'A')
+          UNION ALL
+          SELECT relation, format('%s is unlogged', part), format('ALTER TABLE %s SET LOGGED', part)
+          FROM member WHERE relpersistence <> 'p')
+        SELECT relation::text, actual IS NULL, coalesce(actual, 'captured'), coalesce(fix, '')
+        FROM rowship.replicated_table LEFT JOIN fault USING (relation) ORDER BY 1, 3
+        """,
+        row ->
+            Check.require(
+                "table " + row.getString(1),
+                row.getBoolean(2),
+                "a logged table with both triggers enabled",
+                row.getString(3),
+                row.getString(4)));
+  }
+
+  private static Check checkEventTriggers(Connection connection) throws SQLException {
+    List<String> names =
+        Sql.query(
+            connection,
+            "SELECT quote_ident(evtname) FROM pg_event_trigger WHERE starts_with(evtname, 'rowship_') AND evtenabled = 'D'",
+            row -> row.getString(1));
+    return Check.require(
+        "event triggers",
+        names.isEmpty(),
+        "enabled",
+        names.isEmpty() ? "enabled" : "disabled: " + String.join(", ", names),
+        "ALTER EVENT TRIGGER name ENABLE, for each; ENABLE ALWAYS for rowship_record_catalog_change");
+  }
+
+  private static Check checkRetainedWal(Connection connection) throws SQLException {
+    long bytes =
+        Sql.queryOne(
+            connection,
+            """
+            SELECT coalesce(max(pg_current_wal_lsn() - restart_lsn), 0)::bigint
+            FROM pg_replication_slots JOIN rowship.local_state s ON s.slot_name = pg_replication_slots.slot_name
+            """,
+            row -> row.getLong(1));
+    return Check.recommend(
+        "WAL retained for the agent",
+        bytes < MAX_RETAINED_WAL_BYTES,
+        "less than " + Units.formatBytes(MAX_RETAINED_WAL_BYTES),
+        Units.formatBytes(bytes),
+        "start the agent, and end transactions that have been open for long");
+  }
+}

@@ -1,0 +1,171 @@
+package org.rowship.operations.doctor;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
+
+/** Checks the server's version and the settings that a saved edit depends on. */
+public final class SettingChecks {
+  private static final int MIN_MAJOR_VERSION = 15;
+  private static final int MAX_TESTED_MAJOR_VERSION = 18;
+  private static final Set<String> FALSE_SPELLINGS = Set.of("off", "false", "no", "0");
+  private static final String RELOAD = "; SELECT pg_reload_conf()";
+  private static final String RESTART = ", then restart PostgreSQL";
+
+  private SettingChecks() {}
+
+  /** Describes each setting under which the agent must not run, with its fix. */
+  public static List<String> findErrors(Connection connection) throws SQLException {
+    return checkSettings(connection).stream()
+        .filter(check -> check.level() == Check.Level.ERROR)
+        .map(Check::formatFailure)
+        .toList();
+  }
+
+  /** Fails before an installation at which the agent would refuse to run. */
+  public static void requireNoErrors(Database database) throws SQLException {
+    try (Connection connection = database.connect()) {
+      List<String> errors = findErrors(connection);
+      if (!errors.isEmpty()) {
+        throw new IllegalArgumentException(
+            "the database is not ready: " + String.join("\n", errors));
+      }
+    }
+  }
+
+  static List<Check> checkSettings(Connection connection) throws SQLException {
+    List<Check> checks = new ArrayList<>();
+    checks.add(checkVersion(connection));
+    checks.add(checkRole(connection));
+    checks.add(checkEquals(connection, "fsync", "on", RELOAD));
+    checks.add(checkEquals(connection, "full_page_writes", "on", RELOAD));
+    checks.add(checkEquals(connection, "wal_level", "logical", RESTART));
+    checks.add(checkEquals(connection, "track_commit_timestamp", "on", RESTART));
+    checks.addAll(checkSessionDefault(connection, "synchronous_commit", "on", FALSE_SPELLINGS));
+    checks.add(checkStandbyNames(connection));
+    // Triggers do not fire in the replica role, so such a session's edits would not be captured.
+    checks.addAll(
+        checkSessionDefault(connection, "session_replication_role", "origin", Set.of("replica")));
+    for (String name : List.of("max_replication_slots", "max_wal_senders")) {
+      String value = readSetting(connection, name);
+      checks.add(
+          Check.require(
+              name,
+              Integer.parseInt(value) >= 2,
+              "at least 2",
+              value,
+              formatFix(name, "10") + RESTART));
+    }
+    String autovacuum = readSetting(connection, "autovacuum");
+    checks.add(
+        Check.recommend(
+            "autovacuum",
+            autovacuum.equals("on"),
+            "on",
+            autovacuum,
+            formatFix("autovacuum", "on") + RELOAD));
+    return checks;
+  }
+
+  private static Check checkVersion(Connection connection) throws SQLException {
+    int major = connection.getMetaData().getDatabaseMajorVersion();
+    String expected = MIN_MAJOR_VERSION + " to " + MAX_TESTED_MAJOR_VERSION;
+    String actual = connection.getMetaData().getDatabaseProductVersion();
+    return major > MAX_TESTED_MAJOR_VERSION
+        ? Check.recommend("server_version", false, expected, actual, "use a tested version")
+        : Check.require(
+            "server_version", major >= MIN_MAJOR_VERSION, expected, actual, "upgrade PostgreSQL");
+  }
+
+  /** As a synchronous standby, the agent's replication stream would block each commit. */
+  private static Check checkStandbyNames(Connection connection) throws SQLException {
+    String names = readSetting(connection, "synchronous_standby_names");
+    return Check.require(
+        "synchronous_standby_names",
+        !names.contains("*")
+            && !names.toLowerCase(Locale.ROOT).contains(Database.AGENT_APPLICATION_NAME),
+        "no name that matches the agent",
+        names,
+        "list the standbys by name" + RELOAD);
+  }
+
+  private static Check checkRole(Connection connection) throws SQLException {
+    return Sql.queryOne(
+        connection,
+        "SELECT quote_ident(rolname), rolsuper OR rolreplication AND rolbypassrls FROM pg_roles WHERE rolname = current_user",
+        row ->
+            Check.require(
+                "role " + row.getString(1),
+                row.getBoolean(2),
+                "REPLICATION and BYPASSRLS",
+                row.getBoolean(2) ? "REPLICATION and BYPASSRLS" : "lacks at least one",
+                "ALTER ROLE " + row.getString(1) + " REPLICATION BYPASSRLS"));
+  }
+
+  private static Check checkEquals(
+      Connection connection, String name, String expected, String activation) throws SQLException {
+    String actual = readSetting(connection, name);
+    return Check.require(
+        name, actual.equals(expected), expected, actual, formatFix(name, expected) + activation);
+  }
+
+  /** Checks the server's default, and each override for a role or for this database. */
+  private static List<Check> checkSessionDefault(
+      Connection connection, String name, String expected, Set<String> unsafeValues)
+      throws SQLException {
+    List<Check> checks = new ArrayList<>();
+    Sql.forEachRow(
+        connection,
+        """
+        SELECT split_part(entry, '=', 2), CASE WHEN setrole = 0 AND setdatabase <> 0 THEN format('DATABASE %I', current_database())
+          ELSE 'ROLE ' || coalesce(nullif(setrole, 0)::regrole::text, 'ALL')
+            || CASE WHEN setdatabase = 0 THEN '' ELSE format(' IN DATABASE %I', current_database()) END END
+        FROM pg_db_role_setting, unnest(setconfig) entry
+        WHERE split_part(entry, '=', 1) = ?
+          AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+        """,
+        row -> {
+          String value = row.getString(1);
+          String scope = row.getString(2);
+          if (unsafeValues.contains(value.toLowerCase(Locale.ROOT))) {
+            checks.add(
+                Check.require(
+                    name + " of " + scope,
+                    false,
+                    expected,
+                    value,
+                    "ALTER " + scope + " RESET " + name));
+          }
+        },
+        name);
+    if (checks.isEmpty()) {
+      String actual = readSetting(connection, name);
+      checks.add(
+          Check.require(
+              name,
+              !unsafeValues.contains(actual),
+              expected,
+              actual,
+              formatFix(name, expected) + RELOAD));
+    }
+    return checks;
+  }
+
+  /** Returns the value that a new session gets, since the agent's sessions set their own. */
+  private static String readSetting(Connection connection, String name) throws SQLException {
+    return Sql.queryOne(
+        connection,
+        "SELECT reset_val FROM pg_settings WHERE name = ?",
+        row -> row.getString(1),
+        name);
+  }
+
+  private static String formatFix(String name, String value) {
+    return "ALTER SYSTEM SET " + name + " = " + value;
+  }
+}

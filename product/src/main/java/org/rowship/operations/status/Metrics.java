@@ -1,0 +1,136 @@
+package org.rowship.operations.status;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Topology;
+import org.rowship.operations.status.OfficeStatus.LinkState;
+import org.rowship.platform.admin.AdminResponse;
+import org.rowship.replication.ship.PeerStatus;
+
+/** The samples of one Prometheus scrape. A value that is unknown has no sample. */
+final class Metrics {
+  private static final String PREFIX = "rowship_";
+
+  private final Map<String, GaugeSnapshot.Builder> gauges = new LinkedHashMap<>();
+  private final Map<String, CounterSnapshot.Builder> counters = new LinkedHashMap<>();
+
+  Metrics(boolean ready) {
+    addGauge("ready", "1 if the agent has a working database.", Labels.EMPTY, ready ? 1 : 0);
+  }
+
+  void addStatus(NetworkStatus status) {
+    addGauge(
+        "open_conflicts", "Open conflicts at this office.", Labels.EMPTY, status.openConflicts());
+    addGauge(
+        "converge_seconds",
+        "Estimated time to converge.",
+        Labels.EMPTY,
+        status.secondsToConverge());
+    status.offices().forEach(this::addOffice);
+  }
+
+  void addPeer(PeerStatus peer, Topology topology) {
+    Labels labels = Labels.of("peer", topology.getName(peer.peerId()));
+    addCounter("sent_rows", "Changes sent to the peer.", labels, peer.sentRows());
+    addCounter("sent_bytes", "Bytes sent to the peer.", labels, peer.sentBytes());
+    addCounter("received_rows", "Changes received from the peer.", labels, peer.receivedRows());
+    addCounter("received_bytes", "Bytes received from the peer.", labels, peer.receivedBytes());
+  }
+
+  AdminResponse createResponse() throws IOException {
+    MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+    gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
+    counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
+    PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    writer.write(output, snapshots.build());
+    return new AdminResponse(
+        HttpURLConnection.HTTP_OK, writer.getContentType(), output.toByteArray());
+  }
+
+  private void addOffice(OfficeStatus office) {
+    Labels labels = Labels.of("office", office.name());
+    addGauge(
+        "office_reachable",
+        "1 if the office is reachable from this one.",
+        labels,
+        office.reachable() ? 1 : 0);
+    addGauge(
+        "office_report_age_seconds",
+        "Age of the office's last report.",
+        labels,
+        office.reportAgeSeconds());
+    addGauge(
+        "office_lag_seconds", "Age of the oldest waiting change.", labels, office.lagSeconds());
+    addGauge(
+        "office_apply_backlog_rows",
+        "Changes received but not applied.",
+        labels,
+        office.applyBacklogRows());
+    addGauge(
+        "office_tokens_suspended",
+        "1 if the office's tokens are suspended.",
+        labels,
+        office.tokensSuspendedBy().isEmpty() ? 0 : 1);
+    addGauge(
+        "office_blocked_seconds",
+        "Longest time for which a lane has been blocked.",
+        labels,
+        office.blockedChannels().stream()
+            .mapToDouble(OfficeStatus.BlockedChannel::blockedSeconds)
+            .max()
+            .orElse(0));
+    OfficeStatus.Link link = office.link();
+    if (link != null) {
+      if (link.state() != LinkState.UNKNOWN) {
+        addGauge(
+            "link_connected",
+            "1 if the link to the parent is connected.",
+            labels,
+            link.state() == LinkState.CONNECTED ? 1 : 0);
+      }
+      addGauge(
+          "link_last_contact_seconds",
+          "Time since the link's last message.",
+          labels,
+          link.lastContactSeconds());
+      addDirection(labels.add("direction", "from_parent"), link.fromParent());
+      addDirection(labels.add("direction", "to_parent"), link.toParent());
+    }
+  }
+
+  private void addDirection(Labels labels, OfficeStatus.Direction direction) {
+    addGauge("link_backlog_rows", "Changes not yet acknowledged.", labels, direction.backlogRows());
+    addGauge(
+        "link_backlog_bytes",
+        "Size of the changes not yet acknowledged.",
+        labels,
+        direction.backlogBytes());
+  }
+
+  private void addGauge(String name, String help, Labels labels, @Nullable Number value) {
+    if (value != null) {
+      gauges
+          .computeIfAbsent(name, key -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
+          .dataPoint(
+              GaugeDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build());
+    }
+  }
+
+  private void addCounter(String name, String help, Labels labels, long value) {
+    counters
+        .computeIfAbsent(name, key -> CounterSnapshot.builder().name(PREFIX + name).help(help))
+        .dataPoint(CounterDataPointSnapshot.builder().labels(labels).value((double) value).build());
+  }
+}

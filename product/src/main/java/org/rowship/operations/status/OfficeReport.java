@@ -1,0 +1,58 @@
+package org.rowship.operations.status;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one office measured about itself. It holds durations and no points in time, so clocks need
+ * not agree.
+ *
+ * @param suspendingIds the offices that this one must catch up with before it uses its tokens
+ * @param apply the changes that are received but not yet visible
+ */
+record OfficeReport(
+    int officeId,
+    boolean hasRows,
+    List<Integer> suspendingIds,
+    Backlog apply,
+    @JsonProperty("blocked_lanes") List<BlockedChannel> blockedChannels,
+    List<Link> links) {
+
+  /**
+   * @param bytes their stored size; 0 for the apply backlog
+   * @param lagMillis the age of the oldest change
+   * @param drainRate rows a second by which the backlog shrinks; negative if it grows
+   */
+  record Backlog(long rows, long bytes, long lagMillis, long drainRate) {
+    static final Backlog EMPTY = new Backlog(0, 0, 0, 0);
+  }
+
+  record BlockedChannel(int officeId, long blockedMillis, String cause) {}
+
+  /**
+   * @param outgoing the changes that the peer has not acknowledged
+   * @param rowRate rows sent a second
+   * @param byteRate bytes sent a second
+   * @param transfer the snapshot transfer from the peer
+   */
+  record Link(
+      int peerId,
+      boolean connected,
+      @Nullable Long idleMillis,
+      @Nullable String lastError,
+      Backlog outgoing,
+      long rowRate,
+      long byteRate,
+      OfficeStatus.@Nullable SnapshotTransfer transfer) {}
+
+  /** A report and the time since its office measured it. */
+  record Aged(long ageMillis, OfficeReport report) {}
+
+  /** The JSON root of several reports. */
+  record Batch(List<Aged> reports) {}
+
+  @Nullable Link findLink(int peerId) {
+    return links.stream().filter(link -> link.peerId() == peerId).findFirst().orElse(null);
+  }
+}

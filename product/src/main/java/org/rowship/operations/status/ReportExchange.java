@@ -1,0 +1,169 @@
+package org.rowship.operations.status;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+import org.rowship.operations.status.OfficeReport.Aged;
+import org.rowship.operations.status.OfficeReport.Batch;
+import org.rowship.platform.routing.Endpoint;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.replication.progress.Replication;
+import org.rowship.replication.ship.PeerStatus;
+
+/**
+ * Keeps the last report of each office. An office pulls from each neighbor the reports of the
+ * offices on that neighbor's side, so a refresh of the whole tree costs one message pair per link.
+ */
+final class ReportExchange {
+  private static final Endpoint<PullRequest, Batch> PULL =
+      new Endpoint<>("status/pull", PullRequest.class, Batch.class);
+  private static final Duration RPC_TIMEOUT = Duration.ofSeconds(30);
+  private static final long MIN_BACKGROUND_INTERVAL_MILLIS = 10_000;
+
+  /** The background traffic of a link is one report in this time, whatever the tree's size. */
+  private static final long BACKGROUND_MILLIS_PER_REPORT = 1000;
+
+  private final Replication replication;
+  private final Rpc rpc;
+  private final Supplier<OfficeReport> localReport;
+  private final LongSupplier monotonicMillis;
+  private final Map<Integer, Entry> entriesByOffice = new HashMap<>();
+  private final Map<Integer, Refresh> refreshesByNeighbor = new HashMap<>();
+  private final Map<Integer, Long> nextPullMillisByNeighbor = new HashMap<>();
+
+  /** With {@code timeoutMillis} 0, the neighbor answers from its cache. */
+  record PullRequest(long maxAgeMillis, long timeoutMillis) {}
+
+  private record Entry(long measuredAtMillis, OfficeReport report) {}
+
+  private record Refresh(long startedAtMillis, CountDownLatch done) {}
+
+  ReportExchange(
+      Replication replication,
+      Rpc rpc,
+      Supplier<OfficeReport> localReport,
+      LongSupplier monotonicMillis) {
+    this.replication = replication;
+    this.rpc = rpc;
+    this.localReport = localReport;
+    this.monotonicMillis = monotonicMillis;
+    rpc.register(PULL, this::handlePull);
+  }
+
+  /** Starts the background pulls that are due. */
+  synchronized void pullDueReports() {
+    long now = monotonicMillis.getAsLong();
+    for (PeerStatus peer : replication.getPeerStatuses()) {
+      if (!peer.connected()) {
+        refreshesByNeighbor.remove(peer.peerId());
+        nextPullMillisByNeighbor.remove(peer.peerId());
+      } else if (now >= nextPullMillisByNeighbor.getOrDefault(peer.peerId(), now)) {
+        startPull(peer.peerId(), new PullRequest(0, 0));
+      }
+    }
+  }
+
+  /** Refreshes the reports that are older than {@code maxAge}, as far as time allows. */
+  void refreshReports(Duration maxAge, Duration timeout) throws InterruptedException {
+    refreshExcept(Office.NONE, new PullRequest(maxAge.toMillis(), timeout.toMillis()));
+  }
+
+  /** Returns the last report of each active office, with a current one of this office. */
+  List<Aged> getReports() {
+    List<Aged> reports = new ArrayList<>(List.of(new Aged(0, localReport.get())));
+    synchronized (this) {
+      long now = monotonicMillis.getAsLong();
+      for (Office office : replication.getTopology().getActiveOffices()) {
+        Entry entry = entriesByOffice.get(office.id());
+        if (entry != null && office.id() != replication.getOfficeId()) {
+          reports.add(new Aged(now - entry.measuredAtMillis(), entry.report()));
+        }
+      }
+    }
+    return reports;
+  }
+
+  synchronized void mergeReports(List<Aged> reports) {
+    long now = monotonicMillis.getAsLong();
+    for (Aged aged : reports) {
+      entriesByOffice.merge(
+          aged.report().officeId(),
+          new Entry(now - aged.ageMillis(), aged.report()),
+          (known, received) ->
+              received.measuredAtMillis() >= known.measuredAtMillis() ? received : known);
+    }
+  }
+
+  private Batch handlePull(int senderId, PullRequest request) throws InterruptedException {
+    if (request.timeoutMillis() > 0) {
+      refreshExcept(senderId, request);
+    }
+    return new Batch(
+        getReports().stream()
+            .filter(aged -> !isBehind(senderId, aged.report().officeId()))
+            .toList());
+  }
+
+  private void refreshExcept(int senderId, PullRequest request) throws InterruptedException {
+    for (Refresh refresh : startRefreshes(senderId, request)) {
+      long deadline = refresh.startedAtMillis() + request.timeoutMillis();
+      // After the deadline, the cached report is used, and a late response still replaces it.
+      boolean unused =
+          refresh.done().await(deadline - monotonicMillis.getAsLong(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Callers share a refresh in progress, so a slow link carries one at a time. */
+  private synchronized List<Refresh> startRefreshes(int senderId, PullRequest request) {
+    long now = monotonicMillis.getAsLong();
+    PullRequest forwarded =
+        new PullRequest(request.maxAgeMillis(), request.timeoutMillis() * 3 / 4);
+    List<Refresh> refreshes = new ArrayList<>();
+    for (PeerStatus peer : replication.getPeerStatuses()) {
+      if (!peer.connected() || peer.peerId() == senderId) {
+        continue;
+      }
+      Refresh refresh = refreshesByNeighbor.get(peer.peerId());
+      if (refresh == null
+          || (refresh.done().getCount() == 0
+              && now - refresh.startedAtMillis() >= request.maxAgeMillis())) {
+        refresh = new Refresh(now, startPull(peer.peerId(), forwarded));
+        refreshesByNeighbor.put(peer.peerId(), refresh);
+      }
+      refreshes.add(refresh);
+    }
+    return refreshes;
+  }
+
+  private CountDownLatch startPull(int neighborId, PullRequest request) {
+    long reportCount =
+        replication.getTopology().getActiveOffices().stream()
+            .filter(office -> isBehind(neighborId, office.id()))
+            .count();
+    nextPullMillisByNeighbor.put(
+        neighborId,
+        monotonicMillis.getAsLong()
+            + Math.max(MIN_BACKGROUND_INTERVAL_MILLIS, reportCount * BACKGROUND_MILLIS_PER_REPORT));
+    CountDownLatch done = new CountDownLatch(1);
+    var unused =
+        rpc.callAsync(neighborId, PULL, request, RPC_TIMEOUT)
+            .thenAcceptAsync(batch -> mergeReports(batch.reports()))
+            .whenComplete((result, failure) -> done.countDown());
+    return done;
+  }
+
+  /** Returns whether the path from this office to {@code officeId} starts at the neighbor. */
+  private boolean isBehind(int neighborId, int officeId) {
+    Topology topology = replication.getTopology();
+    int ownId = replication.getOfficeId();
+    return officeId != ownId && topology.getNextHopId(ownId, officeId) == neighborId;
+  }
+}

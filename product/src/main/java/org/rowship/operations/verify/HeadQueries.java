@@ -1,0 +1,164 @@
+package org.rowship.operations.verify;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.verify.HeadDigest;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.StoredChanges;
+
+/**
+ * SQL that hashes the heads of one table: its rows, evicted or not, tombstones, open losers and
+ * missing bases.
+ */
+final class HeadQueries {
+  static final String BUCKET =
+      "(hash_array_extended(ARRAY[h.key], 0) & " + (VerifyProtocol.BUCKET_COUNT - 1) + ")::int";
+
+  /**
+   * A record's hash is linear in its columns, so it is mixed once more, as a seed. Otherwise two
+   * rows could exchange a value without changing their sum. Images make the comparison bit-exact.
+   */
+  static final String HASH =
+      "hashint4extended(0, hash_record_extended(ROW(h.key, h.origin, h.counter, h.version, h.edited_at, h.token_epoch, h.token_holder, h.row_values), 0))";
+
+  static final String DIGEST_COLUMNS = "h.key, h.origin, h.counter, " + HASH + ", h.role";
+
+  private final SchemaVersion schemaVersion;
+  private final VersionVector inTransit;
+
+  HeadQueries(SchemaVersion schemaVersion, VersionVector inTransit) {
+    this.inTransit = inTransit;
+    this.schemaVersion = schemaVersion;
+  }
+
+  /** Returns the relation {@code h} of all heads. */
+  String getRelation() {
+    return getRelation("true", "true");
+  }
+
+  /** Returns the condition that some snapshots lack the change with this ID. */
+  String isInTransit(String origin, String counter) {
+    if (inTransit.isEmpty()) {
+      return "false";
+    }
+    return inTransit.asMap().entrySet().stream()
+        .map(
+            entry ->
+                "WHEN %2$s THEN %1$s >= %3$s AND %1$s <@ '%4$s'::int8multirange"
+                    .formatted(
+                        counter, entry.getKey(), entry.getValue().getBound(0), entry.getValue()))
+        .collect(Collectors.joining(" ", "CASE " + origin + " ", " END"));
+  }
+
+  /**
+   * Each office deletes resolved losers at its own time, so they are left out once all know that
+   * they are resolved.
+   */
+  private String getRelation(String rowCondition, String sideCondition) {
+    return """
+        (SELECT %1$s AS key, t._origin AS origin, t._origin_counter AS counter, t._version AS version, t._edited_at AS edited_at,
+          t._token_epoch::int8 AS token_epoch, t._token_holder::int4 AS token_holder, %2$s AS row_values, 'ROW'::text AS role
+        FROM %3$s t WHERE %4$s
+        UNION ALL SELECT t.key, %7$s, e.row_values, CASE WHEN e.key IS NULL THEN 'TOMBSTONE' ELSE 'ROW' END
+          FROM rowship.tombstone t LEFT JOIN rowship.violation e ON %8$s WHERE %5$s AND t.placeholder_counter IS NULL
+        UNION ALL SELECT t.key, %6$s, t.row_values, 'LOSER' FROM rowship.conflict_entry t WHERE %5$s AND t.is_head
+          AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = t.conflict_id AND (%9$s) IS NOT TRUE)
+        UNION ALL SELECT t.key, t.origin, t.counter, 0, 'epoch', 0, 0, NULL, 'MISSING_BASE' FROM rowship.missing_base t WHERE %5$s) h
+        """
+        .formatted(
+            schemaVersion.getKeyImage("t"),
+            schemaVersion.getValuesImage("t"),
+            schemaVersion.tableName(),
+            rowCondition,
+            "t.table_id = " + schemaVersion.tableId() + " AND " + sideCondition,
+            ChangeRelation.STAMP,
+            "t." + ChangeRelation.STAMP.replace(", ", ", t."),
+            StoredChanges.IS_EVICTION,
+            isInTransit("r._origin", "r._origin_counter"));
+  }
+
+  /**
+   * Looks {@code keys} up by index. The columns after the digest's are available to the consumer.
+   */
+  void forEachDigest(Connection connection, List<String> keys, Sql.RowConsumer consumer)
+      throws SQLException {
+    ChangeRelation relation =
+        new ChangeRelation(toChanges(keys)).withRowKey().withKeyColumns(schemaVersion.keyColumns());
+    List<String> comparisons = new ArrayList<>();
+    for (Column column : schemaVersion.keyColumns()) {
+      comparisons.add(
+          "t." + column.getQuotedName() + " = " + column.fromWire("u.k" + comparisons.size()));
+    }
+    Sql.forEachRow(
+        connection,
+        "SELECT x.* FROM %s, LATERAL (SELECT %s, %s FROM %s WHERE h.key = u.key OFFSET 0) x"
+            .formatted(
+                relation.toSql(),
+                DIGEST_COLUMNS,
+                BUCKET,
+                getRelation(String.join(" AND ", comparisons), "t.key = u.key")),
+        consumer,
+        relation.getParameters());
+  }
+
+  Map<String, List<HeadDigest>> readDigests(Connection connection, List<String> keys)
+      throws SQLException {
+    Map<String, List<HeadDigest>> digests = new HashMap<>();
+    forEachDigest(connection, keys, row -> addDigest(digests, row));
+    return digests;
+  }
+
+  List<String> formatKeys(Connection connection, List<String> keys) throws SQLException {
+    ChangeRelation relation =
+        new ChangeRelation(toChanges(keys)).withKeyColumns(schemaVersion.keyColumns());
+    List<String> columns = new ArrayList<>();
+    for (Column column : schemaVersion.keyColumns()) {
+      columns.add(column.fromWire("u.k" + columns.size()) + " AS " + column.getQuotedName());
+    }
+    return Sql.query(
+        connection,
+        "SELECT (SELECT to_jsonb(k.*) FROM (SELECT %s) k)::text FROM %s ORDER BY u.n"
+            .formatted(String.join(", ", columns), relation.toSql()),
+        row -> row.getString(1),
+        relation.getParameters());
+  }
+
+  /** Returns changes of which only the key is set. */
+  List<Change> toChanges(List<String> keys) {
+    return keys.stream()
+        .map(key -> new RowKey(schemaVersion.tableId(), Base64.getDecoder().decode(key)))
+        .map(key -> ConflictStore.createMissingBase(key, schemaVersion.id(), ChangeId.NONE, 0))
+        .toList();
+  }
+
+  static String encodeKey(byte[] image) {
+    return Base64.getEncoder().encodeToString(image);
+  }
+
+  /** Reads {@link #DIGEST_COLUMNS}. */
+  static void addDigest(Map<String, List<HeadDigest>> digests, ResultSet row) throws SQLException {
+    digests
+        .computeIfAbsent(encodeKey(row.getBytes(1)), key -> new ArrayList<>(1))
+        .add(
+            new HeadDigest(
+                row.getLong(2),
+                row.getLong(3),
+                row.getLong(4),
+                HeadDigest.Role.valueOf(row.getString(5))));
+  }
+}

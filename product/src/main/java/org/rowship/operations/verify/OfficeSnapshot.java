@@ -1,0 +1,187 @@
+package org.rowship.operations.verify;
+
+import static org.rowship.operations.verify.VerifyProtocol.BUCKETS_PER_GROUP;
+import static org.rowship.operations.verify.VerifyProtocol.BUCKET_COUNT;
+import static org.rowship.operations.verify.VerifyProtocol.GROUP_COUNT;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.verify.HeadDigest;
+import org.rowship.core.version.VersionVector;
+import org.rowship.operations.verify.VerifyProtocol.Digests;
+import org.rowship.operations.verify.VerifyProtocol.ScanResult;
+import org.rowship.operations.verify.VerifyProtocol.Snapshot;
+import org.rowship.operations.verify.VerifyProtocol.Sum;
+import org.rowship.operations.verify.VerifyProtocol.Sums;
+import org.rowship.operations.verify.VerifyProtocol.TableVersion;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.store.VisibleVersionVector;
+
+/** One office's open snapshot, and the bucket sums of the table that was scanned last. */
+final class OfficeSnapshot {
+  private static final int MAX_KEYS_IN_TRANSIT = 100_000;
+  private static final String SETTINGS =
+      "SET work_mem = '64MB'; SET max_parallel_workers_per_gather = 8; SET parallel_tuple_cost = 0.001; SET enable_sort = off";
+
+  private final Connection connection;
+  private final VersionVector versionVector;
+  private final Catalog catalog;
+  private final long[] hashes = new long[BUCKET_COUNT];
+  private final int[] counts = new int[BUCKET_COUNT];
+
+  /** The digests that the cursor returns although {@link #extract} has removed them from counts. */
+  private final int[] extractedCounts = new int[BUCKET_COUNT];
+
+  private @Nullable SchemaVersion scannedSchemaVersion;
+  private VersionVector inTransit = VersionVector.EMPTY;
+
+  OfficeSnapshot(Connection connection) throws SQLException {
+    this.connection = connection;
+    Sql.execute(connection, SETTINGS);
+    versionVector = VisibleVersionVector.beginSnapshot(connection);
+    catalog = CatalogReader.readCatalog(connection);
+  }
+
+  Connection getConnection() {
+    return connection;
+  }
+
+  Snapshot getSummary() {
+    return new Snapshot(
+        versionVector,
+        catalog.getTables().stream()
+            .map(table -> new TableVersion(table.id(), table.name(), table.schemaVersion().id()))
+            .toList());
+  }
+
+  SchemaVersion getScannedSchemaVersion() {
+    if (scannedSchemaVersion == null) {
+      throw new IllegalStateException("no table has been scanned in this snapshot");
+    }
+    return scannedSchemaVersion;
+  }
+
+  HeadQueries getQueries() {
+    return new HeadQueries(getScannedSchemaVersion(), inTransit);
+  }
+
+  ScanResult scan(int tableId, VersionVector inTransit) throws SQLException {
+    this.inTransit = inTransit;
+    scannedSchemaVersion = catalog.getTable(tableId).schemaVersion();
+    Arrays.fill(hashes, 0);
+    Arrays.fill(counts, 0);
+    Arrays.fill(extractedCounts, 0);
+    Set<String> keys = new HashSet<>();
+    long rowCount = 0;
+    String query =
+        """
+        SELECT %s, CASE WHEN h.role = 'MISSING_BASE' OR %s THEN h.key END, bit_xor(%s), count(*), count(*) FILTER (WHERE h.role = 'ROW')
+        FROM %s GROUP BY 1, 2 LIMIT %s
+        """
+            .formatted(
+                HeadQueries.BUCKET,
+                getQueries().isInTransit("h.origin", "h.counter"),
+                HeadQueries.HASH,
+                getQueries().getRelation(),
+                BUCKET_COUNT + MAX_KEYS_IN_TRANSIT + 1);
+    // A query with a fetch size would not run in parallel. A result that reaches the LIMIT has too
+    // many keys.
+    try (var statement = connection.createStatement();
+        var rows = statement.executeQuery(query)) {
+      while (rows.next()) {
+        hashes[rows.getInt(1)] ^= rows.getLong(3);
+        counts[rows.getInt(1)] += rows.getInt(4);
+        rowCount += rows.getLong(5);
+        byte[] key = rows.getBytes(2);
+        if (key != null
+            && keys.add(HeadQueries.encodeKey(key))
+            && keys.size() > MAX_KEYS_IN_TRANSIT) {
+          throw new IllegalStateException(
+              "more than %s rows of %s have changes in transit; run 'rowship wait' first"
+                  .formatted(MAX_KEYS_IN_TRANSIT, getScannedSchemaVersion().tableName()));
+        }
+      }
+    }
+    return new ScanResult(rowCount, List.copyOf(keys));
+  }
+
+  Digests extract(List<String> keys) throws SQLException {
+    Map<String, List<HeadDigest>> digests = new HashMap<>();
+    getQueries()
+        .forEachDigest(
+            connection,
+            keys,
+            row -> {
+              HeadQueries.addDigest(digests, row);
+              int bucket = row.getInt(6);
+              hashes[bucket] ^= row.getLong(4);
+              counts[bucket]--;
+              extractedCounts[bucket]++;
+            });
+    return new Digests(digests);
+  }
+
+  Sums getSums(List<Integer> groups) {
+    if (groups.isEmpty()) {
+      return new Sums(
+          IntStream.range(0, GROUP_COUNT)
+              .mapToObj(group -> sumBuckets(group * BUCKETS_PER_GROUP, BUCKETS_PER_GROUP))
+              .toList());
+    }
+    List<Sum> sums = new ArrayList<>();
+    for (int group : groups) {
+      IntStream.range(0, BUCKETS_PER_GROUP)
+          .forEach(offset -> sums.add(sumBuckets(group * BUCKETS_PER_GROUP + offset, 1)));
+    }
+    return new Sums(sums);
+  }
+
+  private Sum sumBuckets(int firstBucket, int bucketCount) {
+    long count = 0;
+    long hash = 0;
+    for (int bucket = firstBucket; bucket < firstBucket + bucketCount; bucket++) {
+      count += counts[bucket];
+      hash ^= hashes[bucket];
+    }
+    return new Sum(count, hash);
+  }
+
+  void selectBuckets(List<Integer> buckets) throws SQLException {
+    Sql.execute(
+        connection,
+        "CLOSE ALL; DECLARE digests NO SCROLL CURSOR FOR SELECT %1$s FROM %2$s WHERE %3$s = ANY ('{%4$s}'::int[]) ORDER BY %3$s"
+            .formatted(
+                HeadQueries.DIGEST_COLUMNS,
+                getQueries().getRelation(),
+                HeadQueries.BUCKET,
+                buckets.stream().map(String::valueOf).collect(Collectors.joining(","))));
+  }
+
+  Digests fetchBuckets(List<Integer> buckets) throws SQLException {
+    long count =
+        buckets.stream().mapToLong(bucket -> counts[bucket] + extractedCounts[bucket]).sum();
+    Map<String, List<HeadDigest>> digests = new HashMap<>();
+    if (count > 0) {
+      try (var statement = connection.createStatement();
+          var rows = statement.executeQuery("FETCH " + count + " FROM digests")) {
+        while (rows.next()) {
+          HeadQueries.addDigest(digests, rows);
+        }
+      }
+    }
+    return new Digests(digests);
+  }
+}

@@ -1,0 +1,111 @@
+package org.rowship.operations.verify;
+
+import com.google.common.collect.Maps;
+import java.io.ByteArrayOutputStream;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import org.rowship.core.change.Change;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.operations.verify.VerifyProtocol.HeadSlice;
+import org.rowship.operations.verify.VerifyProtocol.ReadHeads;
+import org.rowship.operations.verify.VerifyProtocol.Repair;
+import org.rowship.operations.verify.VerifyProtocol.Texts;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.routing.RpcException;
+import org.rowship.replication.apply.Applier;
+import org.rowship.storage.catalog.SchemaVersion;
+
+/** Copies rows from the source office's snapshot to the office that is repaired. */
+final class RepairService {
+  private static final int SLICE_BYTES = 256 << 10;
+  private static final int MAX_KEY_COUNT = 1000;
+  private static final int MAX_ATTEMPT_COUNT = 6;
+
+  private final Rpc rpc;
+  private final Applier applier;
+
+  RepairService(Rpc rpc, Applier applier) {
+    this.rpc = rpc;
+    this.applier = applier;
+  }
+
+  /**
+   * Encodes one block of heads for the first keys. The snapshot makes each call's block the same.
+   */
+  static HeadSlice readHeads(OfficeSnapshot snapshot, ReadHeads request) throws SQLException {
+    List<Change> heads = new ArrayList<>();
+    long byteCount = 0;
+    int keyCount = 0;
+    for (Change key : snapshot.getQueries().toChanges(request.keys())) {
+      if (byteCount > BlockCodec.TARGET_BYTES) {
+        break;
+      }
+      for (Change head :
+          RepairJob.readHeads(
+              snapshot.getConnection(), snapshot.getScannedSchemaVersion(), List.of(key))) {
+        heads.add(head);
+        byteCount += head.getByteCount();
+      }
+      keyCount++;
+    }
+    byte[] block = heads.isEmpty() ? new byte[0] : BlockCodec.encode(heads);
+    int end = Math.min(block.length, request.offset() + SLICE_BYTES);
+    return new HeadSlice(
+        keyCount, Arrays.copyOfRange(block, request.offset(), end), end == block.length);
+  }
+
+  /** Returns the keys that were repaired. */
+  Texts repairRows(SchemaVersion schemaVersion, Repair request)
+      throws RpcException, InterruptedException, SQLException {
+    List<String> repairedKeys = new ArrayList<>();
+    List<String> keys = List.copyOf(request.expected().keySet());
+    while (!keys.isEmpty()) {
+      ByteArrayOutputStream block = new ByteArrayOutputStream();
+      HeadSlice slice;
+      do {
+        ReadHeads read =
+            new ReadHeads(
+                request.source(),
+                keys.subList(0, Math.min(keys.size(), MAX_KEY_COUNT)),
+                block.size());
+        slice =
+            rpc.call(
+                request.source().officeId(),
+                VerifyProtocol.READ_HEADS,
+                read,
+                Duration.ofMillis(request.source().timeoutMillis()));
+        block.writeBytes(slice.bytes());
+      } while (!slice.last());
+      List<String> blockKeys = keys.subList(0, slice.keyCount());
+      RepairJob job =
+          new RepairJob(
+              schemaVersion,
+              Maps.toMap(blockKeys, key -> Objects.requireNonNull(request.expected().get(key))),
+              block.size() == 0 ? List.of() : BlockCodec.decode(block.toByteArray()),
+              request.source().officeId());
+      runJob(job);
+      repairedKeys.addAll(job.getRepairedKeys());
+      keys = keys.subList(slice.keyCount(), keys.size());
+    }
+    return new Texts(repairedKeys);
+  }
+
+  private void runJob(RepairJob job) throws InterruptedException, SQLException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        // A failure count of 0 never locks whole tables.
+        applier.runExclusively(job, 0).get();
+        return;
+      } catch (ExecutionException e) {
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          throw new SQLException("the repair failed: " + e.getMessage(), e);
+        }
+      }
+    }
+  }
+}

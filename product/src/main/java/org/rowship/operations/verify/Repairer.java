@@ -1,0 +1,90 @@
+package org.rowship.operations.verify;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Office;
+import org.rowship.core.verify.HeadDigest;
+import org.rowship.core.verify.RowCopy;
+
+/** Chooses the source of each differing row, and has the other offices copy the row from it. */
+final class Repairer {
+  private final SnapshotSet snapshots;
+  private final @Nullable Office source;
+  private final boolean isDryRun;
+  private long repairedCopyCount;
+
+  private record Route(Office source, Office receiver) {}
+
+  /** Without {@code source}, each row is taken from the largest group of offices that agree. */
+  Repairer(SnapshotSet snapshots, @Nullable Office source, boolean isDryRun) {
+    this.snapshots = snapshots;
+    this.source = source;
+    this.isDryRun = isDryRun;
+  }
+
+  /** Returns the number of rows that were or would be replaced, counted once for each office. */
+  long getRepairedCopyCount() {
+    return repairedCopyCount;
+  }
+
+  /** Returns what was done, by key. */
+  Map<String, String> repairRows(List<RowDifference> differences) throws IOException {
+    Map<String, String> outcomes = new HashMap<>();
+    Map<Route, Map<String, List<HeadDigest>>> repairs = new LinkedHashMap<>();
+    for (RowDifference difference : differences) {
+      Office from = source == null ? difference.findMajority() : source;
+      RowCopy sourceCopy = difference.copies().get(from);
+      if (from == null || sourceCopy == null) {
+        outcomes.put(
+            difference.key(), "not repaired: no copy has a majority; choose one with --source");
+        continue;
+      }
+      difference
+          .copies()
+          .forEach(
+              (office, copy) -> {
+                if (copy.differsFrom(sourceCopy) && copy.isReplaceableBy(sourceCopy)) {
+                  repairs
+                      .computeIfAbsent(new Route(from, office), route -> new LinkedHashMap<>())
+                      .put(difference.key(), copy.digests());
+                }
+              });
+    }
+    for (Map.Entry<Route, Map<String, List<HeadDigest>>> repair : repairs.entrySet()) {
+      Route route = repair.getKey();
+      String outcome =
+          "%s at %s from %s"
+              .formatted(
+                  isDryRun ? "would be repaired" : "repaired",
+                  route.receiver().name(),
+                  route.source().name());
+      for (String key :
+          isDryRun
+              ? List.copyOf(repair.getValue().keySet())
+              : callRepair(route, repair.getValue())) {
+        outcomes.merge(key, outcome, (first, second) -> first + "; " + second);
+        repairedCopyCount++;
+      }
+    }
+    differences.forEach(
+        difference ->
+            outcomes.putIfAbsent(
+                difference.key(), "not repaired: the row is being edited; run the repair again"));
+    return outcomes;
+  }
+
+  private List<String> callRepair(Route route, Map<String, List<HeadDigest>> expected)
+      throws IOException {
+    return snapshots
+        .call(
+            route.receiver(),
+            VerifyProtocol.REPAIR,
+            target ->
+                new VerifyProtocol.Repair(target, target.withOffice(route.source().id()), expected))
+        .texts();
+  }
+}

@@ -1,0 +1,74 @@
+package org.rowship.operations.verify;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Office;
+import org.rowship.core.verify.HeadDigest;
+import org.rowship.core.verify.RowCopy;
+
+/**
+ * The copies of one key.
+ *
+ * @param variants offices with equal heads, the largest group first
+ */
+record RowDifference(String key, Map<Office, RowCopy> copies, List<Variant> variants) {
+  record Variant(RowCopy copy, List<Office> offices) {}
+
+  static RowDifference compare(String key, Map<Office, RowCopy> copies) {
+    Map<List<HeadDigest>, Variant> variants = new LinkedHashMap<>();
+    copies.forEach(
+        (office, copy) ->
+            variants
+                .computeIfAbsent(copy.getHeads(), heads -> new Variant(copy, new ArrayList<>()))
+                .offices()
+                .add(office));
+    // A variant that only changes in transit distinguish from each other one is left out.
+    List<Variant> differing =
+        variants.values().stream()
+            .filter(
+                variant ->
+                    variants.size() > 1
+                        && variant.offices().stream()
+                            .map(copies::get)
+                            .anyMatch(copy -> copies.values().stream().anyMatch(copy::differsFrom)))
+            .sorted(Comparator.comparingInt(variant -> -variant.offices().size()))
+            .toList();
+    return new RowDifference(key, copies, differing);
+  }
+
+  /** Returns an office of the largest variant, or null if two variants are the largest. */
+  @Nullable Office findMajority() {
+    List<Office> largest = variants.get(0).offices();
+    return largest.size() > variants.get(1).offices().size() ? largest.get(0) : null;
+  }
+
+  List<VerifyReport.Copy> describeCopies() {
+    return variants.stream()
+        .map(
+            variant ->
+                new VerifyReport.Copy(
+                    variant.offices().stream().map(Office::name).toList(),
+                    describeHeads(variant.copy().getHeads())))
+        .toList();
+  }
+
+  private static String describeHeads(List<HeadDigest> heads) {
+    return heads.isEmpty()
+        ? "no row"
+        : heads.stream()
+            .map(
+                head ->
+                    switch (head.role()) {
+                          case ROW -> "row";
+                          case TOMBSTONE -> "deleted row";
+                          case LOSER, MISSING_BASE -> "conflict";
+                        }
+                        + " with hash %016x".formatted(head.hash()))
+            .collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,160 @@
+package org.rowship.operations.verify;
+
+import static org.rowship.operations.verify.VerifyProtocol.BUCKETS_PER_GROUP;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.rowship.core.topology.Office;
+import org.rowship.core.verify.RowCopy;
+import org.rowship.operations.verify.VerifyProtocol.Digests;
+import org.rowship.operations.verify.VerifyProtocol.Indexes;
+import org.rowship.operations.verify.VerifyProtocol.Keys;
+import org.rowship.operations.verify.VerifyProtocol.ScanResult;
+import org.rowship.operations.verify.VerifyProtocol.Sum;
+import org.rowship.operations.verify.VerifyProtocol.Sums;
+
+/**
+ * Finds the differing rows of one table. Keys with a change in transit are compared one by one and
+ * removed from the bucket sums, so equal copies need one scan, also under live traffic.
+ */
+final class TableComparison {
+  private static final int PAGE_KEY_COUNT = 5000;
+  private static final int PAGE_GROUP_COUNT = 32;
+
+  private final SnapshotSet snapshots;
+  private final Set<String> keysInTransit = new TreeSet<>();
+  private long rowCount;
+
+  /** Receives a page of differences, and returns whether to look for more. */
+  @FunctionalInterface
+  interface Consumer {
+    boolean accept(List<RowDifference> differences) throws IOException;
+  }
+
+  TableComparison(SnapshotSet snapshots) {
+    this.snapshots = snapshots;
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  int getInTransitRowCount() {
+    return keysInTransit.size();
+  }
+
+  /** Returns false if {@code consumer} stopped it before the last difference. */
+  boolean compare(int tableId, Consumer consumer) throws IOException {
+    var inTransit = snapshots.getChangesInTransit();
+    for (ScanResult result :
+        snapshots
+            .callAll(
+                VerifyProtocol.SCAN, target -> new VerifyProtocol.Scan(target, tableId, inTransit))
+            .values()) {
+      rowCount = Math.max(rowCount, result.rowCount());
+      keysInTransit.addAll(result.keysInTransit());
+    }
+    boolean continues = true;
+    for (List<String> keys : Lists.partition(List.copyOf(keysInTransit), PAGE_KEY_COUNT)) {
+      continues &=
+          consumer.accept(
+              findDifferences(
+                  snapshots.callAll(VerifyProtocol.EXTRACT, target -> new Keys(target, keys)),
+                  Set.of()));
+    }
+    Map<Integer, Long> sizeByBucket = findDifferingBuckets();
+    if (sizeByBucket.isEmpty()) {
+      return true;
+    }
+    snapshots.callAll(
+        VerifyProtocol.SELECT, target -> new Indexes(target, List.copyOf(sizeByBucket.keySet())));
+    for (List<Integer> buckets : splitIntoPages(sizeByBucket)) {
+      if (!continues) {
+        return false;
+      }
+      continues =
+          consumer.accept(
+              findDifferences(
+                  snapshots.callAll(VerifyProtocol.FETCH, target -> new Indexes(target, buckets)),
+                  keysInTransit));
+    }
+    return true;
+  }
+
+  private Map<Integer, Long> findDifferingBuckets() {
+    Map<Integer, Long> sizeByBucket = new TreeMap<>();
+    for (List<Integer> groups :
+        Lists.partition(List.copyOf(findDifferingSums(List.of()).keySet()), PAGE_GROUP_COUNT)) {
+      findDifferingSums(groups)
+          .forEach(
+              (index, size) ->
+                  sizeByBucket.put(
+                      groups.get(index / BUCKETS_PER_GROUP) * BUCKETS_PER_GROUP
+                          + index % BUCKETS_PER_GROUP,
+                      size));
+    }
+    return sizeByBucket;
+  }
+
+  /** Returns the largest count of each sum on which the offices disagree, by its index. */
+  private Map<Integer, Long> findDifferingSums(List<Integer> groups) {
+    Collection<Sums> responses =
+        snapshots.callAll(VerifyProtocol.GET_SUMS, target -> new Indexes(target, groups)).values();
+    Map<Integer, Long> sizes = new TreeMap<>();
+    List<Sum> expected = responses.stream().findFirst().map(Sums::sums).orElse(List.of());
+    for (Sums response : responses) {
+      for (int index = 0; index < expected.size(); index++) {
+        Sum sum = response.sums().get(index);
+        if (!sum.equals(expected.get(index))) {
+          sizes.merge(index, Math.max(sum.count(), expected.get(index).count()), Math::max);
+        }
+      }
+    }
+    return sizes;
+  }
+
+  private static List<List<Integer>> splitIntoPages(Map<Integer, Long> sizeByBucket) {
+    List<List<Integer>> pages = new ArrayList<>();
+    long pageSize = PAGE_KEY_COUNT;
+    for (Map.Entry<Integer, Long> bucket : sizeByBucket.entrySet()) {
+      if (pageSize >= PAGE_KEY_COUNT) {
+        pages.add(new ArrayList<>());
+        pageSize = 0;
+      }
+      pages.get(pages.size() - 1).add(bucket.getKey());
+      pageSize += bucket.getValue();
+    }
+    return pages;
+  }
+
+  private List<RowDifference> findDifferences(
+      Map<Office, Digests> responses, Set<String> comparedKeys) {
+    Set<String> keys = new TreeSet<>();
+    responses.values().forEach(digests -> keys.addAll(digests.byKey().keySet()));
+    keys.removeIf(comparedKeys::contains);
+    List<RowDifference> differences = new ArrayList<>();
+    for (String key : keys) {
+      Map<Office, RowCopy> copies = new LinkedHashMap<>();
+      responses.forEach(
+          (office, digests) ->
+              copies.put(
+                  office,
+                  new RowCopy(
+                      digests.byKey().getOrDefault(key, List.of()),
+                      snapshots.getVersionVector(office))));
+      RowDifference difference = RowDifference.compare(key, copies);
+      if (!difference.variants().isEmpty()) {
+        differences.add(difference);
+      }
+    }
+    return differences;
+  }
+}

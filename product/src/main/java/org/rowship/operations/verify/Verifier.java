@@ -1,0 +1,181 @@
+package org.rowship.operations.verify;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Office;
+import org.rowship.operations.verify.VerifyProtocol.TableVersion;
+import org.rowship.platform.admin.AdminClient;
+import org.rowship.platform.config.Json;
+import org.rowship.platform.config.OfficeDirectory;
+
+/** Compares the copies of all offices, through the agent of one of them. */
+public final class Verifier {
+  private static final int MAX_NAMED_ROW_COUNT = 100;
+
+  private final SnapshotSet snapshots;
+  private final @Nullable Repairer repairer;
+  private final List<VerifyReport.Difference> namedDifferences = new ArrayList<>();
+  private long differingRowCount;
+
+  /**
+   * The options of a repair.
+   *
+   * @param source the office whose rows are right, or null to follow the majority for each row
+   */
+  public record RepairOptions(@Nullable String source, boolean isDryRun) {}
+
+  private Verifier(SnapshotSet snapshots, @Nullable Repairer repairer) {
+    this.snapshots = snapshots;
+    this.repairer = repairer;
+  }
+
+  /**
+   * Compares each replicated table.
+   *
+   * @param timeout how long to wait for offices to apply what was saved before the call
+   */
+  public static VerifyReport verify(OfficeDirectory office, Duration timeout)
+      throws IOException, InterruptedException {
+    return compareCopies(office, timeout, null);
+  }
+
+  /** Compares and repairs the copies. After a repair, a second comparison decides the result. */
+  public static VerifyReport repair(OfficeDirectory office, Duration timeout, RepairOptions options)
+      throws IOException, InterruptedException {
+    VerifyReport before = compareCopies(office, timeout, options);
+    if (options.isDryRun() || before.repairedCopyCount() == 0) {
+      return before;
+    }
+    VerifyReport after = verify(office, timeout);
+    return new VerifyReport(
+        after.identical(),
+        before.elapsedSeconds() + after.elapsedSeconds(),
+        after.offices(),
+        after.tables(),
+        before.differences(),
+        before.repairedCopyCount(),
+        false,
+        after.problems());
+  }
+
+  private static VerifyReport compareCopies(
+      OfficeDirectory office, Duration timeout, @Nullable RepairOptions options)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    AdminClient client = new AdminClient(office);
+    try (SnapshotSet snapshots =
+        new SnapshotSet(
+            client, client.call(VerifyProtocol.GET_NETWORK, new Json.Empty()).offices())) {
+      snapshots.open(timeout);
+      List<TableVersion> versions = selectTables(snapshots);
+      Repairer repairer =
+          options == null
+              ? null
+              : new Repairer(snapshots, findSource(snapshots, options), options.isDryRun());
+      Verifier verifier = new Verifier(snapshots, repairer);
+      List<VerifyReport.TableResult> tables = new ArrayList<>();
+      for (TableVersion table : versions) {
+        tables.add(verifier.compareTable(table));
+      }
+      return new VerifyReport(
+          verifier.differingRowCount == 0 && snapshots.getProblems().isEmpty(),
+          (System.nanoTime() - startNanos) / 1e9,
+          snapshots.getOffices().stream().map(Office::name).toList(),
+          tables,
+          verifier.namedDifferences,
+          repairer == null ? 0 : repairer.getRepairedCopyCount(),
+          options != null && options.isDryRun(),
+          snapshots.getProblems());
+    }
+  }
+
+  private static @Nullable Office findSource(SnapshotSet snapshots, RepairOptions options) {
+    if (options.source() == null) {
+      return null;
+    }
+    return snapshots.getOffices().stream()
+        .filter(office -> office.name().equals(options.source()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "--source is '"
+                        + options.source()
+                        + "', which is not an office that can be compared now"));
+  }
+
+  /** Returns the tables of most offices, and removes the offices that have others. */
+  private static List<TableVersion> selectTables(SnapshotSet snapshots) {
+    List<List<TableVersion>> schemas =
+        snapshots.getOffices().stream()
+            .map(office -> snapshots.getSnapshot(office).tables())
+            .toList();
+    List<TableVersion> expected =
+        schemas.stream()
+            .max(Comparator.comparingInt(schema -> Collections.frequency(schemas, schema)))
+            .orElse(List.of());
+    for (Office office : snapshots.getOffices()) {
+      if (!snapshots.getSnapshot(office).tables().equals(expected)) {
+        snapshots.removeOffice(
+            office,
+            "its replicated tables or their columns differ from those of the other offices");
+      }
+    }
+    return expected.stream().sorted(Comparator.comparing(TableVersion::name)).toList();
+  }
+
+  private VerifyReport.TableResult compareTable(TableVersion table) throws IOException {
+    long previousCount = differingRowCount;
+    TableComparison comparison = new TableComparison(snapshots);
+    boolean isComplete =
+        comparison.compare(
+            table.id(),
+            differences -> {
+              nameDifferences(
+                  table,
+                  differences,
+                  repairer == null ? Map.of() : repairer.repairRows(differences));
+              differingRowCount += differences.size();
+              return repairer != null || differingRowCount - previousCount < MAX_NAMED_ROW_COUNT;
+            });
+    return new VerifyReport.TableResult(
+        table.name(),
+        comparison.getRowCount(),
+        comparison.getInTransitRowCount(),
+        differingRowCount - previousCount,
+        isComplete);
+  }
+
+  private void nameDifferences(
+      TableVersion table, List<RowDifference> differences, Map<String, String> repairs)
+      throws IOException {
+    List<String> keys =
+        differences.stream()
+            .limit(MAX_NAMED_ROW_COUNT - namedDifferences.size())
+            .map(RowDifference::key)
+            .toList();
+    if (keys.isEmpty()) {
+      return;
+    }
+    Office office = differences.get(0).variants().get(0).offices().get(0);
+    List<String> texts =
+        snapshots
+            .call(
+                office, VerifyProtocol.FORMAT_KEYS, target -> new VerifyProtocol.Keys(target, keys))
+            .texts();
+    for (int index = 0; index < texts.size(); index++) {
+      namedDifferences.add(
+          new VerifyReport.Difference(
+              table.name(),
+              Json.MAPPER.readTree(texts.get(index)),
+              differences.get(index).describeCopies(),
+              repairs.get(keys.get(index))));
+    }
+  }
+}

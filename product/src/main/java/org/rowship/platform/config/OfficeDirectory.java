@@ -1,0 +1,77 @@
+package org.rowship.platform.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rowship.platform.database.Database;
+
+/** One office's files: {@code office.yaml}, {@code network.yaml} and {@code tls/}. */
+public final class OfficeDirectory {
+  private static final String SETTINGS_FILE = "office.yaml";
+  private static final String NETWORK_FILE = "network.yaml";
+
+  private final Path path;
+  private final OfficeSettings settings;
+  private final NetworkConfig network;
+
+  private OfficeDirectory(Path path, OfficeSettings settings, NetworkConfig network) {
+    this.path = path;
+    this.settings = settings;
+    this.network = network;
+  }
+
+  public static boolean exists(Path path) {
+    return Files.exists(path.resolve(SETTINGS_FILE));
+  }
+
+  public static OfficeDirectory open(Path path) throws IOException {
+    Path absolutePath = path.toAbsolutePath().normalize();
+    if (!exists(absolutePath)) {
+      throw new IllegalArgumentException(
+          "%s is not an office directory: it has no readable %s; pass --directory, or create the office with 'rowship init' or 'rowship join'"
+              .formatted(absolutePath, SETTINGS_FILE));
+    }
+    return new OfficeDirectory(
+        absolutePath,
+        OfficeSettings.read(absolutePath.resolve(SETTINGS_FILE)),
+        NetworkConfig.read(absolutePath.resolve(NETWORK_FILE)));
+  }
+
+  /** Writes or replaces both files. {@code office.yaml} is last, so it marks a complete office. */
+  public static OfficeDirectory write(Path path, OfficeSettings settings, NetworkConfig network)
+      throws IOException {
+    Files.createDirectories(path);
+    network.write(path.resolve(NETWORK_FILE));
+    settings.write(path.resolve(SETTINGS_FILE));
+    return open(path);
+  }
+
+  public static Path getTlsDirectory(Path path) {
+    return path.resolve("tls");
+  }
+
+  public Path getTlsDirectory() {
+    return getTlsDirectory(path);
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  public int getOfficeId() {
+    return settings.id();
+  }
+
+  public Database getDatabase() {
+    return new Database(settings.databaseUrl());
+  }
+
+  /** Returns the bootstrap copy. The table {@code rowship.office} overrides it once it has rows. */
+  public NetworkConfig getNetwork() {
+    return network;
+  }
+
+  public OfficeSettings getSettings() {
+    return settings;
+  }
+}

@@ -1,0 +1,117 @@
+package org.rowship.platform.config;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Office;
+
+/**
+ * The contents of {@code office.yaml}.
+ *
+ * @param listen where the agent accepts its children; null if it accepts none
+ * @param adminListen the loopback address of the agent's administration endpoint
+ * @param socksProxy the SOCKS5 proxy through which the agent dials its parent
+ * @param bandwidthMbitS the cap of each of the office's links, in each direction
+ * @param clusterDirectory the local cluster that this office belongs to
+ */
+public record OfficeSettings(
+    String name,
+    int id,
+    String databaseUrl,
+    @Nullable HostAndPort listen,
+    HostAndPort adminListen,
+    @Nullable HostAndPort socksProxy,
+    @Nullable Double bandwidthMbitS,
+    @Nullable Path clusterDirectory) {
+  public static final String DEFAULT_ADMIN_LISTEN = "127.0.0.1:7481";
+  private static final int FORMAT_VERSION = 1;
+
+  public OfficeSettings {
+    if (!isLoopback(adminListen)) {
+      throw new IllegalArgumentException(
+          "admin_listen must be a loopback address, but is " + adminListen);
+    }
+  }
+
+  public OfficeSettings withDatabaseUrl(String url) {
+    return new OfficeSettings(
+        name, id, url, listen, adminListen, socksProxy, bandwidthMbitS, clusterDirectory);
+  }
+
+  /** Parses {@code host:port}. */
+  public static HostAndPort parseAddress(String text) {
+    HostAndPort address = HostAndPort.fromString(text);
+    if (address.getPortOrDefault(0) == 0 || address.getHost().isEmpty()) {
+      throw new IllegalArgumentException("expected host:port, but got '" + text + "'");
+    }
+    return address;
+  }
+
+  static OfficeSettings read(Path file) throws IOException {
+    YamlMapping root = YamlMapping.read(file);
+    if (!root.getString("format").equals(String.valueOf(FORMAT_VERSION))) {
+      throw root.createValueError("format", FORMAT_VERSION + " for this version of Rowship");
+    }
+    root.checkKeys(
+        List.of(
+            "format",
+            "name",
+            "id",
+            "database",
+            "listen",
+            "admin_listen",
+            "socks_proxy",
+            "bandwidth_mbit_s",
+            "cluster_directory"));
+    root.checkDatabaseUrl("database");
+    HostAndPort adminListen =
+        Objects.requireNonNullElse(
+            root.findAddress("admin_listen"), parseAddress(DEFAULT_ADMIN_LISTEN));
+    if (!isLoopback(adminListen)) {
+      throw root.createValueError("admin_listen", "a loopback address");
+    }
+    String clusterDirectory = root.findString("cluster_directory");
+    return new OfficeSettings(
+        root.getString("name"),
+        root.getInteger("id", 1, Office.MAX_ID),
+        root.getString("database"),
+        root.findAddress("listen"),
+        adminListen,
+        root.findAddress("socks_proxy"),
+        root.findPositiveNumber("bandwidth_mbit_s"),
+        clusterDirectory == null ? null : file.resolveSibling(clusterDirectory).normalize());
+  }
+
+  void write(Path file) throws IOException {
+    Map<String, @Nullable Object> root = new LinkedHashMap<>();
+    root.put("format", FORMAT_VERSION);
+    root.put("name", name);
+    root.put("id", id);
+    root.put("database", databaseUrl);
+    root.put("listen", Objects.toString(listen, null));
+    root.put("admin_listen", adminListen.toString());
+    root.put("socks_proxy", Objects.toString(socksProxy, null));
+    root.put("bandwidth_mbit_s", bandwidthMbitS);
+    root.put("cluster_directory", Objects.toString(clusterDirectory, null));
+    root.values().removeIf(Objects::isNull);
+    PrivateFiles.writeYaml(file, root);
+  }
+
+  /** Omits the database URL, which may hold a password. */
+  @Override
+  public String toString() {
+    return "settings of office " + name;
+  }
+
+  public static boolean isLoopback(HostAndPort address) {
+    String host = address.getHost();
+    return host.equals("localhost")
+        || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
+  }
+}

@@ -1,0 +1,48 @@
+package org.rowship.platform.database;
+
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies failures by their SQLSTATE. */
+public final class SqlStates {
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
+  private static final String DEADLOCK_DETECTED = "40P01";
+  private static final String QUERY_CANCELED = "57014";
+  private static final String UNIQUE_VIOLATION = "23505";
+  private static final String NOT_NULL_VIOLATION = "23502";
+  private static final String CHECK_VIOLATION = "23514";
+  private static final String INSUFFICIENT_PRIVILEGE = "42501";
+
+  private SqlStates() {}
+
+  /** Returns whether {@code failure} is a lock timeout or a refused {@code NOWAIT}. */
+  public static boolean isLockNotAvailable(@Nullable Throwable failure) {
+    return hasState(failure, LOCK_NOT_AVAILABLE);
+  }
+
+  /** Returns whether {@code failure} is an unavailable lock or a deadlock. */
+  public static boolean isLockFailure(@Nullable Throwable failure) {
+    return isLockNotAvailable(failure) || hasState(failure, DEADLOCK_DETECTED);
+  }
+
+  /** Returns whether {@code failure} is a statement timeout or a cancel request. */
+  public static boolean isCancellation(@Nullable Throwable failure) {
+    return hasState(failure, QUERY_CANCELED);
+  }
+
+  public static boolean isUniqueViolation(@Nullable Throwable failure) {
+    return hasState(failure, UNIQUE_VIOLATION);
+  }
+
+  public static boolean isCheckOrNotNullViolation(@Nullable Throwable failure) {
+    return hasState(failure, CHECK_VIOLATION) || hasState(failure, NOT_NULL_VIOLATION);
+  }
+
+  public static boolean isInsufficientPrivilege(@Nullable Throwable failure) {
+    return hasState(failure, INSUFFICIENT_PRIVILEGE);
+  }
+
+  private static boolean hasState(@Nullable Throwable failure, String state) {
+    return failure instanceof SQLException sql && state.equals(sql.getSQLState());
+  }
+}

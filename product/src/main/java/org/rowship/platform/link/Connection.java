@@ -1,0 +1,300 @@
+package org.rowship.platform.link;
+
+import com.google.common.base.Throwables;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetSocketAddress;
+import java.nio.channels.ClosedChannelException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Office;
+import org.rowship.platform.pki.Certificates;
+
+/**
+ * One TCP connection, from the TLS handshake to its end. The parent says hello first. The child
+ * answers on only one of its concurrent attempts, and that one becomes the link. Everything but the
+ * methods of {@link Link} runs on the event loop.
+ */
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements Link {
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(750);
+  static final Duration STALL_THRESHOLD = Duration.ofSeconds(3);
+  static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(15);
+  static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Channel channel;
+  private final boolean isDialed;
+  private final LinkRegistry registry;
+  private final long maxBytesPerSecond;
+  private final Liveness liveness = new Liveness();
+  private final long startNanos = System.nanoTime();
+  private final Queue<byte[]> outgoingFrames = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+  private volatile int peerId;
+  private volatile boolean isClosed;
+  private @Nullable LinkListener listener;
+  private boolean isAuthenticated;
+  private boolean isPeerStalled;
+  private boolean hasReportedStall;
+  private long lastWriteNanos = startNanos;
+
+  /** {@code dialedId} is the expected peer, or {@link Office#NONE} for an accepted connection. */
+  Connection(Channel channel, int dialedId, LinkRegistry registry, long maxBytesPerSecond) {
+    this.channel = channel;
+    this.isDialed = dialedId != Office.NONE;
+    this.peerId = dialedId;
+    this.registry = registry;
+    this.maxBytesPerSecond = maxBytesPerSecond;
+  }
+
+  void installHandlers(SslHandler tlsHandler) {
+    channel.pipeline().addLast(liveness, tlsHandler, Frames.createDecoder(MAX_FRAME_BYTES), this);
+  }
+
+  @Override
+  public int getPeerId() {
+    return peerId;
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (frame.length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "frame of " + frame.length + " bytes exceeds the limit of " + MAX_FRAME_BYTES);
+    }
+    if (!isClosed) {
+      // The queue also keeps a frame sent on the event loop behind those of other threads.
+      outgoingFrames.add(frame);
+      if (isFlushScheduled.compareAndSet(false, true)) {
+        runOnEventLoop(this::flushFrames);
+      }
+    }
+  }
+
+  @Override
+  public void close(String reason) {
+    runOnEventLoop(() -> closeNow(reason));
+  }
+
+  private void runOnEventLoop(Runnable task) {
+    try {
+      channel.eventLoop().execute(task);
+    } catch (RejectedExecutionException e) {
+      // The manager has shut down, and closed this link before it did.
+    }
+  }
+
+  private void flushFrames() {
+    isFlushScheduled.set(false);
+    for (byte[] frame = outgoingFrames.poll(); frame != null; frame = outgoingFrames.poll()) {
+      if (!isClosed) {
+        var unused = channel.write(Frames.encodeFrame(Frames.DATA, frame));
+      }
+    }
+    channel.flush();
+    lastWriteNanos = System.nanoTime();
+  }
+
+  private void writeFrame(ByteBuf frame) {
+    var unused = channel.writeAndFlush(frame);
+    lastWriteNanos = System.nanoTime();
+  }
+
+  boolean isDialed() {
+    return isDialed;
+  }
+
+  boolean isOpen() {
+    return listener != null && !isClosed;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Returns whether bytes have recently arrived in both directions, as far as this side knows. */
+  boolean isResponsive() {
+    return !isClosed
+        && liveness.hasReadBytes()
+        && !liveness.isSilentFor(STALL_THRESHOLD)
+        && !isPeerStalled;
+  }
+
+  boolean hasReadBytes() {
+    return liveness.hasReadBytes();
+  }
+
+  String getRemoteHost() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getHostString()
+        : "an unknown address";
+  }
+
+  /** Enforces the timeouts and sends a heartbeat if one is due. */
+  void checkLiveness() {
+    long now = System.nanoTime();
+    if (!isOpen()) {
+      if (now - startNanos > HANDSHAKE_TIMEOUT.toNanos()) {
+        closeNow("handshake timed out after " + HANDSHAKE_TIMEOUT.toSeconds() + " s");
+      }
+    } else if (liveness.isSilentFor(LIVENESS_TIMEOUT)) {
+      closeNow("no bytes received for " + LIVENESS_TIMEOUT.toSeconds() + " s");
+    } else {
+      boolean isStalled = liveness.isSilentFor(STALL_THRESHOLD);
+      if (isStalled != hasReportedStall || now - lastWriteNanos >= HEARTBEAT_INTERVAL.toNanos()) {
+        hasReportedStall = isStalled;
+        writeFrame(Frames.encodeFrame(isStalled ? Frames.STALLED : Frames.HEARTBEAT, new byte[0]));
+      }
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
+    if (!(event instanceof SslHandshakeCompletionEvent completion) || isClosed) {
+      return;
+    }
+    if (!completion.isSuccess()) {
+      // The TLS handler sends its alert and closes the channel.
+      finishClose(describeFailure(completion.cause()));
+      return;
+    }
+    SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
+    var certificate = (X509Certificate) tlsHandler.engine().getSession().getPeerCertificates()[0];
+    isAuthenticated = true;
+    if (!isDialed && Certificates.isInvitation(certificate)) {
+      EnrolmentChannel enrolment =
+          new EnrolmentChannel(certificate, registry.getEnrolmentHandler());
+      finishClose("the peer is an invited office");
+      channel.pipeline().addLast(enrolment).remove(this);
+      return;
+    }
+    int certifiedId = Certificates.getOfficeId(certificate);
+    if (isDialed && certifiedId != peerId) {
+      closeNow(
+          "the parent's address is served by office "
+              + certifiedId
+              + ", expected office "
+              + peerId);
+      return;
+    }
+    peerId = certifiedId;
+    if (registry.checkAdmission(this) && !isDialed) {
+      writeFrame(Frames.encodeHello(maxBytesPerSecond));
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    if (isClosed) {
+      return;
+    }
+    byte type = frame.isReadable() ? frame.readByte() : 0;
+    if (type == Frames.CLOSE) {
+      finishClose("closed by the peer: " + Frames.decodeClose(frame));
+      closeChannel();
+    } else if (listener == null && type == Frames.HELLO) {
+      openLink(Frames.decodeHello(frame));
+    } else if (listener != null && type == Frames.DATA) {
+      listener.onFrame(ByteBufUtil.getBytes(frame));
+    } else if (listener != null && (type == Frames.HEARTBEAT || type == Frames.STALLED)) {
+      isPeerStalled = type == Frames.STALLED;
+    } else {
+      closeNow("malformed frame: unexpected type " + type);
+    }
+  }
+
+  private void openLink(long peerBytesPerSecond) {
+    if (!registry.checkAdmission(this)) {
+      return;
+    }
+    if (isDialed) {
+      writeFrame(Frames.encodeHello(maxBytesPerSecond));
+    }
+    long cap =
+        maxBytesPerSecond == 0 || peerBytesPerSecond == 0
+            ? Math.max(maxBytesPerSecond, peerBytesPerSecond)
+            : Math.min(maxBytesPerSecond, peerBytesPerSecond);
+    if (cap > 0) {
+      channel.pipeline().addFirst(new BandwidthLimiter(channel, cap));
+    }
+    listener = registry.openLink(this);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeNow(describeFailure(cause));
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    finishClose("connection closed");
+  }
+
+  /** Notifies the listener at once. The socket stays open until the reason is written. */
+  void closeNow(String reason) {
+    if (isClosed) {
+      return;
+    }
+    if (isAuthenticated && channel.isActive()) {
+      flushFrames();
+      var unusedWrite =
+          channel
+              .writeAndFlush(Frames.encodeClose(reason))
+              .addListener(ChannelFutureListener.CLOSE);
+      var unusedTimeout =
+          channel
+              .eventLoop()
+              .schedule(this::closeChannel, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      finishClose(reason);
+    } else {
+      finishClose(reason);
+      // Closes below TLS. An alert in mid-handshake would be logged by the peer as a failure.
+      ChannelHandlerContext rawContext = channel.pipeline().context(liveness);
+      var unused = rawContext == null ? channel.close() : rawContext.close();
+    }
+  }
+
+  private void closeChannel() {
+    var unused = channel.close();
+  }
+
+  private void finishClose(String reason) {
+    if (!isClosed) {
+      isClosed = true;
+      registry.removeConnection(this, reason);
+      if (listener != null) {
+        listener.onClose(reason);
+      }
+    }
+  }
+
+  static String describeFailure(Throwable failure) {
+    Throwable rootCause = Throwables.getRootCause(failure);
+    if (failure instanceof TooLongFrameException) {
+      return "oversized frame: the limit is " + MAX_FRAME_BYTES + " bytes";
+    } else if (rootCause instanceof NotSslRecordException) {
+      return "TLS failure: the peer does not speak TLS";
+    } else if (rootCause instanceof ClosedChannelException) {
+      return "connection closed";
+    } else if (Throwables.getCausalChain(failure).stream()
+        .anyMatch(SSLException.class::isInstance)) {
+      return "TLS failure: " + rootCause.getMessage();
+    }
+    return failure.getMessage() == null ? failure.toString() : failure.getMessage();
+  }
+}

@@ -1,0 +1,98 @@
+package org.rowship.platform.link;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/** The transport's wire format inside TLS: a 32-bit length, a type byte and the payload. */
+final class Frames {
+  static final int TRANSPORT_VERSION = 1;
+
+  /** The first frame of each side: the 32-bit transport version and the 64-bit bandwidth cap. */
+  static final byte HELLO = 1;
+
+  static final byte DATA = 2;
+  static final byte HEARTBEAT = 3;
+
+  /** A heartbeat whose sender has stopped receiving, which reveals a one-way drop. */
+  static final byte STALLED = 4;
+
+  /** The last frame: the reason in UTF-8. */
+  static final byte CLOSE = 5;
+
+  /** An invited office's only frame: the 32-bit transport version and the request. */
+  static final byte ENROL = 6;
+
+  private static final int MAX_REASON_CHARS = 2000;
+  private static final int HELLO_BYTES = Integer.BYTES + Long.BYTES;
+  private static final int HEADER_BYTES = Integer.BYTES + 1;
+
+  private Frames() {}
+
+  static ChannelHandler createDecoder(int maxPayloadBytes) {
+    return new LengthFieldBasedFrameDecoder(
+        maxPayloadBytes + HEADER_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+  }
+
+  static ByteBuf encodeFrame(byte type, byte[] payload) {
+    return Unpooled.wrappedBuffer(
+        ByteBuffer.allocate(HEADER_BYTES).putInt(payload.length + 1).put(type).array(), payload);
+  }
+
+  static ByteBuf encodeHello(long maxBytesPerSecond) {
+    return encodeFrame(
+        HELLO,
+        ByteBuffer.allocate(HELLO_BYTES)
+            .putInt(TRANSPORT_VERSION)
+            .putLong(maxBytesPerSecond)
+            .array());
+  }
+
+  /** Validates a hello's payload and returns its bandwidth cap. */
+  static long decodeHello(ByteBuf payload) {
+    checkVersion(payload);
+    long maxBytesPerSecond = payload.readableBytes() == Long.BYTES ? payload.readLong() : -1;
+    if (maxBytesPerSecond < 0) {
+      throw new IllegalArgumentException("malformed hello frame");
+    }
+    return maxBytesPerSecond;
+  }
+
+  static ByteBuf encodeEnrolment(byte[] request) {
+    return encodeFrame(
+        ENROL,
+        ByteBuffer.allocate(Integer.BYTES + request.length)
+            .putInt(TRANSPORT_VERSION)
+            .put(request)
+            .array());
+  }
+
+  /** Consumes the transport version at the start of {@code payload}. */
+  static void checkVersion(ByteBuf payload) {
+    if (payload.readableBytes() < Integer.BYTES) {
+      throw new IllegalArgumentException("malformed hello frame");
+    }
+    int version = payload.readInt();
+    if (version != TRANSPORT_VERSION) {
+      throw new IllegalArgumentException(
+          "received transport version " + version + ", expected " + TRANSPORT_VERSION);
+    }
+  }
+
+  static ByteBuf encodeClose(String reason) {
+    return encodeFrame(CLOSE, sanitizeReason(reason).getBytes(StandardCharsets.UTF_8));
+  }
+
+  static String decodeClose(ByteBuf payload) {
+    return sanitizeReason(payload.toString(StandardCharsets.UTF_8));
+  }
+
+  private static String sanitizeReason(String reason) {
+    return reason
+        .substring(0, Math.min(reason.length(), MAX_REASON_CHARS))
+        .replaceAll("\\p{Cc}", " ");
+  }
+}

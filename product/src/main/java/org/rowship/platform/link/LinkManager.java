@@ -1,0 +1,158 @@
+package org.rowship.platform.link;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps an office's links to its parent and its children, on one event loop thread. */
+public final class LinkManager implements AutoCloseable {
+  /** One heap arena and one direct arena, with chunks of 1 MiB and no thread caches. */
+  static final ByteBufAllocator ALLOCATOR =
+      new PooledByteBufAllocator(true, 1, 1, 8192, 7, 0, 0, false);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LinkManager.class);
+  private static final long CHECK_INTERVAL_MILLIS = 250;
+
+  private final LinkConfig config;
+  private final TlsHandlerFactory tlsHandlers;
+  private final LinkRegistry registry;
+  private final EventLoop eventLoop;
+  private final ParentDialer dialer;
+  private final Future<?> periodicCheck;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  /**
+   * Starts listening and dialing. {@code topology} is polled and must not block.
+   *
+   * @throws UncheckedIOException if the credentials are unusable or the address cannot be bound
+   */
+  public LinkManager(LinkConfig config, Supplier<Topology> topology, LinkAcceptor acceptor) {
+    this.config = config;
+    try {
+      tlsHandlers = new TlsHandlerFactory(config);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+    registry = new LinkRegistry(config.officeId(), topology, acceptor);
+    eventLoop =
+        new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory("link", true), NioIoHandler.newFactory())
+            .next();
+    dialer = new ParentDialer(config, topology, eventLoop, registry, tlsHandlers);
+    if (config.listenAddress() != null) {
+      bindListener(config.listenAddress());
+    }
+    periodicCheck =
+        eventLoop.scheduleWithFixedDelay(
+            this::checkLinks, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns why there is no link to {@code peerId}; null while it is up or before any failure. */
+  public @Nullable String getLastError(int peerId) {
+    return registry.getLastError(peerId);
+  }
+
+  /** Sets the handler of connections that authenticate with an invitation. */
+  public void setEnrolmentHandler(EnrolmentHandler handler) {
+    registry.setEnrolmentHandler(handler);
+  }
+
+  private void bindListener(InetSocketAddress address) {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.ALLOCATOR, ALLOCATOR)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) throws IOException {
+                    acceptConnection(channel);
+                  }
+                })
+            .bind(
+                address.isUnresolved()
+                    ? new InetSocketAddress(address.getHostString(), address.getPort())
+                    : address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      dialer.close();
+      stopEventLoop();
+      String message =
+          "cannot listen on %s:%d: %s"
+              .formatted(
+                  address.getHostString(),
+                  address.getPort(),
+                  Connection.describeFailure(bound.cause()));
+      throw new UncheckedIOException(message, new IOException(message, bound.cause()));
+    }
+  }
+
+  private void acceptConnection(Channel channel) throws IOException {
+    if (isClosed.get()) {
+      var unused = channel.close();
+      return;
+    }
+    Connection connection =
+        new Connection(channel, Office.NONE, registry, config.maxBytesPerSecond());
+    connection.installHandlers(tlsHandlers.createHandler(false));
+    registry.addConnection(connection);
+  }
+
+  private void checkLinks() {
+    try {
+      for (Connection connection : registry.getConnections()) {
+        if (!connection.isOpen() || registry.checkAdmission(connection)) {
+          connection.checkLiveness();
+        }
+      }
+      dialer.dialIfNeeded();
+    } catch (RuntimeException e) {
+      // An exception that escaped would cancel the periodic check, and with it all redialing.
+      LOGGER.error("Link check failed", e);
+    }
+  }
+
+  /** Closes all links and the listener. Must not be called from a {@link LinkListener}. */
+  @Override
+  public void close() {
+    if (isClosed.compareAndSet(false, true)) {
+      var unused = eventLoop.submit(this::closeConnections).awaitUninterruptibly();
+      stopEventLoop();
+    }
+  }
+
+  private void closeConnections() {
+    periodicCheck.cancel(false);
+    dialer.close();
+    registry.getConnections().forEach(connection -> connection.closeNow("the agent is stopping"));
+  }
+
+  private void stopEventLoop() {
+    var unused =
+        eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,142 @@
+package org.rowship.platform.link;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+
+/** Decides which connections become links, and keeps at most one for each peer. */
+final class LinkRegistry {
+  // Static, because the agent creates a new manager for each database session.
+  private static final ThrottledLog STATE_LOG = new ThrottledLog(10, Duration.ofHours(1));
+  private static final ThrottledLog FAILURE_LOG = new ThrottledLog(1, Duration.ofHours(6));
+
+  private final int officeId;
+  private final Supplier<Topology> topology;
+  private final LinkAcceptor acceptor;
+  private final Set<Connection> connections = new HashSet<>();
+  private final Set<Connection> retiredLinks = new HashSet<>();
+  private final Map<Integer, Connection> linksByPeerId = new HashMap<>();
+  private final Map<Integer, String> lastErrors = new ConcurrentHashMap<>();
+
+  private volatile EnrolmentHandler enrolmentHandler =
+      (invitation, request) ->
+          CompletableFuture.failedFuture(
+              new IllegalStateException("the agent is starting; try again"));
+
+  LinkRegistry(int officeId, Supplier<Topology> topology, LinkAcceptor acceptor) {
+    this.officeId = officeId;
+    this.topology = topology;
+    this.acceptor = acceptor;
+  }
+
+  @Nullable String getLastError(int peerId) {
+    return lastErrors.get(peerId);
+  }
+
+  EnrolmentHandler getEnrolmentHandler() {
+    return enrolmentHandler;
+  }
+
+  void setEnrolmentHandler(EnrolmentHandler handler) {
+    enrolmentHandler = handler;
+  }
+
+  @Nullable Connection findLink(int peerId) {
+    return linksByPeerId.get(peerId);
+  }
+
+  List<Connection> getConnections() {
+    return List.copyOf(connections);
+  }
+
+  void addConnection(Connection connection) {
+    connections.add(connection);
+  }
+
+  /**
+   * Closes {@code connection} and returns false unless its peer is the parent, a child, or a
+   * retired office that may hand over its edits.
+   */
+  boolean checkAdmission(Connection connection) {
+    Topology current = topology.get();
+    int childId = connection.isDialed() ? officeId : connection.getPeerId();
+    int parentId = connection.isDialed() ? connection.getPeerId() : officeId;
+    Office child = current.findOffice(childId);
+    Office parent = current.findOffice(parentId);
+    if (child == null || parent == null) {
+      connection.closeNow(
+          "office " + (child == null ? childId : parentId) + " is not a member of the network");
+    } else if (child.retired() && !parent.retired() && acceptor.acceptsLateEdits(childId)) {
+      if (!connection.isDialed() && connection.isOpen() && !retiredLinks.contains(connection)) {
+        connection.closeNow(child.name() + " is retired");
+      }
+    } else if (child.retired() || parent.retired()) {
+      connection.closeNow((child.retired() ? child : parent).name() + " is retired");
+    } else if (child.parentId() != parentId) {
+      connection.closeNow(child.name() + " is not a child of " + parent.name());
+    }
+    return !connection.isClosed();
+  }
+
+  /** Makes {@code connection} its peer's link, in place of any older link or concurrent attempt. */
+  LinkListener openLink(Connection connection) {
+    int peerId = connection.getPeerId();
+    Connection previous = linksByPeerId.get(peerId);
+    if (previous != null) {
+      previous.closeNow("replaced by a newer link");
+    }
+    linksByPeerId.put(peerId, connection);
+    if (connection.isDialed()) {
+      cancelAttempts(connection);
+    }
+    lastErrors.remove(peerId);
+    STATE_LOG.logMessage("Link to " + topology.get().getName(peerId) + " is up");
+    Office peer = topology.get().findOffice(peerId);
+    if (peer != null && peer.retired()) {
+      retiredLinks.add(connection);
+      return acceptor.onOpenRetired(connection);
+    }
+    return acceptor.onOpen(connection);
+  }
+
+  /** Closes every dialed connection except {@code link}. */
+  void cancelAttempts(Connection link) {
+    for (Connection attempt : getConnections()) {
+      if (attempt.isDialed() && !attempt.isOpen() && !attempt.equals(link)) {
+        attempt.closeNow("another connection attempt succeeded");
+      }
+    }
+  }
+
+  void removeConnection(Connection connection, String reason) {
+    connections.remove(connection);
+    retiredLinks.remove(connection);
+    int peerId = connection.getPeerId();
+    if (linksByPeerId.remove(peerId, connection)) {
+      lastErrors.put(peerId, reason);
+      STATE_LOG.logMessage("Link to " + topology.get().getName(peerId) + " is down: " + reason);
+    } else if (peerId != Office.NONE) {
+      recordFailure(peerId, reason);
+    } else if (reason.startsWith("TLS")) {
+      FAILURE_LOG.logMessage(
+          "Refused a connection from " + connection.getRemoteHost() + ": " + reason);
+    }
+  }
+
+  /** Records why there is no link to {@code peerId}, unless there is one. */
+  void recordFailure(int peerId, String reason) {
+    if (!linksByPeerId.containsKey(peerId)) {
+      lastErrors.put(peerId, reason);
+      FAILURE_LOG.logMessage("No link to " + topology.get().getName(peerId) + ": " + reason);
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package org.rowship.platform.link;
+
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.proxy.Socks5ProxyHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+
+/**
+ * Dials the parent whenever no connection to it is responsive, including a link that is stalled but
+ * has not yet timed out.
+ *
+ * <p>Attempts overlap. Attempt n may stay unanswered for 2^k seconds, where 2^k is the largest
+ * power of two that divides n. So a healed link is found by the next attempt, a slow link gets
+ * attempts that last long enough, and about seven sockets are open during an outage.
+ *
+ * <p>An attempt that is refused is repeated sooner for the first minute, because the parent's agent
+ * is probably restarting.
+ */
+final class ParentDialer implements AutoCloseable {
+  private static final Duration ATTEMPT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration REFUSAL_RETRY_DELAY = Duration.ofMillis(100);
+  private static final int MAX_REFUSAL_RETRY_COUNT = 600;
+  private static final int MAX_TIMEOUT_EXPONENT = 5;
+
+  private final LinkConfig config;
+  private final Supplier<Topology> topologySupplier;
+  private final EventLoop eventLoop;
+  private final LinkRegistry registry;
+  private final TlsHandlerFactory tlsHandlers;
+
+  /**
+   * Name resolution blocks, for seconds during an outage, and must not stall the children's links.
+   */
+  private final ExecutorService resolver =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("link-resolver", true));
+
+  private long nextAttemptNanos = System.nanoTime();
+  private int attemptCount;
+  private boolean isResolving;
+
+  ParentDialer(
+      LinkConfig config,
+      Supplier<Topology> topologySupplier,
+      EventLoop eventLoop,
+      LinkRegistry registry,
+      TlsHandlerFactory tlsHandlers) {
+    this.config = config;
+    this.topologySupplier = topologySupplier;
+    this.eventLoop = eventLoop;
+    this.registry = registry;
+    this.tlsHandlers = tlsHandlers;
+  }
+
+  /** Starts an attempt if one is due. Runs on the event loop. */
+  void dialIfNeeded() {
+    Topology topology = topologySupplier.get();
+    Office parent = topology.findOffice(topology.getParentId(config.officeId()));
+    if (parent == null) {
+      return;
+    }
+    Connection link = registry.findLink(parent.id());
+    if (link != null && link.isResponsive()) {
+      attemptCount = 0;
+      registry.cancelAttempts(link);
+      return;
+    }
+    if (isResolving
+        || resolver.isShutdown()
+        || System.nanoTime() - nextAttemptNanos < 0
+        || registry.getConnections().stream()
+            .anyMatch(attempt -> attempt.isDialed() && attempt.isResponsive())) {
+      return;
+    }
+    nextAttemptNanos = System.nanoTime() + ATTEMPT_INTERVAL.toNanos();
+    isResolving = true;
+    var unused =
+        CompletableFuture.supplyAsync(() -> resolveAddress(parent), resolver)
+            .whenCompleteAsync(
+                (address, failure) -> {
+                  isResolving = false;
+                  if (failure != null) {
+                    registry.recordFailure(
+                        parent.id(), Connection.describeFailure(Throwables.getRootCause(failure)));
+                  } else if (!resolver.isShutdown()) {
+                    startAttempt(parent, address);
+                  }
+                },
+                eventLoop);
+  }
+
+  private InetSocketAddress resolveAddress(Office parent) {
+    HostAndPort hostAndPort =
+        HostAndPort.fromString(parent.address() == null ? "" : parent.address());
+    if (!hostAndPort.hasPort()) {
+      throw new IllegalArgumentException(
+          "the address of " + parent.name() + " is " + parent.address() + ", expected host:port");
+    }
+    if (config.socksProxy() != null) {
+      return InetSocketAddress.createUnresolved(hostAndPort.getHost(), hostAndPort.getPort());
+    }
+    InetSocketAddress address = new InetSocketAddress(hostAndPort.getHost(), hostAndPort.getPort());
+    if (address.isUnresolved()) {
+      throw new IllegalArgumentException("cannot resolve host " + hostAndPort.getHost());
+    }
+    return address;
+  }
+
+  private void startAttempt(Office parent, InetSocketAddress address) {
+    long timeoutSeconds =
+        1L << Math.min(MAX_TIMEOUT_EXPONENT, Integer.numberOfTrailingZeros(attemptCount++));
+    ChannelFuture connected =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(NioSocketChannel.class)
+            .disableResolver()
+            .option(ChannelOption.ALLOCATOR, LinkManager.ALLOCATOR)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    initializeAttempt(channel, parent, timeoutSeconds);
+                  }
+                })
+            .connect(address);
+    var unused =
+        connected.addListener(
+            result -> {
+              Connection attempt = connected.channel().pipeline().get(Connection.class);
+              if (!result.isSuccess() && attempt != null) {
+                attempt.closeNow(Connection.describeFailure(result.cause()));
+              }
+            });
+  }
+
+  private void initializeAttempt(Channel channel, Office parent, long timeoutSeconds) {
+    if (config.socksProxy() != null) {
+      Socks5ProxyHandler proxyHandler = new Socks5ProxyHandler(config.socksProxy());
+      proxyHandler.setConnectTimeoutMillis(0);
+      channel.pipeline().addLast(proxyHandler);
+    }
+    Connection attempt = new Connection(channel, parent.id(), registry, config.maxBytesPerSecond());
+    try {
+      attempt.installHandlers(tlsHandlers.createHandler(true));
+    } catch (IOException e) {
+      attempt.closeNow(Connection.describeFailure(e));
+      return;
+    }
+    registry.addConnection(attempt);
+    Runnable expireAttempt =
+        () -> {
+          if (!attempt.hasReadBytes()) {
+            attempt.closeNow("no answer from " + parent.address());
+          }
+        };
+    Future<?> expiry = eventLoop.schedule(expireAttempt, timeoutSeconds, TimeUnit.SECONDS);
+    int attemptNumber = attemptCount;
+    var unused =
+        channel
+            .closeFuture()
+            .addListener(
+                closed -> {
+                  if (expiry.cancel(false)
+                      && !attempt.hasReadBytes()
+                      && attemptNumber == attemptCount) {
+                    scheduleRefusalRetry();
+                  }
+                });
+  }
+
+  private void scheduleRefusalRetry() {
+    if (attemptCount <= MAX_REFUSAL_RETRY_COUNT && !resolver.isShutdown()) {
+      nextAttemptNanos = System.nanoTime() + REFUSAL_RETRY_DELAY.toNanos();
+      var unused =
+          eventLoop.schedule(
+              this::dialIfNeeded, REFUSAL_RETRY_DELAY.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  @Override
+  public void close() {
+    resolver.shutdownNow();
+  }
+}

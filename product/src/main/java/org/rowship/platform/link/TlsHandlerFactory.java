@@ -1,0 +1,74 @@
+package org.rowship.platform.link;
+
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import org.rowship.platform.pki.OfficeCredentials;
+
+/** Creates mutual TLS 1.3 handlers, and reloads the credentials after a certificate renewal. */
+final class TlsHandlerFactory {
+  private final LinkConfig config;
+  private OfficeCredentials credentials;
+  private SSLContext context;
+  private FileTime loadedModificationTime;
+
+  TlsHandlerFactory(LinkConfig config) throws IOException {
+    this.config = config;
+    credentials = readCredentials(config);
+    context = credentials.createSslContext();
+    loadedModificationTime = getModificationTime(config);
+  }
+
+  SslHandler createHandler(boolean isClient) throws IOException {
+    FileTime modificationTime = getModificationTime(config);
+    if (!modificationTime.equals(loadedModificationTime)) {
+      credentials = readCredentials(config);
+      context = credentials.createSslContext();
+      loadedModificationTime = modificationTime;
+    }
+    if (isClient) {
+      checkValidity();
+    }
+    return createHandler(context, isClient);
+  }
+
+  static SslHandler createHandler(SSLContext context, boolean isClient) {
+    SSLEngine engine = context.createSSLEngine();
+    engine.setUseClientMode(isClient);
+    engine.setNeedClientAuth(true);
+    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    SslHandler handler = new SslHandler(engine);
+    handler.setHandshakeTimeoutMillis(0); // Connection enforces the timeouts.
+    return handler;
+  }
+
+  /** The parent would answer an expired certificate with an alert that does not name the cause. */
+  private void checkValidity() throws IOException {
+    Instant expiresAt = credentials.certificate().getNotAfter().toInstant();
+    if (expiresAt.isBefore(Instant.now())) {
+      throw new IOException(
+          "this office's certificate expired at "
+              + expiresAt
+              + "; check the clock, or run 'rowship join' with a new invitation");
+    }
+  }
+
+  private static FileTime getModificationTime(LinkConfig config) throws IOException {
+    return Files.getLastModifiedTime(
+        config.tlsDirectory().resolve(OfficeCredentials.CERTIFICATE_FILE));
+  }
+
+  private static OfficeCredentials readCredentials(LinkConfig config) throws IOException {
+    OfficeCredentials credentials = OfficeCredentials.read(config.tlsDirectory());
+    if (credentials.getOfficeId() != config.officeId()) {
+      throw new IOException(
+          "the certificate in %s is bound to office %d, expected office %d"
+              .formatted(config.tlsDirectory(), credentials.getOfficeId(), config.officeId()));
+    }
+    return credentials;
+  }
+}

@@ -1,0 +1,82 @@
+package org.rowship.platform.routing;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.topology.Topology;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Forwards each control message to the next office on its path. */
+public final class TreeRouter implements Router {
+  private static final Logger LOG = LoggerFactory.getLogger(TreeRouter.class);
+
+  /** Ends a loop between offices that briefly disagree about a move. */
+  private static final int MAX_HOP_COUNT = 64;
+
+  /** Sends a message to a neighbor, or drops it. */
+  @FunctionalInterface
+  public interface Forwarder {
+    void forward(int peerId, Message.Routed message);
+  }
+
+  private final int officeId;
+  private final Supplier<Topology> topology;
+  private final Forwarder forwarder;
+  private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+
+  public TreeRouter(int officeId, Supplier<Topology> topology, Forwarder forwarder) {
+    this.officeId = officeId;
+    this.topology = topology;
+    this.forwarder = forwarder;
+  }
+
+  @Override
+  public void send(int receiverId, String topic, byte[] body) {
+    checkArgument(
+        body.length <= MAX_BODY_BYTES,
+        "a %s message has %s bytes, expected at most %s",
+        topic,
+        body.length,
+        MAX_BODY_BYTES);
+    route(new Message.Routed(officeId, receiverId, 0, topic, body));
+  }
+
+  @Override
+  public void subscribe(String topic, Handler handler) {
+    handlers.put(topic, handler);
+  }
+
+  public void route(Message.Routed message) {
+    if (message.receiverId() == officeId) {
+      deliver(message);
+    } else if (message.hopCount() < MAX_HOP_COUNT) {
+      forwarder.forward(
+          topology.get().getNextHopId(officeId, message.receiverId()),
+          new Message.Routed(
+              message.senderId(),
+              message.receiverId(),
+              message.hopCount() + 1,
+              message.topic(),
+              message.body()));
+    }
+  }
+
+  private void deliver(Message.Routed message) {
+    Handler handler = handlers.get(message.topic());
+    try {
+      if (handler != null) {
+        handler.onMessage(message.senderId(), message.body());
+      }
+    } catch (RuntimeException e) {
+      LOG.warn(
+          "dropped a {} message from office {}: {}",
+          message.topic(),
+          message.senderId(),
+          e.toString());
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package org.rowship.platform.task;
+
+import com.google.common.primitives.Longs;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Limits the rate of small transactions, as a token bucket. An idle office handles a few changes at
+ * once, and a loaded one collects batches instead of spending its CPU on commits. It belongs to one
+ * thread.
+ */
+public final class RateLimiter {
+  static final long INTERVAL_NANOS = 8_000_000;
+
+  /** During a catch-up, the backlog needs the CPU and live changes may take longer. */
+  static final long CATCH_UP_INTERVAL_NANOS = 24_000_000;
+
+  static final int BURST_COUNT = 4;
+
+  private final BooleanSupplier isCatchingUp;
+
+  /** When the last transaction started, less the intervals that went unused before it. */
+  private long scheduledAtNanos;
+
+  public RateLimiter(BooleanSupplier isCatchingUp, long nowNanos) {
+    this.isCatchingUp = isCatchingUp;
+    scheduledAtNanos = nowNanos - BURST_COUNT * CATCH_UP_INTERVAL_NANOS;
+  }
+
+  public void recordStart(long nowNanos) {
+    long intervalNanos = getIntervalNanos();
+    long unusedNanos = nowNanos - scheduledAtNanos - intervalNanos;
+    scheduledAtNanos =
+        nowNanos - Longs.constrainToRange(unusedNanos, 0, BURST_COUNT * intervalNanos);
+  }
+
+  /**
+   * Returns the time until {@code intervalCount} intervals have passed since the last transaction
+   * was scheduled, which is not positive if they have.
+   */
+  public long getRemainingNanos(double intervalCount, long nowNanos) {
+    return scheduledAtNanos + (long) (intervalCount * getIntervalNanos()) - nowNanos;
+  }
+
+  private long getIntervalNanos() {
+    return isCatchingUp.getAsBoolean() ? CATCH_UP_INTERVAL_NANOS : INTERVAL_NANOS;
+  }
+}

@@ -1,0 +1,24 @@
+package org.rowship.replication.apply;
+
+import java.sql.SQLException;
+import java.util.concurrent.ExecutionException;
+import org.rowship.core.change.Change;
+import org.rowship.core.version.DependencyVector;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.store.Arrival;
+
+/** The work of one apply transaction. */
+public interface ApplyJob {
+  /** Returns what the office knows in addition once the transaction commits. */
+  VersionVector getVersionVector();
+
+  /** Returns what the origins of the changes had applied. */
+  default DependencyVector getDependencyVector() {
+    return DependencyVector.EMPTY;
+  }
+
+  Arrival getArrival(Change change);
+
+  void apply(ApplyTransaction transaction)
+      throws SQLException, InterruptedException, ExecutionException;
+}

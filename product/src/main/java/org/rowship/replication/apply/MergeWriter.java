@@ -1,0 +1,143 @@
+package org.rowship.replication.apply;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.conflict.LoserAction;
+import org.rowship.core.conflict.RowHeads;
+import org.rowship.core.version.ChangeId;
+import org.rowship.replication.constraint.TransactionChecks;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.RowStore;
+import org.rowship.storage.store.TombstoneStore;
+
+/** Collects the differences between locked rows and their merged heads, and writes them in sets. */
+final class MergeWriter {
+  private final ApplyTransaction transaction;
+  private final List<Change> deletes = new ArrayList<>();
+  private final List<Change> updates = new ArrayList<>();
+  private final List<Change> inserts = new ArrayList<>();
+  private final List<Change> tombstones = new ArrayList<>();
+  private final ListMultimap<LoserAction, Change> losers = ArrayListMultimap.create();
+  private final List<Change> newMissingBases = new ArrayList<>();
+  private final List<Change> arrivedBases = new ArrayList<>();
+
+  MergeWriter(ApplyTransaction transaction) {
+    this.transaction = transaction;
+  }
+
+  void addRow(StoredRow stored, RowHeads merged) throws RetryException {
+    Change winner = merged.getWinner();
+    addWinner(stored.winner, stored.isInTable, winner);
+    LoserAction.computeActions(stored.losers, merged, losers::put);
+    Set<ChangeId> storedIds = new HashSet<>();
+    for (Change base : stored.missingBases) {
+      storedIds.add(base.id());
+      if (!merged.getMissingBases().containsKey(base.id())) {
+        arrivedBases.add(base);
+      }
+    }
+    merged
+        .getMissingBases()
+        .forEach(
+            (id, version) -> {
+              if (!storedIds.contains(id)) {
+                newMissingBases.add(
+                    ConflictStore.createMissingBase(
+                        winner.key(), winner.schemaVersionId(), id, version));
+              }
+            });
+  }
+
+  private void addWinner(@Nullable Change stored, boolean isInTable, Change winner)
+      throws RetryException {
+    if (stored != null && stored.id().equals(winner.id())) {
+      return;
+    }
+    if (winner.isDelete() || transaction.getChecks().isEvicting()) {
+      if (stored == null && transaction.overlapsStream()) {
+        // The stream inserts new keys without locking their tombstone entries.
+        throw new RetryException(
+            "a large transaction that may insert the same key is being applied");
+      }
+    }
+    if (winner.isDelete()) {
+      tombstones.add(winner);
+    }
+    if (stored != null && isInTable) {
+      (winner.isDelete() ? deletes : updates).add(winner.withBase(stored.id()));
+    } else if (!winner.isDelete()) {
+      inserts.add(winner);
+    }
+  }
+
+  void write() throws SQLException {
+    TransactionChecks checks = transaction.getChecks();
+    if (checks.isEvicting()) {
+      checks.evictCollisions(updates, true);
+      checks.evictCollisions(inserts, false);
+    }
+    for (List<Change> writes : List.of(deletes, updates, inserts)) {
+      checks.recordWrites(writes);
+    }
+    for (Map.Entry<SchemaVersion, List<Change>> group :
+        transaction.groupBySchemaVersion(deletes).entrySet()) {
+      checkWritten(getRowStore(group.getKey()).deleteRows(group.getValue()));
+    }
+    for (Map.Entry<SchemaVersion, List<Change>> group :
+        transaction.groupBySchemaVersion(tombstones).entrySet()) {
+      new TombstoneStore(transaction.getConnection(), group.getKey())
+          .writeTombstones(group.getValue());
+    }
+    for (Map.Entry<SchemaVersion, List<Change>> group :
+        transaction.groupBySchemaVersion(updates).entrySet()) {
+      checkWritten(
+          getRowStore(group.getKey()).updateRows(group.getValue(), transaction.getArrivals()));
+    }
+    for (Map.Entry<SchemaVersion, List<Change>> group :
+        transaction.groupBySchemaVersion(inserts).entrySet()) {
+      new TombstoneStore(transaction.getConnection(), group.getKey())
+          .deleteTombstones(group.getValue());
+      checkWritten(
+          getRowStore(group.getKey()).insertRows(group.getValue(), transaction.getArrivals()));
+    }
+    writeConflicts(new ConflictStore(transaction.getConnection()));
+  }
+
+  private void writeConflicts(ConflictStore conflicts) throws SQLException {
+    for (Map.Entry<SchemaVersion, List<Change>> group :
+        transaction.groupBySchemaVersion(losers.get(LoserAction.INSERT_REPORTED)).entrySet()) {
+      conflicts.insertEntries(group.getKey(), group.getValue(), true, true);
+    }
+    for (Map.Entry<SchemaVersion, List<Change>> group :
+        transaction.groupBySchemaVersion(losers.get(LoserAction.INSERT_UNREPORTED)).entrySet()) {
+      conflicts.insertEntries(group.getKey(), group.getValue(), true, false);
+    }
+    conflicts.markReported(losers.get(LoserAction.REPORT));
+    conflicts.markSuperseded(losers.get(LoserAction.SUPERSEDE));
+    conflicts.deleteEntries(losers.get(LoserAction.DELETE));
+    conflicts.insertMissingBases(newMissingBases);
+    conflicts.deleteMissingBases(arrivedBases);
+  }
+
+  private RowStore getRowStore(SchemaVersion schemaVersion) {
+    return new RowStore(transaction.getConnection(), schemaVersion);
+  }
+
+  private static void checkWritten(List<Change> skipped) throws RetryException {
+    if (!skipped.isEmpty()) {
+      throw new RetryException(
+          "change "
+              + skipped.get(0).id()
+              + " was not written: its key was taken meanwhile, or a trigger skipped it");
+    }
+  }
+}

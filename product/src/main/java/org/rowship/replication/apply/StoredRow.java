@@ -1,0 +1,34 @@
+package org.rowship.replication.apply;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.conflict.Loser;
+import org.rowship.core.conflict.RowHeads;
+import org.rowship.core.version.ChangeId;
+
+/** Everything that the database holds for one key. */
+final class StoredRow {
+  /** The row or its tombstone. */
+  @Nullable Change winner;
+
+  /** False for a tombstone, which has values if it stands for an evicted row. */
+  boolean isInTable;
+
+  final List<Loser> losers = new ArrayList<>(0);
+  final List<Change> missingBases = new ArrayList<>(0);
+
+  RowHeads toHeads() {
+    List<Change> heads = new ArrayList<>();
+    if (winner != null) {
+      heads.add(winner);
+    }
+    losers.forEach(loser -> heads.add(loser.change()));
+    Map<ChangeId, Long> versions = new HashMap<>();
+    missingBases.forEach(base -> versions.put(base.id(), base.stamp().version()));
+    return new RowHeads(heads, versions);
+  }
+}

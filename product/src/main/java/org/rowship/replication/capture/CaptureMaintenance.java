@@ -1,0 +1,130 @@
+package org.rowship.replication.capture;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.log.SegmentLog;
+
+/**
+ * Frees what capture leaves behind: captured outbox rows, placeholders and retained WAL. Outbox
+ * tables are truncated in rotation, which an old snapshot does not prevent as it would a vacuum.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
+public final class CaptureMaintenance {
+  static final int OUTBOX_COUNT = 3;
+  private static final long ROTATION_BYTES = 1 << 20;
+  private static final long MAX_RETAINED_WAL_BYTES = 8 << 20;
+
+  private final SegmentLog log;
+  private final SegmentWriter segmentWriter;
+
+  public CaptureMaintenance(SegmentLog log, SegmentWriter segmentWriter) {
+    this.log = log;
+    this.segmentWriter = segmentWriter;
+  }
+
+  /** Runs one pass on an auto-commit connection. */
+  public void run(Connection connection) throws SQLException {
+    rotateOutbox(connection);
+    // A plan that was cached for a small table would compare each row with the whole array.
+    Sql.execute(
+        connection,
+        "SELECT set_config('enable_seqscan', 'off', true); DELETE FROM rowship.tombstone WHERE ctid = ANY (ARRAY(SELECT ctid FROM rowship.tombstone WHERE placeholder_counter IS NOT NULL LIMIT 200000 FOR UPDATE SKIP LOCKED))");
+    if (Sql.queryBoolean(
+        connection,
+        "SELECT pg_current_wal_lsn() - confirmed_flush_lsn > ? FROM pg_replication_slots WHERE slot_name = ?",
+        MAX_RETAINED_WAL_BYTES,
+        ReplicationSlot.getName(connection))) {
+      segmentWriter.writeMarker(connection);
+    }
+  }
+
+  /** Truncates before it switches, so a table is idle for a whole pass before it is truncated. */
+  private void rotateOutbox(Connection connection) throws SQLException {
+    int activeIndex =
+        Sql.queryOne(
+            connection, "SELECT last_value FROM rowship.outbox_index", row -> row.getInt(1));
+    int emptyIndex = -1;
+    for (int index = 0; index < OUTBOX_COUNT; index++) {
+      if (index != activeIndex
+          && (getSize(connection, index) < ROTATION_BYTES
+              || truncateIfCaptured(connection, index))) {
+        emptyIndex = index;
+      }
+    }
+    if (emptyIndex >= 0 && getSize(connection, activeIndex) >= ROTATION_BYTES) {
+      Sql.execute(connection, "SELECT setval('rowship.outbox_index', " + emptyIndex + ")");
+    }
+  }
+
+  private static long getSize(Connection connection, int index) throws SQLException {
+    return Sql.queryOne(
+        connection,
+        "SELECT pg_table_size(?::regclass)",
+        row -> row.getLong(1),
+        "rowship.outbox_" + index);
+  }
+
+  private static long getTotalSize(Connection connection) throws SQLException {
+    long totalBytes = 0;
+    for (int index = 0; index < OUTBOX_COUNT; index++) {
+      totalBytes += getSize(connection, index);
+    }
+    return totalBytes;
+  }
+
+  private boolean truncateIfCaptured(Connection connection, int index) throws SQLException {
+    String table = "rowship.outbox_" + index;
+    // A snapshot that is taken from here on sees the segments of all changes in logged.
+    VersionVector logged = log.getLogged();
+    long outboxBytes = getTotalSize(connection);
+    List<String> possibleDumps = PossibleDumps.findTransactions(connection, outboxBytes);
+    connection.setAutoCommit(false);
+    try {
+      Sql.execute(connection, "LOCK TABLE " + table + " NOWAIT");
+      // The second sample excludes statements that had merely not taken their first lock yet.
+      if (!isCaptured(connection, table, logged)
+          || (!possibleDumps.isEmpty()
+              && !Collections.disjoint(
+                  possibleDumps, PossibleDumps.findTransactions(connection, outboxBytes)))) {
+        return false;
+      }
+      Sql.execute(connection, "TRUNCATE " + table);
+      connection.commit();
+      return true;
+    } catch (SQLException e) {
+      if (!SqlStates.isLockNotAvailable(e)) {
+        throw e;
+      }
+      return false;
+    } finally {
+      connection.rollback();
+      connection.setAutoCommit(true);
+    }
+  }
+
+  private static boolean isCaptured(Connection connection, String table, VersionVector logged)
+      throws SQLException {
+    List<Long> origins =
+        Sql.query(
+            connection,
+            "SELECT DISTINCT origin FROM " + table + " WHERE table_id <> 0",
+            row -> row.getLong(1));
+    for (long origin : origins) {
+      if (Sql.queryBoolean(
+          connection,
+          "SELECT EXISTS (SELECT FROM "
+              + table
+              + " WHERE origin = ? AND NOT counter <@ (SELECT ?::int8multirange))",
+          origin,
+          logged.getCounters(origin).toString())) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,36 @@
+package org.rowship.replication.capture;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.platform.database.Sql;
+
+/**
+ * Finds the transactions that may be a dump that has not locked the outbox yet. pg_dump takes its
+ * snapshot before its locks, and TRUNCATE ignores snapshots. So a dump could get a change in its
+ * table, but neither in the outbox nor in the log.
+ *
+ * <p>pg_dump reads pg_extension before it locks any user table, and keeps that lock. Before that
+ * query it cannot be told from any other snapshot that has locked no user table, so such a snapshot
+ * counts too, until the outbox reaches MAX_OUTBOX_BYTES. See journal/outbox-recovery.md.
+ */
+final class PossibleDumps {
+  private static final long MAX_OUTBOX_BYTES = 1L << 30;
+
+  /** User relations have an OID of at least 16384. */
+  private static final String QUERY =
+      """
+      SELECT l.virtualtransaction FROM pg_stat_activity a JOIN pg_locks l USING (pid)
+      WHERE a.datname = current_database() AND a.backend_xmin IS NOT NULL AND pid <> pg_backend_pid()
+      GROUP BY 1 HAVING bool_or(l.relation = 'pg_catalog.pg_extension'::regclass)
+        OR ? AND bool_or(l.relation >= 16384) IS NOT TRUE
+      """;
+
+  private PossibleDumps() {}
+
+  /** Returns virtual transaction IDs. {@code outboxBytes} is the size of all outbox tables. */
+  static List<String> findTransactions(Connection connection, long outboxBytes)
+      throws SQLException {
+    return Sql.query(connection, QUERY, row -> row.getString(1), outboxBytes < MAX_OUTBOX_BYTES);
+  }
+}

@@ -1,0 +1,142 @@
+package org.rowship.replication.capture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.core.segment.ChunkedPayload;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.version.DependencyVector;
+import org.rowship.replication.constraint.Constraints;
+import org.rowship.storage.log.ChunkWriter;
+import org.rowship.storage.log.LogWriter;
+
+/**
+ * Packs committed transactions into segments, in bounded memory. Small transactions wait for the
+ * log's next commit and share a segment. A transaction of more than one block becomes a chunked
+ * payload.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
+final class SegmentAssembler {
+  private static final int MAX_QUEUED_SEGMENT_COUNT = 32;
+
+  /** A larger block might never cross a slow link that keeps dropping, so it is sent in chunks. */
+  private static final int MAX_MESSAGE_BYTES = ChunkedPayload.CHUNK_BYTES * 4 / 3;
+
+  private final int officeId;
+  private final LogWriter writer;
+  private final Constraints constraints;
+  private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_SEGMENT_COUNT);
+
+  /** The unencoded part of the transaction that is being read. */
+  private final List<Change> transaction = new ArrayList<>();
+
+  private long transactionBytes;
+  private @Nullable LargeTransaction largeTransaction;
+
+  /** Committed transactions of one origin. The log writer's thread also flushes them. */
+  private final List<Change> committed = new ArrayList<>();
+
+  private long committedBytes;
+
+  SegmentAssembler(int officeId, LogWriter writer, Constraints constraints) {
+    this.constraints = constraints;
+    this.officeId = officeId;
+    this.writer = writer;
+  }
+
+  void addChange(Change change) throws InterruptedException {
+    transaction.add(change);
+    transactionBytes += change.getByteCount();
+    if (transactionBytes > BlockCodec.TARGET_BYTES) {
+      writeLargeBlock();
+    }
+  }
+
+  void commitTransaction() throws InterruptedException {
+    LargeTransaction large = largeTransaction;
+    if (large != null) {
+      if (!transaction.isEmpty()) {
+        writeLargeBlock();
+      }
+      largeTransaction = null;
+      commitLargeTransaction(large);
+    } else if (!transaction.isEmpty()) {
+      if (!canShareSegment()) {
+        queueSlots.acquire();
+        appendAfterCommitted(List.of()).thenRun(queueSlots::release);
+      }
+      addCommitted();
+    }
+  }
+
+  void commitLargeTransaction(LargeTransaction large) throws InterruptedException {
+    Segment segment = large.finish();
+    boolean isConstrained = large.getTableIds().stream().anyMatch(constraints::isConstrained);
+    appendAfterCommitted(List.of(segment.withDependencyVector(getDependencyVector(isConstrained))));
+  }
+
+  ChunkWriter createChunkWriter() {
+    return new ChunkWriter(writer, officeId);
+  }
+
+  /** Completes once each committed transaction, and then {@code segments}, are in the log. */
+  synchronized CompletableFuture<Void> appendAfterCommitted(List<Segment> segments) {
+    flush();
+    return writer.append(officeId, List.of(), segments);
+  }
+
+  synchronized void flush() {
+    if (!committed.isEmpty()) {
+      Segment segment =
+          Segment.ofChanges(
+                  committed.get(0).id().origin(), Segment.collectCounters(committed), committed)
+              .withDependencyVector(getDependencyVector(isConstrained(committed)));
+      if (segment.block().length > MAX_MESSAGE_BYTES) {
+        segment =
+            segment.withChunkedPayload(ChunkWriter.queuePayload(writer, officeId, segment.block()));
+      }
+      writer.append(officeId, List.of(), List.of(segment));
+      committed.clear();
+      committedBytes = 0;
+    }
+  }
+
+  private boolean isConstrained(List<Change> changes) {
+    return changes.stream().anyMatch(change -> constraints.isConstrained(change.key().tableId()));
+  }
+
+  private DependencyVector getDependencyVector(boolean isConstrained) {
+    return isConstrained ? constraints.getDependencyVector() : DependencyVector.EMPTY;
+  }
+
+  private synchronized boolean canShareSegment() {
+    return committed.isEmpty()
+        || (committed.get(0).id().origin() == transaction.get(0).id().origin()
+            && committedBytes + transactionBytes <= BlockCodec.TARGET_BYTES
+            && !Change.containsMigration(transaction));
+  }
+
+  private synchronized void addCommitted() {
+    if (committed.isEmpty()) {
+      // An empty request starts a commit, before which the writer calls flush().
+      writer.append(officeId, List.of(), List.of());
+    }
+    committed.addAll(transaction);
+    committedBytes += transactionBytes;
+    transaction.clear();
+    transactionBytes = 0;
+  }
+
+  private void writeLargeBlock() throws InterruptedException {
+    if (largeTransaction == null) {
+      largeTransaction = new LargeTransaction(createChunkWriter());
+    }
+    largeTransaction.writeBlock(transaction);
+    transaction.clear();
+    transactionBytes = 0;
+  }
+}

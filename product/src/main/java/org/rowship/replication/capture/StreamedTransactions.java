@@ -1,0 +1,79 @@
+package org.rowship.replication.capture;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.storage.log.SegmentStore;
+
+/**
+ * The open transactions that have streamed outbox rows, by transaction ID. After a restart, the WAL
+ * sender streams them again from their start, and their old chunks are deleted as abandoned.
+ */
+final class StreamedTransactions {
+  private final Database database;
+  private final TaskGroup tasks;
+  private final SegmentStore store;
+  private final SegmentAssembler assembler;
+  private final Map<Integer, StreamedTransaction> transactions = new HashMap<>();
+  private @Nullable Connection connection;
+
+  StreamedTransactions(
+      Database database, TaskGroup tasks, SegmentStore store, SegmentAssembler assembler) {
+    this.database = database;
+    this.tasks = tasks;
+    this.store = store;
+    this.assembler = assembler;
+  }
+
+  /** Adds a row that {@code writerId}, which is the transaction or a subtransaction, wrote. */
+  void addChange(int transactionId, int writerId, Change change) throws InterruptedException {
+    transactions
+        .computeIfAbsent(
+            transactionId, id -> new StreamedTransaction(id, assembler.createChunkWriter()))
+        .addChange(writerId, change);
+  }
+
+  /** Ends a series of {@link #addChange} calls, and must precede a commit or an abort. */
+  void suspendTransaction(int transactionId) throws InterruptedException {
+    StreamedTransaction transaction = transactions.get(transactionId);
+    if (transaction != null) {
+      transaction.suspend();
+    }
+  }
+
+  void commitTransaction(int transactionId) throws SQLException, InterruptedException {
+    StreamedTransaction transaction = transactions.remove(transactionId);
+    if (transaction == null) {
+      return;
+    }
+    if (transaction.hasSubtransactions()) {
+      transaction.resealCommittedRows(getConnection(), store, assembler);
+      transaction.deletePayload(getConnection());
+    } else {
+      assembler.commitLargeTransaction(transaction.getLargeTransaction());
+    }
+  }
+
+  /** Has no effect for the ID of a subtransaction. */
+  void abortTransaction(int transactionId) throws SQLException, InterruptedException {
+    StreamedTransaction transaction = transactions.remove(transactionId);
+    if (transaction != null) {
+      transaction.deletePayload(getConnection());
+    }
+  }
+
+  private Connection getConnection() throws SQLException {
+    if (connection == null) {
+      connection = database.connect(tasks);
+      // A synchronous standby that is down must not stop the segment writer.
+      Sql.execute(connection, "SET synchronous_commit = off");
+    }
+    return connection;
+  }
+}

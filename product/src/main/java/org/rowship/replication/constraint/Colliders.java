@@ -1,0 +1,107 @@
+package org.rowship.replication.constraint;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.rowship.core.change.Change;
+import org.rowship.core.constraint.CollisionRule;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.constraint.TableConstraints.Index;
+import org.rowship.replication.constraint.TableConstraints.Term;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.StoredChanges;
+
+/** The rows in the table that collide with one change, in descending rank. */
+record Colliders(List<Collider> list) {
+  record Collider(Change row, String keyJson, boolean isExclusion) {}
+
+  /** Returns the colliders of each change under {@code indexes}, with one probe of each index. */
+  static List<Colliders> find(
+      Connection connection, TableConstraints table, List<Index> indexes, List<Change> changes)
+      throws SQLException {
+    List<Colliders> result =
+        changes.stream().map(change -> new Colliders(new ArrayList<>(0))).toList();
+    if (indexes.isEmpty() || changes.isEmpty()) {
+      return result;
+    }
+    SchemaVersion schemaVersion = table.schemaVersion();
+    ChangeRelation relation =
+        new ChangeRelation(changes)
+            .withKeyColumns(schemaVersion.keyColumns())
+            .withValueColumns(schemaVersion.valueColumns());
+    Sql.forEachRow(
+        connection,
+        "SELECT x.*, u.n FROM %s, %s, LATERAL (%s) x ORDER BY 3"
+            .formatted(
+                relation.toSql(),
+                table.selectRow(),
+                indexes.stream()
+                    .map(index -> selectColliders(table, index))
+                    .collect(Collectors.joining(" UNION ALL "))),
+        row -> {
+          Change collider = StoredChanges.readChange(row);
+          List<Collider> list = result.get(row.getInt(4)).list;
+          if (list.stream().noneMatch(other -> other.row().key().equals(collider.key()))) {
+            list.add(new Collider(collider, row.getString(2), row.getBoolean(3)));
+          }
+        },
+        relation.getParameters());
+    result.forEach(
+        colliders ->
+            colliders.list.sort(
+                Comparator.comparing(Collider::row, CollisionRule.RANK.reversed())));
+    return result;
+  }
+
+  List<Change> getRows() {
+    return list.stream().map(Collider::row).toList();
+  }
+
+  /** Returns the value of {@code rowship.violation.colliders}. */
+  String toJson() {
+    return list.stream()
+        .map(
+            collider ->
+                "{\"key\": %s, \"origin\": %s, \"counter\": %s}"
+                    .formatted(
+                        collider.keyJson(),
+                        collider.row().id().origin(),
+                        collider.row().id().counter()))
+        .collect(Collectors.joining(", ", "[", "]"));
+  }
+
+  /** An unqualified column in an index expression binds to the innermost relation, s or t. */
+  private static String selectColliders(TableConstraints table, Index index) {
+    List<String> values = new ArrayList<>();
+    List<String> comparisons = new ArrayList<>();
+    for (Term term : index.terms()) {
+      String value = "k.e" + values.size();
+      values.add(term.expression() + " AS e" + values.size());
+      String comparison = term.expression() + " " + term.operator() + " " + value;
+      comparisons.add(
+          index.matchesNulls()
+              ? "(%s OR %s IS NULL AND %s IS NULL)".formatted(comparison, term.expression(), value)
+              : comparison);
+    }
+    SchemaVersion schemaVersion = table.schemaVersion();
+    return """
+        (SELECT y.* FROM (SELECT %1$s FROM (SELECT c.*) s WHERE %2$s OFFSET 0) k, LATERAL (
+          SELECT %3$s, (SELECT to_jsonb(j.*) FROM (SELECT %4$s) j)::text, %5$s FROM %6$s t
+          WHERE %2$s AND %7$s AND NOT (%8$s) OFFSET 0) y)"""
+        .formatted(
+            String.join(", ", values),
+            index.predicate(),
+            StoredChanges.getRowRecord(schemaVersion),
+            schemaVersion.keyColumns().stream()
+                .map(column -> "t." + column.getQuotedName())
+                .collect(Collectors.joining(", ")),
+            index.isExclusion(),
+            schemaVersion.tableName(),
+            String.join(" AND ", comparisons),
+            table.matchKey());
+  }
+}

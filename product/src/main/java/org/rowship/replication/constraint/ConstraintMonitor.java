@@ -1,0 +1,236 @@
+package org.rowship.replication.constraint;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.version.DependencyVector;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.apply.ChannelStatus;
+import org.rowship.replication.apply.RetryException;
+import org.rowship.replication.constraint.PendingChecks.Check;
+import org.rowship.replication.constraint.TableConstraints.ForeignKey;
+import org.rowship.storage.catalog.CatalogCache;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.store.RowPartitioner;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the queued checks, and examines the open violations again after any change, local ones
+ * included. Its work is proportional to those two, and an idle office only reads the definitions.
+ */
+public final class ConstraintMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(ConstraintMonitor.class);
+  private static final Duration INTERVAL = Duration.ofMillis(100);
+  private static final Duration OVERDUE_CHECK_INTERVAL = Duration.ofHours(1);
+
+  /**
+   * Definitions name local tables and functions, whose DDL leaves the catalog's version unchanged.
+   */
+  private static final Duration DEFINITION_LIFETIME = Duration.ofSeconds(10);
+
+  /** Limits the time spent on open violations to a fifth. */
+  private static final int PAUSE_FACTOR = 4;
+
+  /** Like an apply transaction, it gives way to applications. */
+  private static final String SETTINGS =
+      "SET session_replication_role = replica; SET synchronous_commit = off; SET lock_timeout = 100; SET plan_cache_mode = force_custom_plan";
+
+  /** Lock timeouts are expected under contention, so fewer failures than this are not reported. */
+  private static final int REPORTED_FAILURE_COUNT = 10;
+
+  private final Constraints constraints;
+  private final CatalogCache catalogs;
+  private volatile VersionVector checkedVersionVector = VersionVector.EMPTY;
+  private Constraints.@Nullable Definitions checkedDefinitions;
+  private long checkedAtNanos = System.nanoTime();
+  private long refreshedAtNanos = System.nanoTime();
+  private boolean hasWork;
+  private int failureCount;
+  private volatile @Nullable ChannelStatus failure;
+
+  public ConstraintMonitor(Constraints constraints, CatalogCache catalogs) {
+    this.constraints = constraints;
+    this.catalogs = catalogs;
+  }
+
+  /** Returns the applied changes whose reinstatements and reports are visible too. */
+  public VersionVector getCheckedVersionVector() {
+    return constraints.isEmpty() ? constraints.getApplied() : checkedVersionVector;
+  }
+
+  /** Returns why the checks keep failing, as the status of this office's own channel. */
+  public Stream<ChannelStatus> getFailures() {
+    return Stream.ofNullable(failure);
+  }
+
+  public void run(Connection connection) throws SQLException, InterruptedException {
+    Sql.execute(connection, SETTINGS);
+    connection.setAutoCommit(false);
+    while (true) {
+      long pauseNanos = 0;
+      try {
+        pauseNanos = PAUSE_FACTOR * runPass(connection);
+        failureCount = 0;
+        failure = null;
+      } catch (SQLException e) {
+        recordFailure(e);
+      } finally {
+        connection.rollback();
+      }
+      Thread.sleep(Math.max(INTERVAL.toMillis(), Duration.ofNanos(pauseNanos).toMillis()));
+    }
+  }
+
+  private void recordFailure(SQLException cause) {
+    hasWork = true;
+    failureCount++;
+    if (failureCount == REPORTED_FAILURE_COUNT) {
+      failure =
+          new ChannelStatus(
+              constraints.getOfficeId(),
+              Instant.now(),
+              "checking constraints fails: " + cause.getMessage());
+      LOG.warn("checking constraints fails and will be retried: {}", cause.getMessage());
+    }
+  }
+
+  /** Returns the time that the open violations took, in nanoseconds. */
+  private long runPass(Connection connection) throws SQLException {
+    if (System.nanoTime() - refreshedAtNanos > DEFINITION_LIFETIME.toNanos()) {
+      refreshedAtNanos = System.nanoTime();
+      constraints.refreshDefinitions(connection, catalogs.get());
+    }
+    VersionVector applied = constraints.getApplied();
+    Constraints.Definitions definitions = constraints.getDefinitions(connection, catalogs.get());
+    boolean isCurrent =
+        (definitions.isEmpty() || applied.equals(checkedVersionVector))
+            && definitions.equals(checkedDefinitions);
+    if (isCurrent
+        && !hasWork
+        && System.nanoTime() - checkedAtNanos < OVERDUE_CHECK_INTERVAL.toNanos()) {
+      return 0;
+    }
+    // Evictions come first, because they queue checks of their own.
+    long startNanos = System.nanoTime();
+    settleViolations(connection, definitions, ViolationStore.EVICTION, applied);
+    long settleNanos = System.nanoTime() - startNanos;
+    runChecks(connection, definitions, true);
+    runChecks(connection, definitions, false);
+    startNanos = System.nanoTime();
+    settleViolations(connection, definitions, ViolationStore.ORPHAN, applied);
+    hasWork = new PendingChecks(connection).readLastId() > 0;
+    commitIfCurrent(connection, definitions);
+    checkedVersionVector = applied;
+    checkedDefinitions = definitions;
+    checkedAtNanos = System.nanoTime();
+    return settleNanos + checkedAtNanos - startNanos;
+  }
+
+  private void settleViolations(
+      Connection connection,
+      Constraints.Definitions definitions,
+      String cause,
+      VersionVector applied)
+      throws SQLException {
+    for (int tableId :
+        Sql.query(
+            connection,
+            "SELECT DISTINCT table_id FROM rowship.violation WHERE is_head AND cause = ?",
+            row -> row.getInt(1),
+            cause)) {
+      TableConstraints table = definitions.tables().get(tableId);
+      if (table != null && cause.equals(ViolationStore.EVICTION)) {
+        new Evictor(connection, table, DependencyVector.EMPTY).settleEvictions(true, applied);
+      } else if (table != null) {
+        new OrphanChecker(connection, table).settleOrphans(applied);
+      }
+      commitIfCurrent(connection, definitions);
+    }
+  }
+
+  /** Runs the checks of one type that were queued before the call. */
+  private void runChecks(
+      Connection connection, Constraints.Definitions definitions, boolean isRemoval)
+      throws SQLException {
+    PendingChecks checks = new PendingChecks(connection);
+    long lastId = checks.readLastId();
+    for (List<Check> page = checks.readPage(isRemoval, lastId);
+        !page.isEmpty();
+        page = checks.readPage(isRemoval, lastId)) {
+      for (List<Check> group :
+          page.stream()
+              .collect(Collectors.groupingBy(check -> check.tableId() + " " + check.foreignKey()))
+              .values()) {
+        long[] checkIds = group.stream().mapToLong(Check::id).toArray();
+        TableConstraints table = definitions.tables().get(group.get(0).tableId());
+        if (table != null) {
+          runGroup(connection, table, group, checkIds);
+        }
+        if (table != null && table.hasDeferrableIndex() && !isRemoval) {
+          // A local transaction that wrote the duplicate first has not checked it, and may be open.
+          checks.repeatChecks(checkIds);
+        } else {
+          checks.deleteChecks(checkIds);
+        }
+        commitIfCurrent(connection, definitions);
+      }
+    }
+  }
+
+  private void runGroup(
+      Connection connection, TableConstraints table, List<Check> group, long[] checkIds)
+      throws SQLException {
+    PendingChecks checks = new PendingChecks(connection);
+    DependencyVector dependencyVector =
+        group.stream()
+            .map(Check::dependencyVector)
+            .reduce(DependencyVector.EMPTY, DependencyVector::union);
+    if (group.get(0).foreignKey() != null) {
+      for (ForeignKey key : table.foreignKeys()) {
+        if (key.name().equals(group.get(0).foreignKey())) {
+          checks.addReferencingRows(table.schemaVersion(), key, checkIds, dependencyVector);
+        }
+      }
+      return;
+    }
+    for (List<Change> keys :
+        RowPartitioner.partitionChanges(
+            connection, table.schemaVersion(), checks.readKeys(table.schemaVersion(), checkIds))) {
+      checkRows(connection, table, keys, dependencyVector);
+    }
+  }
+
+  private void checkRows(
+      Connection connection,
+      TableConstraints table,
+      List<Change> keys,
+      DependencyVector dependencyVector)
+      throws SQLException {
+    if (table.hasDeferrableIndex()) {
+
+      Evictor evictor = new Evictor(connection, table, dependencyVector);
+      List<Change> duplicates = evictor.findDuplicates(keys);
+      if (!duplicates.isEmpty()) {
+        evictor.evictDuplicates(duplicates);
+        evictor.settleEvictions(true, constraints.getApplied());
+      }
+    }
+    new OrphanChecker(connection, table).checkRows(keys, dependencyVector);
+  }
+
+  private static void commitIfCurrent(Connection connection, Constraints.Definitions definitions)
+      throws SQLException {
+    if (CatalogReader.readVersion(connection) != definitions.catalog().getVersion()) {
+      throw new RetryException("a table's definition changed");
+    }
+    connection.commit();
+  }
+}

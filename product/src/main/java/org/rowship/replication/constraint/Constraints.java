@@ -1,0 +1,120 @@
+package org.rowship.replication.constraint;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rowship.core.constraint.DependencyVectorWaits;
+import org.rowship.core.version.DependencyVector;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.log.AppliedVersionVector;
+
+/**
+ * An office's constraints that span rows, and the channels that have met a collision. Thread-safe.
+ */
+public final class Constraints {
+  private final int officeId;
+  private final AppliedVersionVector applied;
+  private final Set<Integer> collidingChannels = ConcurrentHashMap.newKeySet();
+  private final DependencyVectorWaits waits = new DependencyVectorWaits();
+  private volatile Definitions definitions;
+
+  record Definitions(Catalog catalog, Map<Integer, TableConstraints> tables, boolean isEmpty) {
+    static Definitions read(Connection connection, Catalog catalog) throws SQLException {
+      Map<Integer, TableConstraints> tables = ConstraintReader.readConstraints(connection, catalog);
+      return new Definitions(
+          catalog, tables, tables.values().stream().allMatch(TableConstraints::isEmpty));
+    }
+  }
+
+  public Constraints(
+      int officeId, AppliedVersionVector applied, Connection connection, Catalog catalog)
+      throws SQLException {
+    this.officeId = officeId;
+    this.applied = applied;
+    definitions = Definitions.read(connection, catalog);
+  }
+
+  /** Returns whether a segment with a change of this table needs a dependency vector. */
+  public boolean isConstrained(int tableId) {
+    TableConstraints table = definitions.tables().get(tableId);
+    return table == null || !table.isEmpty();
+  }
+
+  /**
+   * Returns a dependency vector that covers each applied change that a committed transaction has
+   * seen.
+   */
+  public DependencyVector getDependencyVector() {
+    return DependencyVector.of(applied.getAfterCommits(), officeId);
+  }
+
+  /**
+   * Starts the checks of one apply transaction.
+   *
+   * @param versionVector what the transaction applies
+   * @param dependencyVector what the origins of those changes had applied
+   */
+  public TransactionChecks beginChecks(
+      Connection connection,
+      Catalog catalog,
+      VersionVector versionVector,
+      DependencyVector dependencyVector)
+      throws SQLException {
+    return new TransactionChecks(
+        this, connection, getDefinitions(connection, catalog), versionVector, dependencyVector);
+  }
+
+  /** After a collision, the next batches of the same channels are applied in order. */
+  public void recordFailure(VersionVector versionVector, Exception failure) {
+    if (failure instanceof SQLException sql && TransactionChecks.isCollision(sql)) {
+      collidingChannels.addAll(getChannels(versionVector));
+    }
+  }
+
+  static Set<Integer> getChannels(VersionVector versionVector) {
+    return versionVector.countByOffice().keySet();
+  }
+
+  int getOfficeId() {
+    return officeId;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The catalog is replaced whenever it changes.
+  Definitions getDefinitions(Connection connection, Catalog catalog) throws SQLException {
+    Definitions current = definitions;
+    if (current.catalog() != catalog) {
+      current = Definitions.read(connection, catalog);
+      definitions = current;
+    }
+    return current;
+  }
+
+  void refreshDefinitions(Connection connection, Catalog catalog) throws SQLException {
+    definitions = Definitions.read(connection, catalog);
+  }
+
+  boolean isEmpty() {
+    return definitions.isEmpty();
+  }
+
+  VersionVector getApplied() {
+    return applied.get();
+  }
+
+  /** Returns the channels whose next batch is applied in order. */
+  Set<Integer> getCollidingChannels() {
+    return collidingChannels;
+  }
+
+  synchronized DependencyVectorWaits.Decision decideWait(
+      int channel, DependencyVector dependencyVector) {
+    return waits.decide(channel, dependencyVector, applied.get(), System.nanoTime());
+  }
+
+  synchronized void recordCommit(Set<Integer> channels) {
+    channels.forEach(waits::recordCommit);
+  }
+}

@@ -1,0 +1,180 @@
+package org.rowship.replication.constraint;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.constraint.CollisionRule;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.DependencyVector;
+import org.rowship.core.version.VersionVector;
+import org.rowship.replication.apply.RetryException;
+import org.rowship.replication.constraint.ViolationStore.Entry;
+import org.rowship.storage.store.Arrival;
+import org.rowship.storage.store.RowStore;
+import org.rowship.storage.store.TombstoneStore;
+
+/**
+ * Applies the {@link CollisionRule} to one table, inside the caller's transaction. An evicted row
+ * is a tombstone with the row's own stamp, and an entry in {@code rowship.violation} with its
+ * values.
+ */
+final class Evictor implements CollisionRule.Rows<SQLException> {
+
+  private final Connection connection;
+  private final TableConstraints table;
+  private final DependencyVector dependencyVector;
+  private final RowStore rows;
+  private final TombstoneStore tombstones;
+  private final ViolationStore violations;
+  private final PendingChecks checks;
+  private final Set<RowKey> evictedDuplicates = new HashSet<>();
+  private boolean hasReinstated;
+
+  /**
+   * The evictions that it makes are reported once the office has applied {@code dependencyVector}.
+   */
+  Evictor(Connection connection, TableConstraints table, DependencyVector dependencyVector) {
+    this.connection = connection;
+    this.table = table;
+    this.dependencyVector = dependencyVector;
+    rows = new RowStore(connection, table.schemaVersion());
+    tombstones = new TombstoneStore(connection, table.schemaVersion());
+    violations = new ViolationStore(connection, table.schemaVersion(), ViolationStore.EVICTION);
+    checks = new PendingChecks(connection);
+  }
+
+  @Override
+  public List<Change> findColliders(Change row) throws SQLException {
+    return Colliders.find(connection, table, table.indexes(), List.of(row)).get(0).getRows();
+  }
+
+  @Override
+  public void evictRow(Change row) throws SQLException {
+    storeEvicted(List.of(row.withBase(row.id())));
+    evictedDuplicates.add(row.key());
+  }
+
+  /** Stores winners as evicted. The base of each is the row that the table holds for it, if any. */
+  void storeEvicted(List<Change> winners) throws SQLException {
+    List<Change> deletes =
+        winners.stream()
+            .filter(winner -> !winner.base().equals(ChangeId.NONE))
+            .map(
+                winner ->
+                    new Change(
+                        winner.key(),
+                        winner.schemaVersionId(),
+                        null,
+                        winner.stamp(),
+                        winner.base()))
+            .toList();
+    checks.addRemovedReferences(table, deletes, dependencyVector);
+    checkUnchanged(rows.deleteRows(deletes).isEmpty());
+    tombstones.writeTombstones(winners);
+    violations.insertEntries(winners, dependencyVector);
+  }
+
+  @Override
+  public void reinstateRow(Change row) throws SQLException {
+    List<Change> changes = List.of(row);
+    tombstones.lockKeys(changes);
+    checkUnchanged(readTombstoneIds(changes).contains(new Version(row)));
+    tombstones.deleteTombstones(changes);
+    violations.deleteEntries(changes);
+    checkUnchanged(rows.insertRows(changes, change -> new Arrival(0, 0)).isEmpty());
+    if (!table.foreignKeys().isEmpty() || table.hasDeferrableIndex()) {
+      checks.addRows(changes, dependencyVector);
+    }
+  }
+
+  /** Returns the rows with these keys that violate a deferrable constraint. */
+  List<Change> findDuplicates(List<Change> keys) throws SQLException {
+    List<Change> stored = rows.readRows(keys, false);
+    List<Colliders> colliders = Colliders.find(connection, table, table.getIndexes(true), stored);
+    List<Change> duplicates = new ArrayList<>();
+    for (int index = 0; index < stored.size(); index++) {
+      if (!colliders.get(index).list().isEmpty()) {
+        duplicates.add(stored.get(index));
+      }
+    }
+    return duplicates;
+  }
+
+  void evictDuplicates(List<Change> duplicates) throws SQLException {
+    evictedDuplicates.clear();
+    for (Change row : duplicates) {
+      if (!evictedDuplicates.contains(row.key()) && !CollisionRule.tryAdmit(this, row)) {
+        evictRow(row);
+      }
+    }
+  }
+
+  /**
+   * Reinstates the evicted rows that nothing blocks, and reports the others.
+   *
+   * @param includesReported false to examine only the new evictions
+   */
+  void settleEvictions(boolean includesReported, VersionVector applied) throws SQLException {
+    do {
+      hasReinstated = false;
+      violations.forEachPage(includesReported, this::reinstatePage);
+    } while (hasReinstated);
+    violations.forEachPage(
+        false,
+        page ->
+            violations.markReported(
+                page.stream()
+                    .filter(entry -> entry.needsReport(applied))
+                    .map(Entry::change)
+                    .toList()));
+  }
+
+  private void reinstatePage(List<Entry> page) throws SQLException {
+    List<Change> logged = page.stream().map(Entry::change).toList();
+    Set<Version> current = readTombstoneIds(logged);
+    violations.markSuperseded(
+        logged.stream().filter(row -> !current.contains(new Version(row))).toList());
+    List<Change> evicted =
+        logged.stream().filter(row -> current.contains(new Version(row))).toList();
+    List<Colliders> colliders = Colliders.find(connection, table, table.indexes(), evicted);
+    Map<Change, Colliders> blocked = new HashMap<>();
+    List<Change> unblocked = new ArrayList<>();
+    for (int index = 0; index < evicted.size(); index++) {
+      if (CollisionRule.isBlocked(evicted.get(index), colliders.get(index).getRows())) {
+        blocked.put(evicted.get(index), colliders.get(index));
+      } else {
+        unblocked.add(evicted.get(index));
+      }
+    }
+    violations.updateColliders(blocked);
+    hasReinstated |= CollisionRule.reinstateRows(this, unblocked);
+  }
+
+  /** Seeded rows share a change ID, so it identifies a version only with the key. */
+  record Version(RowKey key, ChangeId id) {
+    Version(Change change) {
+      this(change.key(), change.id());
+    }
+  }
+
+  private Set<Version> readTombstoneIds(List<Change> changes) throws SQLException {
+    return tombstones.readTombstones(changes).stream()
+        .map(Version::new)
+        .collect(Collectors.toSet());
+  }
+
+  private void checkUnchanged(boolean isUnchanged) throws SQLException {
+    if (!isUnchanged) {
+      throw new RetryException(
+          "a colliding row of " + table.schemaVersion().tableName() + " was changed meanwhile");
+    }
+  }
+}

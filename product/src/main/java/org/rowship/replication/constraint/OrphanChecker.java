@@ -1,0 +1,141 @@
+package org.rowship.replication.constraint;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.version.DependencyVector;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.constraint.Evictor.Version;
+import org.rowship.replication.constraint.TableConstraints.ForeignKey;
+import org.rowship.replication.constraint.ViolationStore.Entry;
+import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.StoredChanges;
+
+/** Logs the rows of one table whose foreign key has no parent. The rows themselves stay. */
+final class OrphanChecker {
+  private static final String IS_PARENT_MISSING = "NOT EXISTS (%s OFFSET 0)";
+  private static final String IS_PARENT_UNLOCKABLE =
+      "CASE WHEN EXISTS (%1$s AND p.xmax = '0' OFFSET 0) THEN false ELSE NOT EXISTS (%1$s FOR KEY SHARE SKIP LOCKED) END";
+
+  private final Connection connection;
+  private final TableConstraints table;
+  private final ViolationStore violations;
+  private final PendingChecks checks;
+
+  /**
+   * @param undecided rows whose parent an open transaction is removing
+   */
+  private record Result(List<Change> orphans, List<Change> undecided) {}
+
+  OrphanChecker(Connection connection, TableConstraints table) {
+    this.connection = connection;
+    this.table = table;
+    violations = new ViolationStore(connection, table.schemaVersion(), ViolationStore.ORPHAN);
+    checks = new PendingChecks(connection);
+  }
+
+  /** Adds an unreported entry for each orphan among {@code keys}, whose checks are still queued. */
+  void checkRows(List<Change> keys, DependencyVector dependencyVector) throws SQLException {
+    Result result = findOrphans(keys);
+    if (!result.undecided().isEmpty()) {
+      checks.addRows(result.undecided(), dependencyVector);
+    }
+    logOrphans(result.orphans());
+  }
+
+  /** Any queued change may have overtaken the one that supplies the parent or removes the child. */
+  private void logOrphans(List<Change> orphans) throws SQLException {
+    if (!orphans.isEmpty()) {
+      violations.insertEntries(orphans, checks.readDependencyVector());
+    }
+  }
+
+  /** Deletes the entries of rows that are no longer orphans, and reports the certain ones. */
+  void settleOrphans(VersionVector applied) throws SQLException {
+    violations.forEachPage(true, page -> settlePage(page, applied));
+    // The first pass can add entries.
+    violations.forEachPage(false, page -> settlePage(page, applied));
+  }
+
+  private void settlePage(List<Entry> page, VersionVector applied) throws SQLException {
+    Result result = findOrphans(page.stream().map(Entry::change).toList());
+    Set<Version> orphans = result.orphans().stream().map(Version::new).collect(Collectors.toSet());
+    Set<RowKey> undecided =
+        result.undecided().stream().map(Change::key).collect(Collectors.toSet());
+    Set<Version> logged =
+        page.stream().map(entry -> new Version(entry.change())).collect(Collectors.toSet());
+    List<Change> cleared = new ArrayList<>();
+    List<Change> certain = new ArrayList<>();
+    for (Entry entry : page) {
+      if (!orphans.contains(new Version(entry.change()))) {
+        cleared.add(entry.change());
+      } else if (entry.needsReport(applied)) {
+        certain.add(entry.change());
+      }
+    }
+    cleared.removeIf(row -> undecided.contains(row.key()));
+    violations.deleteEntries(cleared);
+    violations.markReported(certain);
+    // A local edit of an orphan's other columns is not queued, and leaves it an orphan.
+    logOrphans(
+        result.orphans().stream().filter(row -> !logged.contains(new Version(row))).toList());
+  }
+
+  /**
+   * A local delete of the parent may have checked its references before the child was committed.
+   * Such a parent has an xmax and cannot be locked. The lock is tried only for rows with an xmax.
+   */
+  private Result findOrphans(List<Change> keys) throws SQLException {
+    Result result = new Result(new ArrayList<>(), new ArrayList<>());
+    if (table.foreignKeys().isEmpty()) {
+      return result;
+    }
+    ChangeRelation relation =
+        new ChangeRelation(keys).withKeyColumns(table.schemaVersion().keyColumns());
+    Sql.forEachRow(
+        connection,
+        "SELECT %s, %s FROM %s, %s, LATERAL (SELECT *, tableoid FROM %s t WHERE %s OFFSET 0) t WHERE %s"
+            .formatted(
+                StoredChanges.getRowRecord(table.schemaVersion()),
+                matchAnyKey(false),
+                relation.toSql(),
+                table.selectKey(),
+                table.schemaVersion().tableName(),
+                table.matchKey(),
+                matchAnyKey(true)),
+        row ->
+            (row.getBoolean(2) ? result.orphans() : result.undecided())
+                .add(StoredChanges.readChange(row)),
+        relation.getParameters());
+    return result;
+  }
+
+  /** Returns the condition that a parent is missing or, with {@code locksParent}, being removed. */
+  private String matchAnyKey(boolean locksParent) {
+    List<String> alternatives = new ArrayList<>();
+    for (ForeignKey key : table.foreignKeys()) {
+      String columns =
+          key.references().stream()
+              .map(reference -> "t." + reference.childColumn())
+              .collect(Collectors.joining(", "));
+      String match =
+          key.references().stream()
+              .map(reference -> reference.getComparison("p." + reference.parentColumn()))
+              .collect(Collectors.joining(" AND "));
+      alternatives.add(
+          "(%s AND num_nulls(%s) = 0 AND %s)"
+              .formatted(
+                  key.childCondition(),
+                  columns,
+                  (locksParent && key.isParentLockable() ? IS_PARENT_UNLOCKABLE : IS_PARENT_MISSING)
+                      .formatted("SELECT FROM " + key.parentName() + " p WHERE " + match)));
+    }
+    return String.join(" OR ", alternatives);
+  }
+}

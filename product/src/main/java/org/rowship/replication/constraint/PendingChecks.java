@@ -1,0 +1,238 @@
+package org.rowship.replication.constraint;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.DependencyVector;
+import org.rowship.platform.database.BinaryArray;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.WireType;
+import org.rowship.replication.constraint.TableConstraints.ForeignKey;
+import org.rowship.replication.constraint.TableConstraints.Reference;
+import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.ConflictStore;
+
+/**
+ * The queue {@code rowship.pending_check}. The replica role checks no foreign key and no deferrable
+ * constraint, so an apply transaction records here what it may have violated.
+ */
+final class PendingChecks {
+  private static final int PAGE_KEY_COUNT = 10_000;
+  private static final int PAGE_CHECK_COUNT = 500;
+
+  /**
+   * Keys of rows that were written or, if {@code foreignKey} is set, removed values that rows of
+   * the table may reference.
+   */
+  record Check(
+      long id, int tableId, @Nullable String foreignKey, DependencyVector dependencyVector) {}
+
+  private final Connection connection;
+
+  PendingChecks(Connection connection) {
+    this.connection = connection;
+  }
+
+  /** Returns the ID of the new check. */
+  long addRows(List<Change> rows, DependencyVector dependencyVector) throws SQLException {
+    BinaryArray keys = new BinaryArray(WireType.BYTEA, rows.size());
+    rows.forEach(row -> keys.addBytes(row.key().image()));
+    return Sql.queryOne(
+        connection,
+        "INSERT INTO rowship.pending_check (table_id, item_count, frontier, keys) VALUES (?, ?, ?, ?) RETURNING check_id",
+        row -> row.getLong(1),
+        rows.get(0).key().tableId(),
+        rows.size(),
+        dependencyVector.toByteArray(),
+        keys);
+  }
+
+  /** Records the referenced values that {@code changes} of {@code parent} are about to remove. */
+  void addRemovedReferences(
+      TableConstraints parent, List<Change> changes, DependencyVector dependencyVector)
+      throws SQLException {
+    SchemaVersion schemaVersion = parent.schemaVersion();
+    Set<String> keyNames =
+        schemaVersion.keyColumns().stream().map(Column::getQuotedName).collect(Collectors.toSet());
+    List<Change> deletes = changes.stream().filter(Change::isDelete).toList();
+    List<Change> updates = changes.stream().filter(change -> !change.isDelete()).toList();
+    for (ForeignKey key : parent.incomingKeys()) {
+      boolean referencesKey =
+          key.references().stream().map(Reference::parentColumn).allMatch(keyNames::contains);
+      String stored = " JOIN " + schemaVersion.tableName() + " t ON " + parent.matchKey();
+      if (!deletes.isEmpty()) {
+        ChangeRelation relation =
+            new ChangeRelation(deletes).withKeyColumns(schemaVersion.keyColumns());
+        addReferences(
+            key,
+            referencesKey ? "c" : "t",
+            relation,
+            parent.selectKey() + (referencesKey ? "" : stored),
+            dependencyVector);
+      }
+      if (!updates.isEmpty() && !referencesKey) {
+        ChangeRelation relation =
+            new ChangeRelation(updates)
+                .withKeyColumns(schemaVersion.keyColumns())
+                .withValueColumns(schemaVersion.valueColumns());
+        addReferences(
+            key,
+            "t",
+            relation,
+            parent.selectRow()
+                + stored
+                + " WHERE "
+                + selectValues(key, "t")
+                + " <> "
+                + selectValues(key, "c"),
+            dependencyVector);
+      }
+    }
+  }
+
+  private void addReferences(
+      ForeignKey key,
+      String alias,
+      ChangeRelation relation,
+      String source,
+      DependencyVector dependencyVector)
+      throws SQLException {
+    List<Object> parameters =
+        new ArrayList<>(List.of(key.childTableId(), key.name(), dependencyVector.toByteArray()));
+    parameters.addAll(Arrays.asList(relation.getParameters()));
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.pending_check (table_id, foreign_key, frontier, item_count, removed_values) SELECT ?, ?, ?, count(*), jsonb_agg(%s) FROM %s, %s HAVING count(*) > 0"
+            .formatted(selectValues(key, alias), relation.toSql(), source),
+        parameters.toArray());
+  }
+
+  private static String selectValues(ForeignKey key, String alias) {
+    return key.references().stream()
+        .map(
+            reference ->
+                "CASE WHEN num_nulls(%1$s.%2$s) = 0 THEN concat(%1$s.%2$s) END"
+                    .formatted(alias, reference.parentColumn()))
+        .collect(Collectors.joining(", ", "jsonb_build_array(", ")"));
+  }
+
+  /** Returns the highest ID in the queue, or 0. */
+  long readLastId() throws SQLException {
+    return Sql.queryOne(
+        connection, "SELECT max(check_id) FROM rowship.pending_check", row -> row.getLong(1));
+  }
+
+  /**
+   * Returns the first checks of one type up to {@code lastId}, as many as fit in memory. A
+   * transaction ID in the future comes from another server's dump.
+   */
+  List<Check> readPage(boolean isRemoval, long lastId) throws SQLException {
+    return Sql.query(
+        connection,
+        """
+        SELECT check_id, table_id, foreign_key, frontier FROM (
+          SELECT *, sum(item_count) OVER (ORDER BY check_id) - item_count AS preceding_count FROM (
+            SELECT check_id, table_id, foreign_key, frontier, item_count FROM rowship.pending_check
+            WHERE check_id <= ? AND (foreign_key IS NOT NULL) = ?
+              AND (repeat_after IS NULL OR repeat_after < pg_snapshot_xmin(pg_current_snapshot())
+              OR repeat_after >= pg_snapshot_xmax(pg_current_snapshot())) ORDER BY check_id LIMIT ?) page) counted
+        WHERE preceding_count < ?
+        """,
+        row ->
+            new Check(
+                row.getLong(1),
+                row.getInt(2),
+                row.getString(3),
+                DependencyVector.decode(new Decoder(row.getBytes(4)))),
+        lastId,
+        isRemoval,
+        PAGE_CHECK_COUNT,
+        PAGE_KEY_COUNT);
+  }
+
+  /** Returns changes of which only the key is set. */
+  List<Change> readKeys(SchemaVersion schemaVersion, long... checkIds) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT DISTINCT unnest(keys) FROM rowship.pending_check WHERE check_id = ANY (?)",
+        row ->
+            ConflictStore.createMissingBase(
+                new RowKey(schemaVersion.tableId(), row.getBytes(1)),
+                schemaVersion.id(),
+                ChangeId.NONE,
+                0),
+        (Object) checkIds);
+  }
+
+  /** Queues the rows of {@code child} that reference the removed values of {@code checkIds}. */
+  void addReferencingRows(
+      SchemaVersion child, ForeignKey key, long[] checkIds, DependencyVector dependencyVector)
+      throws SQLException {
+    List<String> values = new ArrayList<>();
+    List<String> comparisons = new ArrayList<>();
+    for (Reference reference : key.references()) {
+      comparisons.add(reference.getComparison("r.v" + values.size()));
+      values.add(
+          "(removed ->> %1$s)::%2$s AS v%1$s".formatted(values.size(), reference.parentType()));
+    }
+    // Materialized, so that a column without an index costs one hash join and not a scan for each
+    // value.
+    Sql.update(
+        connection,
+        """
+        WITH r AS MATERIALIZED (SELECT %s FROM rowship.pending_check, jsonb_array_elements(removed_values) removed WHERE check_id = ANY (?))
+        INSERT INTO rowship.pending_check (table_id, frontier, item_count, keys) SELECT ?, ?, count(*), array_agg(key)
+        FROM (SELECT %s AS key, row_number() OVER () AS n FROM %s t WHERE %s AND EXISTS (SELECT FROM r WHERE %s)) referencing GROUP BY n / %s
+        """
+            .formatted(
+                String.join(", ", values),
+                child.getKeyImage("t"),
+                child.tableName(),
+                key.childCondition(),
+                String.join(" AND ", comparisons),
+                PAGE_KEY_COUNT),
+        checkIds,
+        child.tableId(),
+        dependencyVector.toByteArray());
+  }
+
+  /** Returns what the origins of all queued changes had applied. */
+  DependencyVector readDependencyVector() throws SQLException {
+    return Sql.query(
+            connection,
+            "SELECT DISTINCT frontier FROM rowship.pending_check",
+            row -> DependencyVector.decode(new Decoder(row.getBytes(1))))
+        .stream()
+        .reduce(DependencyVector.EMPTY, DependencyVector::union);
+  }
+
+  /** Deletes the checks that have run twice, and repeats the others after the open transactions. */
+  void repeatChecks(long[] checkIds) throws SQLException {
+    Sql.update(
+        connection,
+        "DELETE FROM rowship.pending_check WHERE check_id = ANY (?) AND repeat_after IS NOT NULL",
+        (Object) checkIds);
+    Sql.update(
+        connection,
+        "UPDATE rowship.pending_check SET repeat_after = pg_current_xact_id() WHERE check_id = ANY (?)",
+        (Object) checkIds);
+  }
+
+  void deleteChecks(long[] checkIds) throws SQLException {
+    Sql.update(
+        connection,
+        "DELETE FROM rowship.pending_check WHERE check_id = ANY (?)",
+        (Object) checkIds);
+  }
+}

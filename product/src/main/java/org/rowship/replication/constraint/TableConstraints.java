@@ -1,0 +1,115 @@
+package org.rowship.replication.constraint;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.SchemaVersion;
+
+/**
+ * The constraints of one replicated table that span rows. SQL fragments are ready for a prepared
+ * statement, and name the table's columns without a qualifier.
+ *
+ * @param indexes its unique and exclusion constraints, without the primary key
+ * @param foreignKeys those of this table
+ * @param incomingKeys the foreign keys of replicated tables that reference this one
+ * @param collations the {@code COLLATE} clause of each collatable column
+ * @param generatedColumns select list items that compute the generated columns
+ */
+record TableConstraints(
+    SchemaVersion schemaVersion,
+    List<Index> indexes,
+    List<ForeignKey> foreignKeys,
+    List<ForeignKey> incomingKeys,
+    Map<String, String> collations,
+    List<String> generatedColumns) {
+  /** Two rows collide if both satisfy the predicate and each term's operator holds between them. */
+  record Index(
+      List<Term> terms,
+      String predicate,
+      boolean matchesNulls,
+      boolean isExclusion,
+      boolean isDeferrable) {}
+
+  record Term(String expression, String operator) {}
+
+  /**
+   * @param childCondition selects the rows of {@code t} that have the constraint, which can be
+   *     those of one partition
+   */
+  record ForeignKey(
+      String name,
+      int childTableId,
+      String childCondition,
+      String parentName,
+      boolean isParentLockable,
+      List<Reference> references) {}
+
+  /** The column names are quoted. */
+  record Reference(
+      String childColumn,
+      String parentColumn,
+      String parentType,
+      String operator,
+      String collation) {
+    String getComparison(String parentValue) {
+      return parentValue + collation + " " + operator + " t." + childColumn;
+    }
+  }
+
+  boolean isEmpty() {
+    return indexes.isEmpty() && foreignKeys.isEmpty() && incomingKeys.isEmpty();
+  }
+
+  List<Index> getIndexes(boolean isDeferrable) {
+    return indexes.stream().filter(index -> index.isDeferrable() == isDeferrable).toList();
+  }
+
+  boolean hasDeferrableIndex() {
+    return indexes.stream().anyMatch(Index::isDeferrable);
+  }
+
+  /** Returns the relation {@code c}: the key in {@code u} as columns of the table. */
+  String selectKey() {
+    return "LATERAL (SELECT "
+        + String.join(", ", selectTyped(schemaVersion.keyColumns(), "u.k"))
+        + ") c";
+  }
+
+  /** Returns the relation {@code c}: the change in {@code u} as a row of the table. */
+  String selectRow() {
+    List<String> columns = selectTyped(schemaVersion.keyColumns(), "u.k");
+    columns.addAll(selectTyped(schemaVersion.valueColumns(), "u.v"));
+    String generated =
+        generatedColumns.stream().map(item -> ", " + item).collect(Collectors.joining());
+    return "LATERAL (SELECT b.*"
+        + generated
+        + " FROM (SELECT "
+        + String.join(", ", columns)
+        + ") b) c";
+  }
+
+  /** Returns the condition that {@code t} has the key of {@code c}. */
+  String matchKey() {
+    return schemaVersion.keyColumns().stream()
+        .map(Column::getQuotedName)
+        .map(name -> "t." + name + " = c." + name)
+        .collect(Collectors.joining(" AND "));
+  }
+
+  private List<String> selectTyped(List<Column> columns, String prefix) {
+    List<String> items = new ArrayList<>();
+    for (Column column : columns) {
+      items.add(
+          "("
+              + column.fromWire(prefix + items.size())
+              + ")"
+              + collations.getOrDefault(column.name(), "")
+              + " AS "
+              + Sql.quoteIdentifier(column.name()));
+    }
+    return items;
+  }
+}

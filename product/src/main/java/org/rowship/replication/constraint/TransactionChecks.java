@@ -1,0 +1,251 @@
+package org.rowship.replication.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.constraint.CollisionRule;
+import org.rowship.core.constraint.DependencyVectorWaits.Decision;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.DependencyVector;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.apply.RetryException;
+
+/**
+ * Keeps the constraints that span rows in one apply transaction, which runs in the replica role.
+ */
+public final class TransactionChecks {
+  private static final String UNIQUE_VIOLATION = "23505";
+  private static final Set<String> COLLISION_STATES = Set.of(UNIQUE_VIOLATION, "23P01");
+
+  private final Constraints constraints;
+  private final Connection connection;
+  private final Constraints.Definitions definitions;
+  private final VersionVector versionVector;
+  private final DependencyVector dependencyVector;
+  private final Set<Integer> channels;
+  private final boolean isOrdered;
+  private final Map<Long, TableConstraints> deferredChecks = new HashMap<>();
+  private final Map<Integer, Evictor> evictors = new HashMap<>();
+
+  /** The keys of the part that is being applied with evictions. */
+  private Set<RowKey> evictingKeys = Set.of();
+
+  private boolean hasCollided;
+
+  /** Applies a part of a list of changes or rows. */
+  @FunctionalInterface
+  public interface Step<T> {
+    void apply(List<T> items) throws SQLException;
+  }
+
+  TransactionChecks(
+      Constraints constraints,
+      Connection connection,
+      Constraints.Definitions definitions,
+      VersionVector versionVector,
+      DependencyVector dependencyVector) {
+    this.constraints = constraints;
+    this.connection = connection;
+    this.definitions = definitions;
+    this.versionVector = versionVector;
+    this.dependencyVector = dependencyVector;
+    channels = definitions.isEmpty() ? Set.of() : Constraints.getChannels(versionVector);
+    isOrdered = !Collections.disjoint(channels, constraints.getCollidingChannels());
+  }
+
+  /**
+   * Returns whether the table's changes must be in order, as the channel's last batch met a
+   * collision.
+   */
+  public boolean isOrdered(int tableId) {
+    return isOrdered && constraints.isConstrained(tableId);
+  }
+
+  public boolean hasConstraints() {
+    return !definitions.isEmpty();
+  }
+
+  /** Returns whether the order of one statement's rows decides if they collide. */
+  public boolean dependsOnRowOrder(int tableId) {
+    TableConstraints table = definitions.tables().get(tableId);
+    return table != null && !table.indexes().isEmpty();
+  }
+
+  /** Returns whether each winner must pass {@link #evictCollisions} before it is written. */
+  public boolean isEvicting() {
+    return !evictingKeys.isEmpty();
+  }
+
+  /**
+   * Applies {@code items} in order, in parts that are as large as collisions allow. A part that
+   * collides with other rows causes evictions. One that collides with its own rows is split,
+   * because the net effect of a swap collides although its single changes do not.
+   */
+  public <T> void applyBisecting(List<T> items, Function<T, RowKey> toKey, Step<T> step)
+      throws SQLException {
+    if (definitions.isEmpty() || items.isEmpty()) {
+      step.apply(items);
+      return;
+    } else if (tryStep(items, step) == null) {
+      return;
+    }
+    evictingKeys = items.stream().map(toKey).collect(Collectors.toSet());
+    SQLException collision = tryStep(items, step);
+    evictingKeys = Set.of();
+    if (collision != null && items.size() == 1) {
+      throw collision;
+    } else if (collision != null) {
+      for (List<T> half : Lists.partition(items, (items.size() + 1) / 2)) {
+        applyBisecting(half, toKey, step);
+      }
+    }
+  }
+
+  /** Returns the collision for which the step was rolled back, or null. */
+  private <T> @Nullable SQLException tryStep(List<T> items, Step<T> step) throws SQLException {
+    Sql.execute(connection, "SAVEPOINT collision");
+    try {
+      step.apply(items);
+      Sql.execute(connection, "RELEASE collision");
+      return null;
+    } catch (SQLException e) {
+      if (!isCollision(e)) {
+        throw e;
+      }
+      Sql.execute(connection, "ROLLBACK TO collision; RELEASE collision");
+      hasCollided = true;
+      return e;
+    }
+  }
+
+  /** Queues the checks for changes that are about to be written. */
+  public void recordWrites(List<Change> changes) throws SQLException {
+    if (definitions.isEmpty()) {
+      return;
+    }
+    PendingChecks checks = new PendingChecks(connection);
+    for (List<Change> group : groupByTable(changes)) {
+      TableConstraints table = definitions.tables().get(group.get(0).key().tableId());
+      if (table == null || table.isEmpty()) {
+        continue;
+      }
+      checks.addRemovedReferences(table, group, dependencyVector);
+      List<Change> rows = group.stream().filter(change -> !change.isDelete()).toList();
+      if (!rows.isEmpty() && table.hasDeferrableIndex()) {
+        deferredChecks.put(checks.addRows(rows, dependencyVector), table);
+      } else if (!rows.isEmpty() && !table.foreignKeys().isEmpty()) {
+        checks.addRows(rows, dependencyVector);
+      }
+    }
+  }
+
+  /**
+   * Evicts the colliders of each winner, or else the winner itself and removes it from the list.
+   *
+   * @param hasRows whether each winner's base is in the table
+   */
+  public void evictCollisions(List<Change> winners, boolean hasRows) throws SQLException {
+    Set<RowKey> evictedKeys = new HashSet<>();
+    for (List<Change> group : groupByTable(winners)) {
+      TableConstraints table = getTable(group.get(0));
+      List<Colliders> colliders = Colliders.find(connection, table, table.getIndexes(false), group);
+      Map<RowKey, Change> evicted = new HashMap<>();
+      for (int index = 0; index < group.size(); index++) {
+        Change winner = group.get(index);
+        List<Change> rows = colliders.get(index).getRows();
+        if (rows.stream().anyMatch(row -> evictingKeys.contains(row.key()))) {
+          throw new SQLException("the changes collide with each other's rows", UNIQUE_VIOLATION);
+        } else if (CollisionRule.isBlocked(winner, rows)) {
+          evicted.put(winner.key(), hasRows ? winner : winner.withBase(ChangeId.NONE));
+        } else {
+          rows.forEach(row -> evicted.put(row.key(), row.withBase(row.id())));
+        }
+      }
+      if (!evicted.isEmpty()) {
+        awaitDependencyVector(table).storeEvicted(List.copyOf(evicted.values()));
+        evictedKeys.addAll(evicted.keySet());
+      }
+    }
+    winners.removeIf(winner -> evictedKeys.contains(winner.key()));
+  }
+
+  /** Checks the deferrable constraints and reports the evictions. Call it before the commit. */
+  public void finish() throws SQLException {
+    for (Map.Entry<Long, TableConstraints> check : deferredChecks.entrySet()) {
+      TableConstraints table = check.getValue();
+      List<Change> duplicates =
+          new Evictor(connection, table, dependencyVector)
+              .findDuplicates(
+                  new PendingChecks(connection).readKeys(table.schemaVersion(), check.getKey()));
+      if (!duplicates.isEmpty()) {
+        awaitDependencyVector(table).evictDuplicates(duplicates);
+      }
+    }
+    for (Evictor evictor : evictors.values()) {
+      evictor.settleEvictions(false, constraints.getApplied().union(versionVector));
+    }
+  }
+
+  public void recordCommit() {
+    if (!channels.isEmpty()) {
+      constraints.recordCommit(channels);
+      if (isOrdered && !hasCollided) {
+        constraints.getCollidingChannels().removeAll(channels);
+      }
+    }
+  }
+
+  /**
+   * Returns the table's evictor, or throws if the collision may exist only because this channel has
+   * overtaken another. The applier then retries each channel alone, in smaller batches.
+   */
+  private Evictor awaitDependencyVector(TableConstraints table) throws SQLException {
+    Set<Integer> awaitedChannels =
+        new HashSet<>(dependencyVector.getMissingCounts(constraints.getApplied()).keySet());
+    Decision decision = Decision.EVICT;
+    if (!awaitedChannels.isEmpty()) {
+      decision =
+          channels.size() == 1
+              ? constraints.decideWait(channels.iterator().next(), dependencyVector)
+              : Decision.WAIT;
+    }
+    if (decision == Decision.WAIT) {
+      throw new RetryException(
+          "a row of %s collides with another, and waits for earlier changes of the offices with IDs %s"
+              .formatted(table.schemaVersion().tableName(), awaitedChannels));
+    }
+    DependencyVector awaited =
+        decision == Decision.EVICT ? DependencyVector.EMPTY : dependencyVector;
+    return evictors.computeIfAbsent(
+        table.schemaVersion().tableId(), id -> new Evictor(connection, table, awaited));
+  }
+
+  private static Collection<List<Change>> groupByTable(List<Change> changes) {
+    return changes.stream()
+        .collect(Collectors.groupingBy(change -> change.key().tableId()))
+        .values();
+  }
+
+  private TableConstraints getTable(Change change) {
+    return requireNonNull(definitions.tables().get(change.key().tableId()));
+  }
+
+  static boolean isCollision(SQLException failure) {
+    return COLLISION_STATES.contains(String.valueOf(failure.getSQLState()));
+  }
+}

@@ -1,0 +1,60 @@
+package org.rowship.replication.progress;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.rowship.core.topology.Topology;
+import org.rowship.core.version.VersionVector;
+import org.rowship.replication.apply.ChannelStatus;
+import org.rowship.replication.ship.PeerStatus;
+import org.rowship.storage.catalog.MigrationProgress;
+
+/** The progress of one office's replication. All methods are thread-safe and do not block. */
+public interface Replication {
+  int getOfficeId();
+
+  /** Returns the origin that this office's new changes carry. */
+  long getOrigin();
+
+  Topology getTopology();
+
+  /** Returns what this office has received or captured. A crash can lose the newest part. */
+  VersionVector getLoggedVersionVector();
+
+  /** Returns what is visible in this office's tables, uncaptured local changes aside. */
+  VersionVector getAppliedVersionVector();
+
+  /** Returns the applied changes whose effects on constraint violations are visible too. */
+  default VersionVector getCheckedVersionVector() {
+    return getAppliedVersionVector();
+  }
+
+  /**
+   * Completes once each local transaction that committed before the call is in the log. So are the
+   * changes of each migration that the result states as applied.
+   */
+  CompletableFuture<MigrationProgress> captureCommitted();
+
+  /** Completes once each commit that was visible at the call would survive a crash. */
+  CompletableFuture<Void> flushCommits();
+
+  /** Returns false until a new or rebuilt office has its first copy of the rows. */
+  boolean hasRows();
+
+  /**
+   * Returns the neighbors whose version vector this office has not yet applied since its database
+   * started. While there is one, the office may be running from an old disk.
+   */
+  List<Integer> getUnmergedNeighborIds();
+
+  /** Returns the offices with an open link, which can briefly include a former neighbor. */
+  List<Integer> getConnectedIds();
+
+  /** Returns one entry for each neighbor. */
+  List<PeerStatus> getPeerStatuses();
+
+  /** Returns one entry for each channel that cannot be applied at present. */
+  List<ChannelStatus> getBlockedChannels();
+
+  /** Calls {@code listener}, which must not block, after each commit of received changes. */
+  void addApplyListener(Runnable listener);
+}

@@ -1,0 +1,57 @@
+package org.rowship.replication.ship;
+
+import com.google.common.primitives.Ints;
+import java.util.function.Consumer;
+import org.rowship.core.codec.Encoder;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.shipping.MessageCodec;
+
+/** Acknowledges a peer's frames once they are in the log, several at a time. It is thread-safe. */
+final class Acknowledger {
+  /** Less than this is acknowledged together with the next frame, which saves a packet. */
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 12 << 10;
+
+  private static final long MAX_DELAY_NANOS = 100_000_000;
+
+  private final Consumer<byte[]> frameSender;
+  private long loggedFrameCount;
+  private long loggedFrameArrivedAtNanos;
+  private long unacknowledgedBytes;
+  private long acknowledgedAtNanos = System.nanoTime();
+
+  Acknowledger(Consumer<byte[]> frameSender) {
+    this.frameSender = frameSender;
+  }
+
+  /** Records that the peer's frame number {@code frameCount} is in the log. */
+  synchronized void recordLogged(long frameCount, int byteCount, long arrivedAtNanos) {
+    loggedFrameCount = frameCount;
+    loggedFrameArrivedAtNanos = arrivedAtNanos;
+    unacknowledgedBytes += byteCount;
+    if (unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
+      sendPending();
+    } else {
+      sendOverdue();
+    }
+  }
+
+  synchronized void sendOverdue() {
+    if (System.nanoTime() - acknowledgedAtNanos > MAX_DELAY_NANOS) {
+      sendPending();
+    }
+  }
+
+  /** An acknowledgement has a frame of its own, which is not acknowledged. */
+  synchronized void sendPending() {
+    if (unacknowledgedBytes > 0) {
+      unacknowledgedBytes = 0;
+      acknowledgedAtNanos = System.nanoTime();
+      int handlingMicros =
+          Ints.saturatedCast((acknowledgedAtNanos - loggedFrameArrivedAtNanos) / 1000);
+      frameSender.accept(
+          MessageCodec.encode(
+                  new Message.Acknowledgement(loggedFrameCount, handlingMicros), new Encoder(32))
+              .toByteArray());
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package org.rowship.replication.ship;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.version.VersionVector;
+
+/** What is known about one neighbor across its links. */
+final class Peer {
+  final LongAdder sentRows = new LongAdder();
+  final LongAdder sentBytes = new LongAdder();
+  final LongAdder receivedRows = new LongAdder();
+  final LongAdder receivedBytes = new LongAdder();
+
+  volatile @Nullable PeerSession session;
+  volatile @Nullable Instant lastContact;
+  volatile @Nullable String lastError;
+  volatile Duration backlogAge = Duration.ZERO;
+
+  /** What the peer had logged when it first stated that it has rows and is caught up. */
+  volatile @Nullable VersionVector firstVersionVector;
+
+  /** What the peer has applied, by its last report. */
+  volatile VersionVector applied = VersionVector.EMPTY;
+
+  /** What the peer has acknowledged since the agent started. It runs ahead of the mark. */
+  volatile @Nullable Mark acknowledged;
+
+  boolean isConnected() {
+    PeerSession current = session;
+    return current != null && current.isOpen();
+  }
+}

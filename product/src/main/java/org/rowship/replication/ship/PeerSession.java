@@ -1,0 +1,311 @@
+package org.rowship.replication.ship;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.shipping.FrameDecompressor;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.shipping.MessageCodec;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.link.Link;
+import org.rowship.platform.link.LinkListener;
+import org.rowship.platform.task.Signal;
+
+/**
+ * The frame loop of one link, run by one thread. After the {@link Handshake}, both sides ship what
+ * the other lacks. Nothing outlives the link but the peer's mark.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
+final class PeerSession implements LinkListener {
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
+
+  /** Receiving and sending take turns, or a backlog in one direction would starve the other. */
+  private static final Duration TIME_SLICE = Duration.ofMillis(2);
+
+  private static final int MAX_INBOX_BYTES = 48 << 20;
+  private static final int MAX_ROUTED_EXTRA_BYTES = 4 << 20;
+
+  /** An offer is repeated until it is met, so a sample of what the peer lacks is sufficient. */
+  private static final int MAX_OFFERED_ORIGIN_COUNT = 256;
+
+  private record Frame(byte[] bytes, long arrivedAtNanos) {}
+
+  private final LocalOffice local;
+  private final Link link;
+  private final Peer peer;
+  private final BooleanSupplier isChild;
+  private final BooleanSupplier isCaughtUp;
+  private final Consumer<Message.Routed> router;
+  private final Acknowledger acknowledger;
+  private final FrameWriter frames;
+  private final FrameDecompressor decompressor = new FrameDecompressor();
+  private final MarkTracker markTracker;
+  private final Signal signal = new Signal();
+  private final Queue<Frame> inbox = new ConcurrentLinkedQueue<>();
+
+  /** They pass the inbox, or a backlog that is being received would close the send window. */
+  private final Queue<Frame> acknowledgements = new ConcurrentLinkedQueue<>();
+
+  private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
+  private final AtomicLong inboxBytes = new AtomicLong();
+  private final CountDownLatch ended = new CountDownLatch(1);
+  private volatile boolean isClosed;
+  private volatile boolean hasReceivedFrame;
+
+  private @Nullable Shipper shipper;
+  private @Nullable CatchUpPlanner planner;
+  private VersionVector peerLogged = VersionVector.EMPTY;
+  private boolean peerHasRows;
+  private boolean isPeerCaughtUp;
+
+  private long receivedFrameCount;
+
+  private long reportAtNanos = System.nanoTime();
+
+  PeerSession(
+      LocalOffice local,
+      Link link,
+      Peer peer,
+      BooleanSupplier isChild,
+      BooleanSupplier isCaughtUp,
+      Consumer<Message.Routed> router) {
+    this.local = local;
+    this.link = link;
+    this.peer = peer;
+    this.isChild = isChild;
+    this.isCaughtUp = isCaughtUp;
+    this.router = router;
+    acknowledger = new Acknowledger(this::sendFrame);
+    frames = new FrameWriter(this::sendFrame, acknowledger);
+    markTracker = new MarkTracker(local, link.getPeerId(), peer);
+  }
+
+  boolean isOpen() {
+    return !isClosed;
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    if (inboxBytes.addAndGet(frame.length) > MAX_INBOX_BYTES) {
+      throw new LinkException(
+          "the peer has sent more than " + MAX_INBOX_BYTES + " unacknowledged bytes");
+    }
+    (hasReceivedFrame && MessageCodec.isAcknowledgement(frame) ? acknowledgements : inbox)
+        .add(new Frame(frame, System.nanoTime()));
+    hasReceivedFrame = true;
+    signal.notifyWaiter();
+  }
+
+  @Override
+  public void onClose(String reason) {
+    peer.lastError = reason;
+    isClosed = true;
+    signal.notifyWaiter();
+  }
+
+  void sendRouted(Message.Routed message) {
+    runInSession(
+        () -> {
+          if (frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
+            frames.write(message);
+          }
+        });
+  }
+
+  /**
+   * Runs until the link closes. What the previous link delivered is in the log before the hello.
+   */
+  void run(@Nullable PeerSession previous)
+      throws SQLException, InterruptedException, ExecutionException {
+    try (frames;
+        decompressor) {
+      if (previous != null) {
+        previous.ended.await();
+      }
+      local.writer().append(link.getPeerId(), List.of(), List.of()).get();
+      local.log().subscribe(signal);
+      exchangeMessages();
+    } catch (LinkException | MalformedDataException e) {
+      link.close(String.valueOf(e.getMessage()));
+    } finally {
+      isClosed = true;
+      local.log().unsubscribe(signal);
+      ended.countDown();
+    }
+  }
+
+  private void exchangeMessages() throws SQLException, InterruptedException, ExecutionException {
+    Handshake handshake = new Handshake(local, link.getPeerId(), frames);
+    Message.Hello hello = handshake.getOwnHello();
+    Receiver receiver = new Receiver(local, link.getPeerId(), hello.chunkCounts());
+    ProgressReporter reporter = new ProgressReporter(local, hello);
+    try {
+      while (!isClosed) {
+        long sliceEndNanos = System.nanoTime() + TIME_SLICE.toNanos();
+        while (!inbox.isEmpty() && System.nanoTime() - sliceEndNanos < 0) {
+          handleFrame(inbox.remove(), handshake, receiver);
+        }
+        while (shipper != null && !acknowledgements.isEmpty()) {
+          handleFrame(acknowledgements.remove(), handshake, receiver);
+        }
+        boolean hasMoreWork = !inbox.isEmpty();
+        // An action can write a message, which the peer refuses during the handshake.
+        while (shipper != null && !actions.isEmpty()) {
+          actions.remove().run();
+        }
+        if (planner != null) {
+          planner.reviseDecision();
+        }
+        if (shipper != null) {
+          report(shipper, reporter);
+          hasMoreWork |= shipper.ship(peerHasRows, System.nanoTime() + TIME_SLICE.toNanos());
+          markTracker.update(shipper, frames.getWindow());
+        }
+        frames.flush();
+        acknowledger.sendOverdue();
+        signal.await(hasMoreWork ? Duration.ZERO : REPORT_INTERVAL);
+      }
+    } finally {
+      receiver.close();
+    }
+  }
+
+  private void handleFrame(Frame frame, Handshake handshake, Receiver receiver)
+      throws SQLException, InterruptedException, ExecutionException {
+    List<Message> messages = MessageCodec.decodeFrame(decompressor.decompressFrame(frame.bytes()));
+    int byteCount = frame.bytes().length;
+    long arrivedAtNanos = frame.arrivedAtNanos();
+    peer.lastContact = Instant.now();
+    peer.receivedBytes.add(byteCount);
+    for (Message message : messages) {
+      if (shipper != null) {
+        handleMessage(message, arrivedAtNanos, shipper);
+        continue;
+      }
+      Message.Hello hello = handshake.receiveMessage(message);
+      if (hello != null) {
+        shipper = startShipper(hello);
+      }
+    }
+    if (messages.get(0) instanceof Message.Acknowledgement) {
+      inboxBytes.addAndGet(-byteCount);
+      return;
+    }
+    long frameCount = ++receivedFrameCount;
+
+    receiver
+        .appendFrame(messages)
+        .thenRun(
+            () -> {
+              inboxBytes.addAndGet(-byteCount);
+              acknowledger.recordLogged(frameCount, byteCount, arrivedAtNanos);
+            });
+  }
+
+  private Shipper startShipper(Message.Hello hello) throws SQLException {
+    Mark resumePoint = markTracker.resumeMark(hello);
+    Shipper started = new Shipper(local.log(), frames, peer, resumePoint, hello.chunkCounts());
+    if (!hello.observesEachChange()) {
+      planner = new CatchUpPlanner(local, started, frames.getWindow());
+    }
+    peer.applied = VersionVector.EMPTY;
+    peerLogged = hello.logged();
+    peerHasRows = hello.hasRows();
+    return started;
+  }
+
+  private void handleMessage(Message message, long arrivedAtNanos, Shipper shipper) {
+    if (message instanceof Message.Acknowledgement acknowledgement) {
+      long nowNanos = System.nanoTime();
+      frames
+          .getWindow()
+          .recordAcknowledgement(
+              acknowledgement.frameCount(),
+              acknowledgement.handlingMicros() * 1000L + nowNanos - arrivedAtNanos,
+              nowNanos);
+    } else if (message instanceof Message.SegmentData data) {
+      shipper.recordReceived(data.segment());
+      peer.receivedRows.add(data.segment().rowCount());
+    } else if (message instanceof Message.Progress progress) {
+      recordProgress(progress, shipper);
+    } else if (message instanceof Message.SnapshotOffer offer) {
+      if (local.snapshotReceiver().acceptOffer(link.getPeerId(), offer.withheld())) {
+        frames.write(new Message.SnapshotRequest(local.applied().get()));
+      }
+    } else if (message instanceof Message.SnapshotRequest request) {
+      local
+          .snapshotSender()
+          .prepareSnapshot(
+              link.getPeerId(),
+              request.applied(),
+              header -> runInSession(() -> shipper.startSnapshot(header)));
+    } else if (message instanceof Message.Routed routed) {
+      router.accept(routed);
+    } else if (message instanceof Message.HandshakeMessage) {
+      throw new LinkException("expected exactly one hello, as the first message");
+    }
+  }
+
+  private void recordProgress(Message.Progress progress, Shipper shipper) {
+    peerLogged = peerLogged.union(progress.logged());
+    shipper.recordStated(progress.logged());
+    markTracker.recordFlushed(peerLogged.subtract(progress.unflushed()));
+    if (progress.unapplied() != null) {
+      peer.applied = peerLogged.subtract(progress.unapplied());
+    }
+    peerHasRows = progress.hasRows();
+    recordCaughtUp(peerHasRows && progress.isCaughtUp(), shipper);
+  }
+
+  private void recordCaughtUp(boolean isStated, Shipper shipper) {
+    if (isStated && !isPeerCaughtUp) {
+      // A peer that was restored meanwhile can no longer deliver all that it first stated.
+      VersionVector stated = shipper.getMark().versionVector();
+      VersionVector first = peer.firstVersionVector;
+      peer.firstVersionVector = first == null ? stated : first.subtract(first.subtract(stated));
+    }
+    isPeerCaughtUp = isStated;
+  }
+
+  private void report(Shipper shipper, ProgressReporter reporter) {
+    if (System.nanoTime() - reportAtNanos < 0 || !frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
+      return;
+    }
+    // On a slow link, there is one report for each round trip.
+    reportAtNanos =
+        System.nanoTime()
+            + Math.max(REPORT_INTERVAL.toNanos(), frames.getWindow().getLastRoundTripNanos());
+    Message.Progress progress =
+        reporter.createReport(isChild.getAsBoolean(), isCaughtUp.getAsBoolean());
+    if (progress != null) {
+      frames.write(progress);
+    }
+    VersionVector withheld = shipper.getWithheld();
+    if (local.applied().hasRows() && !withheld.isEmpty()) {
+      frames.write(new Message.SnapshotOffer(withheld.limitOrigins(MAX_OFFERED_ORIGIN_COUNT)));
+    }
+  }
+
+  private void sendFrame(byte[] frame) {
+    peer.sentBytes.add(frame.length);
+    link.send(frame);
+  }
+
+  private void runInSession(Runnable action) {
+    if (!isClosed) {
+      actions.add(action);
+      signal.notifyWaiter();
+    }
+  }
+}

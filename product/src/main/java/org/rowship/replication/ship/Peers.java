@@ -1,0 +1,192 @@
+package org.rowship.replication.ship;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.membership.LateEditSession;
+import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.topology.Topology;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.link.Link;
+import org.rowship.platform.link.LinkAcceptor;
+import org.rowship.platform.link.LinkListener;
+import org.rowship.platform.routing.TreeRouter;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.storage.catalog.TokenSql;
+
+/** Runs a session on each open link, and reports on the neighbors. */
+public final class Peers implements LinkAcceptor {
+  private final int officeId;
+  private final LocalOffice local;
+  private final Supplier<Topology> topology;
+  private final IntPredicate acceptsLateEdits;
+  private final TaskGroup tasks;
+  private final TreeRouter router;
+  private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private volatile boolean areTokensResumed;
+
+  public Peers(
+      LocalOffice local,
+      Supplier<Topology> topology,
+      IntPredicate acceptsLateEdits,
+      TaskGroup tasks) {
+    this.acceptsLateEdits = acceptsLateEdits;
+    officeId = ChangeId.getOfficeId(local.origin());
+    this.local = local;
+    this.topology = topology;
+    this.tasks = tasks;
+    router = new TreeRouter(officeId, topology, this::forward);
+  }
+
+  public TreeRouter getRouter() {
+    return router;
+  }
+
+  @Override
+  public LinkListener onOpen(Link link) {
+    int peerId = link.getPeerId();
+    Peer peer = getPeer(peerId);
+    // The reference is cleared so that sessions do not form a chain that grows with each link.
+    AtomicReference<@Nullable PeerSession> previous = new AtomicReference<>(peer.session);
+    PeerSession session =
+        new PeerSession(
+            local,
+            link,
+            peer,
+            () -> topology.get().getParentId(peerId) == officeId,
+            () -> isCaughtUpFor(peerId),
+            router::route);
+    peer.session = session;
+    tasks.start("peer-" + peerId, () -> session.run(previous.getAndSet(null)));
+    return session;
+  }
+
+  @Override
+  public boolean acceptsLateEdits(int retiredId) {
+    return acceptsLateEdits.test(retiredId);
+  }
+
+  @Override
+  public LinkListener onOpenRetired(Link link) {
+    LateEditSession session = new LateEditSession(local, link, topology);
+    tasks.start("late-edits-" + link.getPeerId(), session::run);
+    return session;
+  }
+
+  /** Returns what the parent has applied, by its last report. */
+  public VersionVector getParentVersionVector() {
+    return getPeer(topology.get().getParentId(officeId)).applied;
+  }
+
+  /** Reads whether this incarnation has caught up before, or an operator has vouched for it. */
+  public void refreshResumption(Connection connection) throws SQLException {
+    if (!areTokensResumed) {
+      areTokensResumed = TokenSql.areTokensResumed(connection);
+    }
+  }
+
+  /**
+   * Returns whether the peer may resume its tokens on this office's version vector. Both may have
+   * old disks, so this office first merges its other neighbors.
+   */
+  private boolean isCaughtUpFor(int peerId) {
+    return areTokensResumed || getUnmergedNeighborIds().stream().allMatch(id -> id == peerId);
+  }
+
+  /** Returns the neighbors whose first stated version vector is not yet applied here. */
+  public List<Integer> getUnmergedNeighborIds() {
+    return topology.get().getNeighborIds(officeId).stream()
+        .filter(
+            peerId -> {
+              VersionVector first = getPeer(peerId).firstVersionVector;
+              return first == null || !local.applied().get().containsAll(first);
+            })
+        .toList();
+  }
+
+  public List<Integer> getConnectedIds() {
+    return peers.keySet().stream().filter(peerId -> getPeer(peerId).isConnected()).toList();
+  }
+
+  /** {@code linkErrors} gives the reason why no link to a peer could be opened. */
+  public List<PeerStatus> getStatuses(IntFunction<@Nullable String> linkErrors) {
+    List<PeerStatus> statuses = new ArrayList<>();
+    for (int peerId : topology.get().getNeighborIds(officeId)) {
+      Peer peer = getPeer(peerId);
+      ChannelPosition backlog = getAcknowledged(peerId).getBacklog(local.log().getChannelEnds());
+      String linkError = linkErrors.apply(peerId);
+      statuses.add(
+          new PeerStatus(
+              peerId,
+              peer.isConnected(),
+              peer.lastContact,
+              linkError != null ? linkError : peer.lastError,
+              backlog.rowTotal(),
+              backlog.byteTotal(),
+              backlog.rowTotal() == 0 ? null : Instant.now().minus(peer.backlogAge),
+              peer.sentRows.sum(),
+              peer.sentBytes.sum(),
+              peer.receivedRows.sum(),
+              peer.receivedBytes.sum(),
+              local.snapshotReceiver().getProgress(peerId)));
+    }
+    return statuses;
+  }
+
+  /** Looks up when the oldest entry beyond each neighbor's mark was logged. */
+  public void refreshBacklogAges(Connection connection) throws SQLException {
+    for (int peerId : topology.get().getNeighborIds(officeId)) {
+      Mark mark = getAcknowledged(peerId);
+      int[] channels =
+          local.log().getChannelEnds().keySet().stream().mapToInt(Integer::intValue).toArray();
+      long[] positions =
+          java.util.Arrays.stream(channels)
+              .mapToLong(channel -> mark.getPosition(channel).position())
+              .toArray();
+      List<Instant> times =
+          Sql.query(
+              connection,
+              """
+          SELECT s.logged_at FROM unnest(?, ?) m (lane, position), LATERAL (
+            SELECT logged_at FROM rowship.segment WHERE lane = m.lane AND position > m.position ORDER BY position LIMIT 1) s
+          ORDER BY 1 LIMIT 1
+          """,
+              row -> row.getTimestamp(1).toInstant(),
+              channels,
+              positions);
+      // The age is kept, not the time: that entry may be acknowledged before the next lookup.
+      getPeer(peerId).backlogAge =
+          times.isEmpty() ? Duration.ZERO : Duration.between(times.get(0), Instant.now());
+    }
+  }
+
+  private Mark getAcknowledged(int peerId) {
+    return Objects.requireNonNullElse(getPeer(peerId).acknowledged, local.marks().get(peerId));
+  }
+
+  private void forward(int peerId, Message.Routed message) {
+    PeerSession session = getPeer(peerId).session;
+    if (session != null) {
+      session.sendRouted(message);
+    }
+  }
+
+  private Peer getPeer(int peerId) {
+    return peers.computeIfAbsent(peerId, id -> new Peer());
+  }
+}

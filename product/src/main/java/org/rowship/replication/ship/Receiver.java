@@ -1,0 +1,94 @@
+package org.rowship.replication.ship;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.shipping.Message;
+
+/** Appends the row data of one link's frames to the log. */
+final class Receiver {
+  private final LocalOffice local;
+  private final int peerId;
+  private final Map<Long, Integer> chunkCounts;
+  private @Nullable SnapshotHeader startedSnapshot;
+
+  /** The state whose chunks are arriving. */
+  private @Nullable SnapshotHeader state;
+
+  private volatile boolean isClosed;
+
+  Receiver(LocalOffice local, int peerId, Map<Long, Integer> chunkCounts) {
+    this.local = local;
+    this.peerId = peerId;
+    this.chunkCounts = new HashMap<>(chunkCounts);
+  }
+
+  /** Queues the row data among {@code messages}, or none of it if any is out of order. */
+  CompletableFuture<Void> appendFrame(List<Message> messages) {
+    List<Message.Chunk> chunks = new ArrayList<>();
+    List<Segment> segments = new ArrayList<>();
+    for (Message message : messages) {
+      if (message instanceof Message.Chunk chunk) {
+        checkChunkCount(chunk.payloadId(), chunk.index());
+        chunkCounts.put(chunk.payloadId(), chunk.index() + 1);
+        chunks.add(chunk);
+      } else if (message instanceof Message.SegmentData data) {
+        checkSegment(data.segment());
+        segments.add(data.segment());
+      } else if (message instanceof Message.SnapshotStart start) {
+        startedSnapshot = start.header();
+        state = startedSnapshot;
+      } else if (message instanceof Message.SnapshotGrowth growth) {
+        long payloadId = growth.header().chunkedPayload().id();
+        if (startedSnapshot == null || startedSnapshot.chunkedPayload().id() != payloadId) {
+          throw new LinkException("the state in parcel " + payloadId + " has not started");
+        }
+        state = growth.header().withSharedFields(startedSnapshot);
+      }
+    }
+    CompletableFuture<Void> logged = local.writer().append(peerId, chunks, segments);
+    SnapshotHeader header = state;
+    if (header == null) {
+      return logged;
+    }
+    int chunkCount = chunkCounts.getOrDefault(header.chunkedPayload().id(), 0);
+    if (header.isComplete() && chunkCount >= header.chunkedPayload().chunkCount()) {
+      state = null;
+      chunkCounts.remove(header.chunkedPayload().id());
+    }
+    return logged.thenRun(
+        () -> {
+          if (!isClosed) {
+            local.snapshotReceiver().recordChunks(peerId, header, chunkCount);
+          }
+        });
+  }
+
+  void close() {
+    isClosed = true;
+    local.snapshotReceiver().recordClosedLink(peerId);
+  }
+
+  private void checkSegment(Segment segment) {
+    if (!local.applied().hasRows()) {
+      throw new LinkException("a segment arrived before the first copy of the rows");
+    }
+    if (segment.chunkedPayload() != null) {
+      checkChunkCount(segment.chunkedPayload().id(), segment.chunkedPayload().chunkCount());
+      chunkCounts.remove(segment.chunkedPayload().id());
+    }
+  }
+
+  private void checkChunkCount(long payloadId, int expectedCount) {
+    int count = chunkCounts.getOrDefault(payloadId, 0);
+    if (count < expectedCount) {
+      throw new LinkException(
+          "parcel " + payloadId + " has " + count + " parts, expected " + expectedCount);
+    }
+  }
+}

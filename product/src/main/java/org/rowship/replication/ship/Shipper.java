@@ -1,0 +1,285 @@
+package org.rowship.replication.ship;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.segment.ChunkedPayload;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.shipping.PeerVersionVector;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.LogEntry;
+import org.rowship.storage.log.SegmentLog;
+
+/**
+ * Sends one peer the segments that it lacks. A channel that is nearly current goes first and may
+ * exceed the window a little. Channels with a backlog and a snapshot transfer take turns within it.
+ */
+final class Shipper {
+  private static final int LIVE_CHANNEL_BYTES = 16 << 10;
+  private static final int LIVE_EXTRA_WINDOW_BYTES = 128 << 10;
+  private static final int MIN_CONCATENATED_COUNT = 4;
+
+  /** The channel ID under which a snapshot transfer takes its turn. */
+  private static final int SNAPSHOT_TURN = 0;
+
+  private final SegmentLog log;
+  private final FrameWriter frames;
+  private final Peer peer;
+  private final PeerVersionVector peerVersionVector;
+  private final Mark resumePoint;
+  private final Map<Long, Integer> sentChunkCounts;
+  private final TreeMap<Integer, ChannelCursor> cursors = new TreeMap<>();
+
+  /** What will not be replayed besides the log start, because a snapshot transfer is faster. */
+  private VersionVector withheld = VersionVector.EMPTY;
+
+  private @Nullable VersionVector checkedLogStart;
+  private Set<Integer> pausedChannels = Set.of();
+  private @Nullable SnapshotHeader state;
+
+  /** The chunked payload of the last state that was announced, unless that state is complete. */
+  private @Nullable Long incompletePayloadId;
+
+  private int lastTurn;
+  private long deadlineNanos;
+
+  /** Whether the current call of {@link #ship} has left work because its deadline passed. */
+  private boolean isLate;
+
+  /** The channel ends at which every channel was last found completely sent. */
+  private Map<Integer, ChannelPosition> shippedEnds = Map.of();
+
+  Shipper(
+      SegmentLog log,
+      FrameWriter frames,
+      Peer peer,
+      Mark resumePoint,
+      Map<Long, Integer> chunkCounts) {
+    this.log = log;
+    this.frames = frames;
+    this.peer = peer;
+    this.resumePoint = resumePoint;
+    peerVersionVector = new PeerVersionVector(resumePoint.versionVector());
+    sentChunkCounts = new HashMap<>(chunkCounts);
+  }
+
+  void recordReceived(Segment segment) {
+    peerVersionVector.add(segment);
+  }
+
+  void recordStated(VersionVector logged) {
+    peerVersionVector.add(logged);
+    checkedLogStart = null;
+  }
+
+  void withhold(VersionVector versionVector) {
+    withheld = versionVector;
+    checkedLogStart = null;
+  }
+
+  /** Returns what the peer lacks and can get from this office only by a snapshot transfer. */
+  VersionVector getWithheld() {
+    return log.getLogStart().union(withheld).subtract(peerVersionVector.toVersionVector());
+  }
+
+  void startSnapshot(SnapshotHeader header) {
+    boolean isGrowth =
+        incompletePayloadId != null && incompletePayloadId == header.chunkedPayload().id();
+    frames.write(
+        isGrowth
+            ? new Message.SnapshotGrowth(header.withoutSharedFields())
+            : new Message.SnapshotStart(header));
+    incompletePayloadId = header.isComplete() ? null : header.chunkedPayload().id();
+    state = header;
+  }
+
+  /** Returns the mark that holds once the peer has acknowledged all that is written. */
+  Mark getMark() {
+    Map<Integer, ChannelPosition> positions = new HashMap<>(resumePoint.positions());
+    cursors.forEach((channel, cursor) -> positions.put(channel, cursor.getPosition()));
+    return new Mark(positions, peerVersionVector.toVersionVector());
+  }
+
+  /**
+   * Sends what the window allows. Without {@code replays}, that is only a snapshot transfer.
+   *
+   * @return whether it stopped because {@code deadlineNanos} passed
+   */
+  @SuppressWarnings("ReferenceEquality") // The channel ends are replaced at each commit.
+  boolean ship(boolean replays, long deadlineNanos) throws SQLException {
+    this.deadlineNanos = deadlineNanos;
+    isLate = false;
+    List<ChannelCursor> backlogs = new ArrayList<>();
+    Map<Integer, ChannelPosition> channelEnds = log.getChannelEnds();
+    if (replays && channelEnds != shippedEnds) {
+      channelEnds
+          .keySet()
+          .forEach(
+              channel ->
+                  cursors.computeIfAbsent(
+                      channel, id -> new ChannelCursor(log, id, resumePoint.getPosition(id))));
+      for (ChannelCursor cursor : cursors.values()) {
+        while (peekUnsent(cursor) != null) {
+          if (!isLive(cursor) || !frames.hasRoom(LIVE_EXTRA_WINDOW_BYTES)) {
+            backlogs.add(cursor);
+            break;
+          }
+          sendNext(cursor);
+        }
+      }
+      if (!isLate && backlogs.isEmpty() && pausedChannels.isEmpty()) {
+        shippedEnds = channelEnds;
+      }
+    }
+    frames.flush();
+    while (frames.getWindow().hasRoomForBacklog() && (state != null || !backlogs.isEmpty())) {
+      takeTurn(backlogs);
+      if (checkDeadline()) {
+        break;
+      }
+    }
+    frames.flush();
+    return isLate;
+  }
+
+  /** Returns whether the deadline has passed, in which case the caller must stop. */
+  private boolean checkDeadline() {
+    isLate = System.nanoTime() - deadlineNanos > 0;
+    return isLate;
+  }
+
+  private void takeTurn(List<ChannelCursor> backlogs) throws SQLException {
+    ChannelCursor next =
+        backlogs.stream().filter(cursor -> cursor.getChannel() > lastTurn).findFirst().orElse(null);
+    lastTurn = next == null ? SNAPSHOT_TURN : next.getChannel();
+    if (next != null) {
+      sendNext(next);
+      if (peekUnsent(next) == null) {
+        backlogs.remove(next);
+      }
+    } else if (state != null && !sendNextChunk(state.chunkedPayload())) {
+      if (state.isComplete()) {
+        sentChunkCounts.remove(state.chunkedPayload().id());
+      }
+      state = null;
+    }
+  }
+
+  private static boolean isLive(ChannelCursor cursor) {
+    return cursor.getChannelEnd().byteTotal() - cursor.getPosition().byteTotal()
+        <= LIVE_CHANNEL_BYTES;
+  }
+
+  /**
+   * Skips what the peer has, and returns the next segment unless its channel waits for a state. A
+   * state can cover days of segments, so skipping also ends at the deadline.
+   */
+  private @Nullable Segment peekUnsent(ChannelCursor cursor) throws SQLException {
+    for (LogEntry entry = cursor.peek();
+        entry != null && !isPaused(cursor.getChannel());
+        entry = cursor.peek()) {
+      if (!peerVersionVector.covers(entry.segment())) {
+        return entry.segment();
+      }
+      cursor.advance();
+      if (checkDeadline()) {
+        break;
+      }
+    }
+    return null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The log start is replaced whenever it grows.
+  private boolean isPaused(int channel) {
+    VersionVector logStart = log.getLogStart();
+    if (logStart != checkedLogStart) {
+      pausedChannels = peerVersionVector.getChannelsBelowLogStart(logStart.union(withheld));
+      checkedLogStart = logStart;
+    }
+    return pausedChannels.contains(channel);
+  }
+
+  private void sendNext(ChannelCursor cursor) throws SQLException {
+    Segment first = peekUnsent(cursor);
+    if (first == null
+        || (first.chunkedPayload() != null && sendNextChunk(first.chunkedPayload()))) {
+      return;
+    }
+    if (first.chunkedPayload() != null) {
+      sentChunkCounts.remove(first.chunkedPayload().id());
+    }
+    // Encoding again costs each relay CPU, which only a channel that waits for the link repays.
+    if (isLive(cursor)) {
+      cursor.advance();
+      sendSegment(first);
+      return;
+    }
+    List<Segment> segments = takeSegments(cursor, first);
+    (segments.size() < MIN_CONCATENATED_COUNT ? segments : Segment.concatenate(segments))
+        .forEach(this::sendSegment);
+  }
+
+  private void sendSegment(Segment segment) {
+    frames.write(new Message.SegmentData(segment));
+    peerVersionVector.add(segment);
+    peer.sentRows.add(segment.rowCount());
+  }
+
+  /** Takes {@code first} and the small segments that follow it, which compress better as one. */
+  private List<Segment> takeSegments(ChannelCursor cursor, Segment first) throws SQLException {
+    List<Segment> segments = new ArrayList<>(List.of(first));
+    cursor.advance();
+    long imageBytes = first.imageBytes();
+
+    // On a slow link, live changes wait behind all that one turn sends.
+    long maxImageBytes = Math.min(BlockCodec.TARGET_BYTES, frames.getWindow().getLimitBytes());
+
+    for (Segment next = peekUnsent(cursor);
+        first.chunkedPayload() == null && next != null;
+        next = peekUnsent(cursor)) {
+      imageBytes += next.imageBytes();
+
+      if (next.chunkedPayload() != null
+          || next.origin() != first.origin()
+          || imageBytes > maxImageBytes) {
+        break;
+      }
+      segments.add(next);
+      cursor.advance();
+    }
+    return segments;
+  }
+
+  /** Returns false if the peer has been sent all chunks. */
+  private boolean sendNextChunk(ChunkedPayload chunkedPayload) throws SQLException {
+    int index = sentChunkCounts.getOrDefault(chunkedPayload.id(), 0);
+    if (index >= chunkedPayload.chunkCount()) {
+      return false;
+    }
+    byte[] bytes =
+        log.getStore().readChunk(chunkedPayload.id(), index).stream()
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new LinkException(
+                        "part "
+                            + index
+                            + " of parcel "
+                            + chunkedPayload.id()
+                            + " was deleted while it was being sent"));
+    frames.write(new Message.Chunk(chunkedPayload.id(), index, bytes));
+    sentChunkCounts.put(chunkedPayload.id(), index + 1);
+    return true;
+  }
+}

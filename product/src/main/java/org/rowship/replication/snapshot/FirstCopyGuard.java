@@ -1,0 +1,58 @@
+package org.rowship.replication.snapshot;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.Table;
+
+/**
+ * Row security policies that keep applications from taking the empty tables of a new office for a
+ * complete copy. Both methods run inside the caller's transaction.
+ */
+public final class FirstCopyGuard {
+  /** The restrictive policy overrides the table's own, but counts only beside a permissive one. */
+  private static final String INSTALL =
+      """
+      ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+      CREATE POLICY rowship_first_copy_permissive ON %1$s USING (true);
+      CREATE POLICY rowship_first_copy ON %1$s AS RESTRICTIVE USING (rowship.refuse_before_first_copy());
+      """;
+
+  private static final String REMOVE =
+      """
+      DROP POLICY IF EXISTS rowship_first_copy ON %1$s;
+      DROP POLICY IF EXISTS rowship_first_copy_permissive ON %1$s;
+      ALTER TABLE %1$s %2$s ROW LEVEL SECURITY, %3$s ROW LEVEL SECURITY;
+      """;
+
+  private FirstCopyGuard() {}
+
+  public static void installPolicies(Connection connection) throws SQLException {
+    for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+      if (!table.isInternal()
+          && Sql.update(
+                  connection,
+                  "INSERT INTO rowship.guarded_table SELECT oid, relrowsecurity, relforcerowsecurity FROM pg_class WHERE oid = ?::regclass ON CONFLICT DO NOTHING",
+                  table.name())
+              > 0) {
+        Sql.execute(connection, INSTALL.formatted(table.name()));
+      }
+    }
+  }
+
+  /** Locks the tables, so readers wait for the commit of the first copy. */
+  public static void removePolicies(Connection connection) throws SQLException {
+    for (String script :
+        Sql.query(
+            connection,
+            "WITH g AS (DELETE FROM rowship.guarded_table RETURNING *) SELECT relation::text, had_row_security, was_forced FROM g JOIN pg_class c ON c.oid = relation",
+            row ->
+                REMOVE.formatted(
+                    row.getString(1),
+                    row.getBoolean(2) ? "ENABLE" : "DISABLE",
+                    row.getBoolean(3) ? "FORCE" : "NO FORCE"))) {
+      Sql.execute(connection, script);
+    }
+  }
+}

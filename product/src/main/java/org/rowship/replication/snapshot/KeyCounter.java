@@ -1,0 +1,109 @@
+package org.rowship.replication.snapshot;
+
+import com.google.common.primitives.Longs;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import org.rowship.core.change.RowImage;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.Table;
+
+/**
+ * Keeps {@code rowship.next_key()} above the keys that come back after a restore or a rebuild. The
+ * clock does the same offline, but it can be wrong.
+ */
+public final class KeyCounter {
+  private static final int COUNTER_BITS = 51;
+
+  /** A higher key is taken as an application's own, because following it could exhaust the keys. */
+  private static final long MAX_FOLLOWED_COUNTER = 7L << (COUNTER_BITS - 3);
+
+  /** Exceeds what concurrent callers can draw between reading and setting the counter. */
+  private static final long MARGIN = 10_000_000;
+
+  private static final int VALUE_OFFSET =
+      RowImage.FIRST_COLUMN_OFFSET + RowImage.COLUMN_HEADER_BYTES;
+
+  private final long origin;
+  private VersionVector checked = VersionVector.EMPTY;
+
+  public KeyCounter(long origin) {
+    this.origin = origin;
+  }
+
+  /** Raises the counter if {@code applied} has more changes of this office's other incarnations. */
+  public void raiseIfNeeded(Connection connection, Catalog catalog, VersionVector applied)
+      throws SQLException {
+    VersionVector returned =
+        applied.filterOffice(ChangeId.getOfficeId(origin)).subtract(applied.filterOrigin(origin));
+    if (!checked.containsAll(returned)) {
+      raiseAboveStoredKeys(connection, catalog);
+      checked = returned;
+    }
+  }
+
+  /** Probes the index of each table whose key starts with a bigint, and its tombstones. */
+  static void raiseAboveStoredKeys(Connection connection, Catalog catalog) throws SQLException {
+    long firstKey =
+        Sql.queryOne(connection, "SELECT rowship.get_office_id()", row -> row.getLong(1))
+            << COUNTER_BITS;
+    long maxKey = firstKey;
+    for (Table table : catalog.getTables()) {
+      Column column = table.schemaVersion().keyColumns().get(0);
+      // The keys of internal tables include hashes.
+      if (column.baseType().equals("int8") && !table.isInternal()) {
+        maxKey = Math.max(maxKey, findMaxRowKey(connection, table, column, firstKey));
+        maxKey = Math.max(maxKey, findMaxDeletedKey(connection, table, firstKey));
+      }
+    }
+    if (maxKey > firstKey) {
+      Sql.execute(
+          connection,
+          """
+          DO $$ BEGIN
+            -- Records the key floor, which next_key() cannot do while the counter is ahead of the clock.
+            PERFORM rowship.next_key();
+            PERFORM pg_advisory_xact_lock('rowship.key_counter'::regclass::int, 0);
+            PERFORM setval('rowship.key_counter', %d) WHERE nextval('rowship.key_counter') <= %d;
+          END $$"""
+              .formatted(maxKey - firstKey + MARGIN, maxKey - firstKey));
+    }
+  }
+
+  private static long findMaxRowKey(
+      Connection connection, Table table, Column column, long firstKey) throws SQLException {
+    return Sql.queryOne(
+        connection,
+        "SELECT max(%1$s) FROM %2$s WHERE %1$s BETWEEN ? AND ?"
+            .formatted(column.getQuotedName(), table.name()),
+        row -> row.getLong(1),
+        firstKey,
+        firstKey + MAX_FOLLOWED_COUNTER);
+  }
+
+  /** The images of positive keys sort like the keys. */
+  private static long findMaxDeletedKey(Connection connection, Table table, long firstKey)
+      throws SQLException {
+    List<byte[]> images =
+        Sql.query(
+            connection,
+            """
+        SELECT key FROM rowship.tombstone, (SELECT int4send(?) || oidsend('int8'::regtype) || int4send(8)) h (header)
+        WHERE table_id = ? AND key BETWEEN header || int8send(?) AND header || int8send(?) ORDER BY key DESC LIMIT 1
+        """,
+            row -> row.getBytes(1),
+            table.schemaVersion().keyColumns().size(),
+            table.id(),
+            firstKey,
+            firstKey + MAX_FOLLOWED_COUNTER);
+    return images.isEmpty()
+        ? 0
+        : Longs.fromByteArray(
+            Arrays.copyOfRange(images.get(0), VALUE_OFFSET, VALUE_OFFSET + Long.BYTES));
+  }
+}

@@ -1,0 +1,78 @@
+package org.rowship.storage.catalog;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.rowship.core.change.Change;
+
+/** The replicated tables at one moment. */
+public final class Catalog {
+  private static final String UNDEFINED_OBJECT = "42704";
+
+  private final long version;
+  private final SchemaVersionHistory history;
+  private final String mismatchCause;
+  private final ImmutableMap<Integer, Table> tablesById;
+  private final ImmutableMap<Integer, SchemaVersion> schemaVersionsById;
+
+  Catalog(long version, SchemaVersionHistory history, String mismatchCause, List<Table> tables) {
+    this.history = history;
+    this.mismatchCause = mismatchCause;
+    this.version = version;
+    tablesById = Maps.uniqueIndex(tables, Table::id);
+    schemaVersionsById =
+        Maps.uniqueIndex(tables.stream().map(Table::schemaVersion).toList(), SchemaVersion::id);
+  }
+
+  /** Returns the row count of {@code rowship.catalog_change} before the tables were read. */
+  public long getVersion() {
+    return version;
+  }
+
+  public Collection<Table> getTables() {
+    return tablesById.values();
+  }
+
+  public boolean observesEachChange() {
+    return getTables().stream().anyMatch(Table::observesEachChange);
+  }
+
+  /**
+   * Converts changes of earlier schema versions to the current ones, and omits those of removed
+   * tables.
+   */
+  public List<Change> upgradeChanges(List<Change> changes) {
+    return history.isEmpty()
+        ? changes
+        : changes.stream().map(history::upgradeChange).filter(Objects::nonNull).toList();
+  }
+
+  public Table getTable(int tableId) throws SQLException {
+    Table table = tablesById.get(tableId);
+    if (table == null) {
+      throw new SQLException(
+          "a change is for table ID "
+              + tableId
+              + ", which this office does not replicate: "
+              + mismatchCause,
+          UNDEFINED_OBJECT);
+    }
+    return table;
+  }
+
+  public SchemaVersion getSchemaVersion(int tableId, int schemaVersionId) throws SQLException {
+    SchemaVersion schemaVersion = schemaVersionsById.get(schemaVersionId);
+    if (schemaVersion == null || schemaVersion.tableId() != tableId) {
+      throw new SQLException(
+          "a change of "
+              + getTable(tableId).name()
+              + " has a shape that this office does not know: "
+              + mismatchCause,
+          UNDEFINED_OBJECT);
+    }
+    return schemaVersion;
+  }
+}

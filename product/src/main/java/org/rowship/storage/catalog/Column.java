@@ -1,0 +1,74 @@
+package org.rowship.storage.catalog;
+
+import java.util.Set;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.WireType;
+
+/**
+ * A replicated column, and the SQL that converts its values to and from their wire type.
+ *
+ * @param declaredType the type with its modifier, such as {@code numeric(10,2)}
+ * @param castType the type without its modifier, so that a cast never truncates
+ * @param baseType the name in {@code pg_type} below any domains; {@code enum} for an enum and
+ *     {@code other} for any other type outside {@code pg_catalog}
+ */
+public record Column(
+    String name, String declaredType, String castType, String baseType, WireType wireType) {
+  private static final Set<String> STRING_TYPES = Set.of("text", "varchar");
+  private static final Set<String> MAY_HOLD_JSON = Set.of("json", "_json", "other");
+  private static final Set<String> FIXED_FORMAT_TYPES =
+      Set.of("text", "varchar", "bpchar", "enum", "json", "jsonb", "inet");
+
+  public String getQuotedName() {
+    return Sql.quoteIdentifier(name);
+  }
+
+  /** Returns whether the session's settings can affect {@link #toWire}. */
+  public boolean dependsOnSettings() {
+    return wireType == WireType.TEXT && !FIXED_FORMAT_TYPES.contains(baseType);
+  }
+
+  /** Returns whether {@code to_jsonb} keeps the value in a form that reads back as a literal. */
+  public boolean isExactInJson() {
+    return wireType == WireType.TEXT
+        ? STRING_TYPES.contains(baseType)
+        : wireType != WireType.FLOAT4 && wireType != WireType.FLOAT8;
+  }
+
+  /** Returns whether the type is known to be neither an array nor a composite type. */
+  public boolean isScalar() {
+    return wireType != WireType.TEXT || FIXED_FORMAT_TYPES.contains(baseType);
+  }
+
+  /** Returns the type of {@link #toWire}. */
+  public WireType getImageType() {
+    return wireType == WireType.TEXT ? WireType.BYTEA : wireType;
+  }
+
+  /** Returns this column of {@code row} in a type whose binary format is the wire format. */
+  public String toWire(String row) {
+    String value = row + "." + getQuotedName();
+    if (wireType != WireType.TEXT) {
+      return value + "::" + wireType.getSqlName();
+    }
+    // The binary format of text follows the client's encoding, and that of bytea does not.
+    return "convert_to(" + toText(value) + ", 'UTF8')";
+  }
+
+  /** Returns the text form of {@code value}, without running any cast that a user has defined. */
+  public String toText(String value) {
+    // The output function of xml rewrites the XML declaration, and its cast does not.
+    return STRING_TYPES.contains(baseType) || baseType.equals("xml")
+        ? value + "::text"
+        : "CASE WHEN num_nulls(" + value + ") = 0 THEN concat(" + value + ") END";
+  }
+
+  /** Returns {@code value} in a type on which {@code to_jsonb} cannot fail. */
+  public String toJsonInput(String value) {
+    return MAY_HOLD_JSON.contains(baseType) ? "rowship.convert_to_jsonb(" + value + ")" : value;
+  }
+
+  public String fromWire(String value) {
+    return value + "::" + castType;
+  }
+}

@@ -1,0 +1,71 @@
+package org.rowship.storage.catalog;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
+
+/** Maintains what the event triggers of {@code ddl_guard.sql} compare and refuse. */
+public final class DdlGuard {
+  private DdlGuard() {}
+
+  /** Fails with the cause and the remedy if {@code table} cannot be replicated. */
+  public static void checkTable(Connection connection, String table) throws SQLException {
+    List<String> problems =
+        Sql.query(
+            connection,
+            "SELECT problem FROM rowship.find_table_problem(?::regclass) problem WHERE problem IS NOT NULL",
+            row -> row.getString(1),
+            table);
+    if (!problems.isEmpty()) {
+      throw new IllegalArgumentException(problems.get(0));
+    }
+  }
+
+  /** Describes each foreign key whose action on a local table would run at the origin only. */
+  public static List<String> findLocalCascades(Connection connection) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT cascade, relation::text FROM rowship.replicated_table, rowship.get_local_cascades(relation) cascade",
+        row ->
+            "the foreign key %s cascades from the replicated table %s, but only at the office that makes the change; replicate both tables, or remove the ON DELETE or ON UPDATE action"
+                .formatted(row.getString(1), row.getString(2)));
+  }
+
+  /** Makes the tables' current definitions the ones that direct DDL must keep. */
+  public static void recordDefinitions(Connection connection) throws SQLException {
+    Sql.execute(
+        connection,
+        """
+        UPDATE rowship.replicated_table t SET definition = rowship.describe_table(relation)
+        FROM pg_class c WHERE c.oid = t.relation AND c.relnamespace <> 'rowship'::regnamespace
+        """);
+  }
+
+  /** Refuses the statements that would change rows without being captured. */
+  static void installStatementTriggers(Connection connection, String table) throws SQLException {
+    for (String member : getTableTree(connection, table)) {
+      Sql.execute(
+          connection,
+          """
+          CREATE OR REPLACE TRIGGER rowship_truncate BEFORE TRUNCATE ON %1$s
+            EXECUTE FUNCTION rowship.refuse_statement('other offices would keep the rows; use DELETE');
+          CREATE OR REPLACE TRIGGER rowship_nested_write BEFORE INSERT OR UPDATE OR DELETE ON %1$s
+            WHEN (pg_trigger_depth() > 0 AND current_setting('application_name') = '%2$s')
+            EXECUTE FUNCTION rowship.refuse_statement('an ENABLE ALWAYS or ENABLE REPLICA trigger wrote to it while a change was applied; make it an ordinary trigger, whose writes replicate');
+          ALTER TABLE %1$s ENABLE REPLICA TRIGGER rowship_nested_write
+          """
+              .formatted(member, Database.AGENT_APPLICATION_NAME));
+    }
+  }
+
+  /** Returns the quoted, qualified names of {@code table} and its partitions. */
+  public static List<String> getTableTree(Connection connection, String table) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT rowship.get_table_tree(?::regclass)::text",
+        row -> row.getString(1),
+        table);
+  }
+}

@@ -1,0 +1,29 @@
+package org.rowship.storage.catalog;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.rowship.platform.database.Sql;
+
+/**
+ * The progress of migrations in a set of offices.
+ *
+ * @param minApplied the last version that each of the offices has run
+ * @param maxReceived the last version that any of the offices has received or issued
+ */
+public record MigrationProgress(int minApplied, int maxReceived) {
+  /** The versions of no office, and the identity of {@link #merge}. */
+  public static final MigrationProgress EMPTY = new MigrationProgress(Integer.MAX_VALUE, 0);
+
+  /** Returns the versions of the office of {@code connection}. */
+  public static MigrationProgress read(Connection connection) throws SQLException {
+    return Sql.queryOne(
+        connection,
+        "SELECT max(version) FILTER (WHERE applied_at IS NOT NULL), max(version) FROM rowship.migration",
+        row -> new MigrationProgress(row.getInt(1), row.getInt(2)));
+  }
+
+  public MigrationProgress merge(MigrationProgress other) {
+    return new MigrationProgress(
+        Math.min(minApplied, other.minApplied), Math.max(maxReceived, other.maxReceived));
+  }
+}

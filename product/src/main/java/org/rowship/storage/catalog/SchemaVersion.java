@@ -1,0 +1,72 @@
+package org.rowship.storage.catalog;
+
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.rowship.core.change.Change;
+
+/**
+ * One version of a replicated table's columns. Value columns are ordered by name, so their physical
+ * order may differ between offices.
+ *
+ * @param tableName quoted and qualified
+ */
+public record SchemaVersion(
+    int id, int tableId, String tableName, List<Column> keyColumns, List<Column> valueColumns) {
+
+  /**
+   * Creates a schema version with the ID that each office derives from the same columns and
+   * migration.
+   */
+  public static SchemaVersion create(
+      int tableId,
+      int migrationId,
+      String tableName,
+      List<Column> keyColumns,
+      List<Column> valueColumns) {
+    String description =
+        Stream.of(keyColumns, valueColumns)
+            .map(
+                columns ->
+                    columns.stream()
+                        .map(column -> column.getQuotedName() + column.declaredType())
+                        .toList())
+            .toList()
+            .toString();
+    return new SchemaVersion(
+        computeId(tableId + " " + migrationId + description),
+        tableId,
+        tableName,
+        keyColumns,
+        valueColumns);
+  }
+
+  /** Returns a positive ID for a table's qualified name or a schema version's description. */
+  public static int computeId(String text) {
+    return Math.max(
+        Change.MIGRATION_TABLE_ID + 1,
+        Hashing.sha256().hashString(text, StandardCharsets.UTF_8).asInt() >>> 1);
+  }
+
+  public List<Column> getColumns() {
+    return Stream.concat(keyColumns.stream(), valueColumns.stream()).toList();
+  }
+
+  /** Returns SQL for the key of {@code row} as a row image. */
+  public String getKeyImage(String row) {
+    return getImage(keyColumns, row);
+  }
+
+  /** Returns SQL for the other columns of {@code row} as a row image. */
+  public String getValuesImage(String row) {
+    return getImage(valueColumns, row);
+  }
+
+  private static String getImage(List<Column> columns, String row) {
+    return columns.stream()
+        .map(column -> column.toWire(row))
+        .collect(Collectors.joining(", ", "record_send(ROW(", "))"));
+  }
+}

@@ -1,0 +1,37 @@
+package org.rowship.storage.catalog;
+
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+
+/**
+ * A replicated table.
+ *
+ * @param observesEachChange whether it has a trigger that fires for applied changes
+ */
+public record Table(
+    SchemaVersion schemaVersion,
+    boolean token,
+    @Nullable String tokenCondition,
+    boolean observesEachChange) {
+  public int id() {
+    return schemaVersion.tableId();
+  }
+
+  /** Returns whether this is one of Rowship's own replicated tables. */
+  public boolean isInternal() {
+    return name().startsWith("rowship.");
+  }
+
+  /**
+   * Returns whether this office may be creating a token for the key of a first {@code insert}. Only
+   * the key's tombstone entry orders the two. An adopted row has version 0.
+   */
+  public boolean canRaceWithFirstToken(Change insert) {
+    return token && (tokenCondition != null || insert.stamp().version() == 0);
+  }
+
+  /** Returns the quoted, qualified name. */
+  public String name() {
+    return schemaVersion.tableName();
+  }
+}

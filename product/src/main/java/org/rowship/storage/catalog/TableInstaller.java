@@ -1,0 +1,169 @@
+package org.rowship.storage.catalog;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.core.change.Change;
+import org.rowship.core.version.ChangeId;
+import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.Sql;
+
+/** Enables replication of one table, inside the caller's transaction. */
+public final class TableInstaller {
+  private TableInstaller() {}
+
+  /** Returns the quoted, qualified name of the table that a configuration names. */
+  public static String resolveName(Connection connection, String configuredName)
+      throws SQLException {
+    List<String> names =
+        Sql.query(
+            connection,
+            """
+        SELECT c.oid::regclass::text FROM parse_ident(?) parts, pg_class c
+        WHERE cardinality(parts) <= 2 AND c.relkind IN ('r', 'p') AND c.oid = to_regclass(
+          format('%I.%I', coalesce(parts[cardinality(parts) - 1], 'public'), parts[cardinality(parts)]))
+        """,
+            row -> row.getString(1),
+            configuredName);
+    if (names.isEmpty()) {
+      throw new IllegalArgumentException(
+          "table " + configuredName + " does not exist; create it before enabling replication");
+    }
+    return names.get(0);
+  }
+
+  /** Stamps the existing rows with {@code seed} and starts capturing changes. */
+  public static void enableTable(Connection connection, TableConfig config, ChangeId seed)
+      throws SQLException {
+    enableTable(connection, config, seed, 0);
+  }
+
+  /** Enables a table on a running network. Its rows become inserts of this office. */
+  public static void addTable(Connection connection, TableConfig config, int migrationId)
+      throws SQLException {
+    long origin = Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
+    SchemaVersion schemaVersion =
+        enableTable(connection, config, new ChangeId(origin, 0), migrationId).schemaVersion();
+    int outboxIndex =
+        Sql.queryOne(
+            connection,
+            "SELECT pg_sequence_last_value('rowship.outbox_index')",
+            row -> row.getInt(1));
+    // The reference to t makes the subquery run for each row. A function in FROM would run once.
+    Sql.execute(
+        connection,
+        """
+        SET LOCAL session_replication_role = replica;
+        WITH stamped AS (
+          UPDATE %s t SET (_counter, _origin_counter) = (
+            SELECT n, n FROM (SELECT nextval('rowship.change_counter') AS n WHERE t._version = 1) drawn),
+            _token_holder = CASE WHEN _token_holder = 0 THEN 0 ELSE (SELECT id FROM rowship.office WHERE parent_id = 0) END
+          RETURNING _origin, _origin_counter, _version, _edited_at, _token_epoch, _token_holder, %s, 0, 0, %s, %s, %s)
+        INSERT INTO rowship.outbox_%s TABLE stamped;
+        SET LOCAL session_replication_role = origin
+        """
+            .formatted(
+                schemaVersion.tableName(),
+                schemaVersion.tableId(),
+                schemaVersion.id(),
+                schemaVersion.getKeyImage("t"),
+                schemaVersion.getValuesImage("t"),
+                outboxIndex));
+  }
+
+  private static Table enableTable(
+      Connection connection, TableConfig config, ChangeId seed, int migrationId)
+      throws SQLException {
+    String name = resolveName(connection, config.name());
+    checkColumnNames(connection, name);
+    // A name can be reused after a table is removed or renamed.
+    int tableId =
+        name.equals("rowship.schema_version")
+            ? Change.MIGRATION_TABLE_ID
+            : SchemaVersion.computeId(name + " " + migrationId);
+
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.replicated_table VALUES (?, ?::regclass, ?, ?)",
+        tableId,
+        name,
+        config.token(),
+        config.tokenCondition());
+    SerialColumns.adaptColumns(connection, name);
+    DdlGuard.checkTable(connection, name);
+    StampColumns.addColumns(connection, name, seed, config.token() ? seed.getOfficeId() : 0);
+    Table table = CatalogReader.readCatalog(connection).getTable(tableId);
+    TokenSql.protectSeededRows(connection, table);
+    checkRowSizes(connection, table);
+    checkValidated(connection, name);
+    CaptureTriggers.install(connection, table, seed.getOfficeId());
+    Sql.execute(connection, "INSERT INTO rowship.catalog_change DEFAULT VALUES");
+    return table;
+  }
+
+  /**
+   * Only a table with out-of-line values can have a row above the limit, so others are not read.
+   */
+  private static void checkRowSizes(Connection connection, Table table) throws SQLException {
+    long maxBytes =
+        Sql.queryOne(
+            connection,
+            """
+            SELECT max(length(%s)) FROM %s t WHERE EXISTS (
+              SELECT FROM rowship.get_table_tree(?::regclass) member JOIN pg_class c ON c.oid = member WHERE pg_relation_size(c.reltoastrelid) > 0)
+            """
+                .formatted(table.schemaVersion().getValuesImage("t"), table.name()),
+            row -> row.getLong(1),
+            table.name());
+    if (maxBytes > Change.MAX_IMAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "a row of %s has %d bytes; Rowship replicates at most %d"
+              .formatted(table.name(), maxBytes, Change.MAX_IMAGE_BYTES));
+    }
+  }
+
+  /** Refuses a NOT VALID constraint, under which a new office could not take the existing rows. */
+  public static void checkValidated(Connection connection, String name) throws SQLException {
+    List<String> remedies =
+        Sql.query(
+            connection,
+            """
+            SELECT format('ALTER %s VALIDATE CONSTRAINT %I',
+              CASE WHEN contypid = 0 THEN 'TABLE ' || conrelid::regclass ELSE 'DOMAIN ' || contypid::regtype END, conname)
+            FROM pg_constraint WHERE contype IN ('c', 'n') AND NOT convalidated
+              AND (conrelid IN (SELECT rowship.get_table_tree(?::regclass)) OR contypid IN (SELECT rowship.get_used_types(?::regclass)))
+            ORDER BY coninhcount
+            """,
+            row -> row.getString(1),
+            name,
+            name);
+    if (!remedies.isEmpty()) {
+      throw new IllegalArgumentException(
+          "table %s may have rows that other offices would reject; run %s"
+              .formatted(name, remedies.get(0)));
+    }
+  }
+
+  private static void checkColumnNames(Connection connection, String name) throws SQLException {
+    if (!Sql.query(
+            connection,
+            "SELECT FROM rowship.replicated_table WHERE relation = ?::regclass",
+            row -> true,
+            name)
+        .isEmpty()) {
+      throw new IllegalArgumentException("table " + name + " is already replicated");
+    }
+    List<String> clashes =
+        Sql.query(
+            connection,
+            "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attname::text = ANY (?)",
+            row -> row.getString(1),
+            name,
+            StampColumns.NAMES.toArray(String[]::new));
+    if (!clashes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "table %1$s has the column %2$s, and Rowship adds one of that name; run ALTER TABLE %1$s RENAME %2$s TO another name"
+              .formatted(name, clashes.get(0)));
+    }
+  }
+}

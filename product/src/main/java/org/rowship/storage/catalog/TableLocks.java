@@ -1,0 +1,57 @@
+package org.rowship.storage.catalog;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+
+/** Locks the tables of an installation in short attempts, so that it yields in a deadlock. */
+final class TableLocks {
+  /** For all tables together. It is below PostgreSQL's default deadlock_timeout. */
+  private static final int ATTEMPT_TIMEOUT_MILLIS = 400;
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  private static final int MAX_ATTEMPT_COUNT = 100;
+
+  private TableLocks() {}
+
+  /** Retries for about a minute. It must come first in the transaction, which it rolls back. */
+  static void lockTables(Connection connection, List<TableConfig> tables) throws SQLException {
+    List<String> names = new ArrayList<>();
+    for (TableConfig table : tables) {
+      names.add(TableInstaller.resolveName(connection, table.name()));
+    }
+    for (int attempt = 1; !names.isEmpty() && !tryLockTables(connection, names); attempt++) {
+      if (attempt == MAX_ATTEMPT_COUNT) {
+        throw new SQLException(
+            "%s could not be locked in %s attempts of %s ms; repeat the command when no long transaction uses them"
+                .formatted(String.join(", ", names), attempt, ATTEMPT_TIMEOUT_MILLIS));
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    }
+  }
+
+  private static boolean tryLockTables(Connection connection, List<String> names)
+      throws SQLException {
+    try {
+      // PostgreSQL cancels a blocking autovacuum only at the waiter's deadlock check.
+      Sql.execute(connection, "SET LOCAL deadlock_timeout = 1");
+      Sql.execute(connection, "SET LOCAL statement_timeout = " + ATTEMPT_TIMEOUT_MILLIS);
+      Sql.execute(connection, "LOCK TABLE " + String.join(", ", names));
+      Sql.execute(connection, "SET LOCAL statement_timeout = 0");
+      return true;
+    } catch (SQLException e) {
+      if (!SqlStates.isCancellation(e) && !SqlStates.isLockFailure(e)) {
+        throw e;
+      }
+      connection.rollback();
+      return false;
+    }
+  }
+}

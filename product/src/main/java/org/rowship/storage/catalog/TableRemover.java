@@ -1,0 +1,42 @@
+package org.rowship.storage.catalog;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.stream.Collectors;
+import org.rowship.platform.database.Sql;
+
+/** Ends the replication of one table and restores its own columns, inside a migration. */
+public final class TableRemover {
+  /** Lists the triggers with their functions, and the unreplicated state that names the table. */
+  private static final String CLEANUP_STATEMENTS =
+      """
+      WITH target AS (SELECT table_id, relation FROM rowship.replicated_table WHERE table_id = ?)
+      SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass), 1
+      FROM target, rowship.get_table_tree(relation) member, pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
+      WHERE tgrelid = member AND tgparentid = 0 AND p.pronamespace = 'rowship'::regnamespace
+      UNION ALL
+      SELECT format('DROP FUNCTION %s', p.oid::regprocedure), 2 FROM target, pg_proc p
+      WHERE p.pronamespace = 'rowship'::regnamespace AND p.proname ~ ('_' || table_id || '$')
+      UNION ALL
+      SELECT format('DELETE FROM %s WHERE table_id = %s', c.oid::regclass, table_id), 3
+      FROM target, pg_class c JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = 'table_id'
+      WHERE c.relnamespace = 'rowship'::regnamespace AND c.relkind = 'r' AND NOT starts_with(c.relname, 'outbox')
+        AND c.oid NOT IN (SELECT relation FROM rowship.replicated_table)
+      ORDER BY 2
+      """;
+
+  private TableRemover() {}
+
+  public static void removeTable(Connection connection, Table table) throws SQLException {
+    SerialColumns.restoreColumns(connection, table.name());
+    for (String statement :
+        Sql.query(connection, CLEANUP_STATEMENTS, row -> row.getString(1), table.id())) {
+      Sql.execute(connection, statement);
+    }
+    Sql.execute(
+        connection,
+        StampColumns.NAMES.stream()
+            .collect(Collectors.joining(", DROP ", "ALTER TABLE " + table.name() + " DROP ", "")));
+    SchemaVersionHistory.recordRemoval(connection, table.schemaVersion());
+  }
+}

@@ -1,0 +1,178 @@
+package org.rowship.storage.catalog;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlTemplate;
+
+/** Generates the token guard of a table's triggers, and the query that reads a key's token. */
+public final class TokenSql {
+  private static final String WRITE_GUARD =
+      """
+      IF OLD._token_holder <> 0 AND NOT (OLD._token_holder = %1$s
+          AND (OLD._origin = rowship.get_origin() OR rowship.is_token_usable(OLD._origin, OLD._origin_counter))) THEN
+          PERFORM rowship.raise_token_error(%2$s, %3$s, OLD._token_holder);
+        END IF;""";
+
+  private static final String INSERT_GUARD =
+      """
+      IF base.token_holder <> 0 THEN
+            IF base.token_holder <> %1$s OR NOT rowship.is_token_usable(base.origin, base.counter) THEN
+              PERFORM rowship.raise_token_error(%2$s, %3$s, base.token_holder);
+            END IF;
+          ELSIF %4$s AND (rowship.get_first_holder(%5$s) = %1$s AND rowship.is_first_token_usable(%5$s)) IS NOT TRUE THEN
+            PERFORM rowship.raise_token_error(%2$s, %3$s, rowship.get_first_holder(%5$s));
+          END IF;
+      """;
+
+  /** A first token raises the epoch, so it outranks a concurrent unprotected insert of its key. */
+  private static final String INSERT_ASSIGNMENT =
+      """
+      IF NOT %2$s THEN
+            %3$stoken_holder := 0;
+          ELSE
+            %3$stoken_epoch := %3$stoken_epoch + (%3$stoken_holder = 0)::int;
+            %3$stoken_holder := %1$s;
+          END IF;""";
+
+  private static final String TOKEN_QUERY =
+      """
+      SELECT s.holder, s.epoch, s.version, (s.origin >> 48)::int AS author_id, s.is_live,
+        CASE WHEN s.holder <> rowship.get_office_id() THEN false WHEN s.is_first THEN rowship.is_first_token_usable(%1$s)
+          ELSE rowship.is_token_usable(s.origin, s.counter) END AS is_usable
+      FROM (
+        SELECT coalesce(t._token_holder, nullif(d.token_holder, 0), rowship.get_first_holder(%1$s), -1) AS holder,
+          coalesce(t._token_epoch, d.token_epoch, 0) AS epoch, coalesce(t._version, d.version, 0) AS version,
+          coalesce(t._origin, d.origin, 0) AS origin, coalesce(t._origin_counter, d.counter, 0) AS counter,
+          t._version IS NOT NULL AS is_live, t._version IS NULL AND coalesce(d.token_holder, 0) = 0 AS is_first
+        FROM (SELECT) one LEFT JOIN %2$s t ON %3$s
+          LEFT JOIN rowship.tombstone d ON d.table_id = %4$s AND d.key = %5$s AND d.placeholder_counter IS NULL
+        OFFSET 0) s""";
+
+  private TokenSql() {}
+
+  /**
+   * Returns a lateral subquery over the key columns of the alias {@code k}. Its one row has holder,
+   * epoch, version, author_id, is_live and is_usable.
+   */
+  public static String getTokenQuery(SchemaVersion schemaVersion) {
+    return TOKEN_QUERY.formatted(
+        getHomeKey(schemaVersion, "k"),
+        schemaVersion.tableName(),
+        getKeyMatch(schemaVersion),
+        schemaVersion.tableId(),
+        schemaVersion.getKeyImage("k"));
+  }
+
+  /** Returns the condition that the aliases {@code t} and {@code k} have the same key. */
+  public static String getKeyMatch(SchemaVersion schemaVersion) {
+    return joinKeyColumns(
+        schemaVersion, " AND ", column -> "t.%1$s = k.%1$s".formatted(column.getQuotedName()));
+  }
+
+  /** Returns SQL for the key of {@code row} as JSON, without running any cast of a user. */
+  public static String getKeyJson(SchemaVersion schemaVersion, String row) {
+    return "jsonb_build_object(%s)"
+        .formatted(
+            joinKeyColumns(
+                schemaVersion,
+                ", ",
+                column -> {
+                  String value = row + "." + column.getQuotedName();
+                  return Sql.quoteLiteral(column.name())
+                      + ", "
+                      + (column.isExactInJson() ? value : column.toText(value));
+                }));
+  }
+
+  /**
+   * Creates the table's token functions and returns the token variables of {@code capture.sql}.
+   * They are empty for a table without tokens.
+   */
+  static Map<String, String> install(
+      Connection connection, Table table, int officeId, Map<String, Object> triggerVariables)
+      throws SQLException {
+    if (!table.token()) {
+      return Map.of("token_write_guard", "", "token_insert_guard", "", "token_insert_stamp", "");
+    }
+    SchemaVersion schemaVersion = table.schemaVersion();
+    Map<String, Object> variables = new HashMap<>(triggerVariables);
+    variables.put("condition", table.tokenCondition() == null ? "true" : table.tokenCondition());
+    variables.put("key_image", schemaVersion.getKeyImage("k"));
+    variables.put("token_query", getTokenQuery(schemaVersion));
+    variables.put(
+        "key_declarations",
+        joinKeyColumns(
+            schemaVersion, ", ", column -> column.getQuotedName() + " " + column.declaredType()));
+    Sql.execute(connection, SqlTemplate.render("token_table.sql", variables));
+
+    String relation = "coalesce(pg_partition_root(TG_RELID), TG_RELID)";
+    String isProtected =
+        table.tokenCondition() == null ? "true" : "rowship.is_protected_" + table.id() + "(NEW)";
+    return Map.of(
+        "token_write_guard",
+        WRITE_GUARD.formatted(officeId, relation, getKeyJson(schemaVersion, "OLD")),
+        "token_insert_guard",
+        INSERT_GUARD.formatted(
+                officeId,
+                relation,
+                getKeyJson(schemaVersion, "NEW"),
+                isProtected,
+                getHomeKey(schemaVersion, "NEW"))
+            + INSERT_ASSIGNMENT.formatted(officeId, isProtected, "base."),
+        "token_insert_stamp",
+        INSERT_ASSIGNMENT.formatted(officeId, isProtected, "NEW._"));
+  }
+
+  /**
+   * Evaluates {@code token_condition} for the rows that {@code table} had before it was enabled.
+   */
+  static void protectSeededRows(Connection connection, Table table) throws SQLException {
+    if (table.tokenCondition() == null) {
+      return;
+    }
+    try {
+      Sql.execute(
+          connection,
+          """
+          SET LOCAL session_replication_role = replica;
+          UPDATE %s t SET _token_holder = 0 WHERE (
+          %s
+          ) IS NOT TRUE;
+          SET LOCAL session_replication_role = DEFAULT
+          """
+              .formatted(table.name(), table.tokenCondition()));
+    } catch (SQLException e) {
+      throw new IllegalArgumentException(
+          "token_condition '%s' of table %s is invalid: %s"
+              .formatted(table.tokenCondition(), table.name(), e.getMessage()),
+          e);
+    }
+  }
+
+  public static boolean areTokensResumed(Connection connection) throws SQLException {
+    return Sql.queryBoolean(connection, "SELECT rowship.are_tokens_resumed()");
+  }
+
+  /** Stores that the current incarnation's tokens are usable. */
+  public static void resumeTokens(Connection connection) throws SQLException {
+    Sql.execute(
+        connection,
+        "INSERT INTO rowship.token_resumption VALUES (rowship.get_origin(), '{}')"
+            + " ON CONFLICT (origin) DO UPDATE SET pending_ids = '{}'");
+  }
+
+  private static String getHomeKey(SchemaVersion schemaVersion, String row) {
+    Column first = schemaVersion.keyColumns().get(0);
+    return first.baseType().equals("int8") ? first.toWire(row) : "NULL::int8";
+  }
+
+  private static String joinKeyColumns(
+      SchemaVersion schemaVersion, String separator, Function<Column, String> format) {
+    return schemaVersion.keyColumns().stream().map(format).collect(Collectors.joining(separator));
+  }
+}

@@ -1,0 +1,56 @@
+package org.rowship.storage.log;
+
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.segment.ChannelPosition;
+
+/** One reader's position in one channel. It is not thread-safe. */
+public final class ChannelCursor {
+  private final SegmentLog log;
+  private final int channel;
+  private final Deque<LogEntry> buffer = new ArrayDeque<>();
+  private ChannelPosition position;
+  private int countHint = 64;
+
+  public ChannelCursor(SegmentLog log, int channel, ChannelPosition position) {
+    this.log = log;
+    this.channel = channel;
+    this.position = position;
+  }
+
+  public int getChannel() {
+    return channel;
+  }
+
+  /** Returns the end of the last entry that was consumed. */
+  public ChannelPosition getPosition() {
+    return position;
+  }
+
+  public ChannelPosition getChannelEnd() {
+    return log.getChannelEnds().getOrDefault(channel, ChannelPosition.START);
+  }
+
+  /** Returns the next entry without consuming it, or null at the end of the channel. */
+  public @Nullable LogEntry peek() throws SQLException {
+    if (buffer.isEmpty() && position.position() < getChannelEnd().position()) {
+      List<LogEntry> entries = log.read(channel, position.position(), countHint);
+      countHint = entries.size() * 4 + 16;
+      buffer.addAll(entries);
+    }
+    return buffer.peek();
+  }
+
+  /** Consumes the entry that {@link #peek()} returned. */
+  public void advance() {
+    position = buffer.remove().end();
+  }
+
+  public void seek(ChannelPosition newPosition) {
+    position = newPosition;
+    buffer.clear();
+  }
+}

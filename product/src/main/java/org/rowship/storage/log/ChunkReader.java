@@ -1,0 +1,73 @@
+package org.rowship.storage.log;
+
+import com.google.common.primitives.Ints;
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.core.change.Change;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.segment.ChunkedPayload;
+
+/** Reads back the blocks that {@link ChunkWriter} stored, one at a time. */
+public final class ChunkReader {
+  private final SegmentStore store;
+  private final long payloadId;
+  private final ChunkSource source;
+  private byte[] chunk = new byte[0];
+  private int chunkOffset;
+  private int nextChunkIndex;
+
+  /** Tells where a chunked payload ends. It may wait for a chunk that is still to be stored. */
+  @FunctionalInterface
+  public interface ChunkSource {
+    boolean hasChunk(int index) throws SQLException;
+  }
+
+  public ChunkReader(SegmentStore store, ChunkedPayload chunkedPayload) {
+    this(store, chunkedPayload.id(), index -> index < chunkedPayload.chunkCount());
+  }
+
+  public ChunkReader(SegmentStore store, long payloadId, ChunkSource source) {
+    this.store = store;
+    this.payloadId = payloadId;
+    this.source = source;
+  }
+
+  public boolean hasNextBlock() throws SQLException {
+    return chunkOffset < chunk.length || source.hasChunk(nextChunkIndex);
+  }
+
+  public List<Change> readBlock() throws SQLException {
+    return BlockCodec.decode(readRawBlock());
+  }
+
+  public byte[] readRawBlock() throws SQLException {
+    int length = Ints.fromByteArray(readBytes(Integer.BYTES));
+    if (length < 0 || length > BlockCodec.MAX_BLOCK_BYTES) {
+      throw new MalformedDataException(
+          "a block has " + length + " bytes, expected at most " + BlockCodec.MAX_BLOCK_BYTES);
+    }
+    return readBytes(length);
+  }
+
+  private byte[] readBytes(int length) throws SQLException {
+    byte[] bytes = new byte[length];
+    for (int offset = 0; offset < length; ) {
+      if (chunkOffset == chunk.length) {
+        int index = nextChunkIndex++;
+        List<byte[]> stored =
+            source.hasChunk(index) ? store.readChunk(payloadId, index) : List.of();
+        if (stored.isEmpty()) {
+          throw new MalformedDataException("parcel " + payloadId + " has no part " + index);
+        }
+        chunk = stored.get(0);
+        chunkOffset = 0;
+      }
+      int copiedLength = Math.min(length - offset, chunk.length - chunkOffset);
+      System.arraycopy(chunk, chunkOffset, bytes, offset, copiedLength);
+      offset += copiedLength;
+      chunkOffset += copiedLength;
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,213 @@
+package org.rowship.storage.store;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.conflict.Loser;
+import org.rowship.core.version.ChangeId;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.WireType;
+import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.SchemaVersion;
+
+/**
+ * Set-based statements on the losers and the missing bases of rows. A missing base is passed as a
+ * change of which only the key, the ID and the version are set.
+ */
+public final class ConflictStore {
+  private static final String ID_MATCH = " AND t.origin = u.origin AND t.counter = u.counter";
+
+  private final Connection connection;
+
+  public ConflictStore(Connection connection) {
+    this.connection = connection;
+  }
+
+  public static Change createMissingBase(
+      RowKey key, int schemaVersionId, ChangeId id, long version) {
+    return new Change(key, schemaVersionId, null, new Stamp(id, version, 0, 0, 0), ChangeId.NONE);
+  }
+
+  /** Returns the losers that are heads, for the keys of {@code changes}. */
+  public List<Loser> readHeads(List<Change> changes) throws SQLException {
+    return readHeads(changes, ReadLimit.createUnlimited());
+  }
+
+  /** The result is incomplete if {@code limit} is exceeded afterwards. */
+  public List<Loser> readHeads(List<Change> changes, ReadLimit limit) throws SQLException {
+    ChangeRelation relation = new ChangeRelation(changes).withRowKey();
+    return limit.query(
+        connection,
+        "SELECT "
+            + limit.guardRecord(StoredChanges.LOSER_RECORD, "coalesce(length(t.row_values), 0)")
+            + ", t.is_reported FROM "
+            + relation.toLookupSql("rowship.conflict_entry", "t.is_head"),
+        row -> new Loser(StoredChanges.readChange(row), row.getBoolean(2)),
+        relation.getParameters());
+  }
+
+  public List<Change> readMissingBases(List<Change> changes) throws SQLException {
+    ChangeRelation relation = new ChangeRelation(changes).withRowKey();
+    return Sql.query(
+        connection,
+        "SELECT u.n, t.origin, t.counter, t.version FROM "
+            + relation.toLookupSql("rowship.missing_base", "true"),
+        row -> {
+          Change change = changes.get(row.getInt(1));
+          return createMissingBase(
+              change.key(),
+              change.schemaVersionId(),
+              new ChangeId(row.getLong(2), row.getLong(3)),
+              row.getLong(4));
+        },
+        relation.getParameters());
+  }
+
+  public void insertMissingBases(List<Change> bases) throws SQLException {
+    if (!bases.isEmpty()) {
+      ChangeRelation relation = new ChangeRelation(bases).withRowKey().withStamp();
+      Sql.update(
+          connection,
+          "INSERT INTO rowship.missing_base SELECT origin, counter, version, table_id, key FROM "
+              + relation.toSql(),
+          relation.getParameters());
+    }
+  }
+
+  public void deleteMissingBases(List<Change> bases) throws SQLException {
+    if (!bases.isEmpty()) {
+      ChangeRelation relation = new ChangeRelation(bases).withRowKey().withId();
+      Sql.update(
+          connection,
+          "DELETE FROM rowship.missing_base t USING "
+              + relation.toSql()
+              + ChangeRelation.KEY_MATCH
+              + ID_MATCH,
+          relation.getParameters());
+    }
+  }
+
+  public void deleteEntries(List<Change> losers) throws SQLException {
+    updateEntries(losers, "DELETE FROM rowship.conflict_entry t USING ");
+  }
+
+  public void markReported(List<Change> losers) throws SQLException {
+    updateEntries(losers, "UPDATE rowship.conflict_entry t SET is_reported = true FROM ");
+  }
+
+  public void markSuperseded(List<Change> losers) throws SQLException {
+    updateEntries(losers, "UPDATE rowship.conflict_entry t SET is_head = false FROM ");
+  }
+
+  /** Logs losers of one schema version, unless they are logged already. */
+  public void insertEntries(
+      SchemaVersion schemaVersion, List<Change> losers, boolean isHead, boolean isReported)
+      throws SQLException {
+    insertEntries(
+        "rowship.conflict_entry",
+        schemaVersion,
+        new ChangeRelation(losers)
+            .withNumber("conflict_id", WireType.INT8, ConflictStore::computeConflictId),
+        ImmutableMap.of(
+            "conflict_id", "conflict_id",
+            "is_head", String.valueOf(isHead),
+            "is_reported", String.valueOf(isReported)));
+  }
+
+  /**
+   * Logs changes in a table like {@code rowship.conflict_entry}, with SQL for its other columns.
+   */
+  public void insertEntries(
+      String logName,
+      SchemaVersion schemaVersion,
+      List<Change> losers,
+      Map<String, String> otherColumns)
+      throws SQLException {
+    insertEntries(logName, schemaVersion, new ChangeRelation(losers), otherColumns);
+  }
+
+  private void insertEntries(
+      String logName,
+      SchemaVersion schemaVersion,
+      ChangeRelation losers,
+      Map<String, String> otherColumns)
+      throws SQLException {
+    ChangeRelation relation =
+        losers
+            .withRowKey()
+            .withStamp()
+            .withBytes("row_values", Change::values)
+            .withKeyColumns(schemaVersion.keyColumns())
+            .withValueColumns(schemaVersion.valueColumns());
+    List<String> keys = new ArrayList<>();
+    List<String> jsonValues = new ArrayList<>();
+    List<String> exactValues = new ArrayList<>();
+    int keyCount = schemaVersion.keyColumns().size();
+    for (Column column : schemaVersion.getColumns()) {
+      int index = jsonValues.size();
+      String value = column.fromWire(index < keyCount ? "u.k" + index : "u.v" + (index - keyCount));
+      String alias = " AS " + column.getQuotedName();
+      if (index < keyCount) {
+        keys.add(value + alias);
+      }
+      jsonValues.add(column.toJsonInput(value) + alias);
+      if (!column.isExactInJson()) {
+        exactValues.add(column.toText(value) + alias);
+      }
+    }
+    Sql.update(
+        connection,
+        """
+        INSERT INTO %1$s (%2$s, table_id, key, row_values, %3$s, shape_id, row_key, losing_row, exact_values)
+        SELECT %2$s, table_id, key, row_values, %4$s, %5$s, (SELECT to_jsonb(k.*) FROM (SELECT %6$s) k), %7$s, %8$s
+        FROM %9$s ON CONFLICT DO NOTHING
+        """
+            .formatted(
+                logName,
+                ChangeRelation.STAMP,
+                String.join(", ", otherColumns.keySet()),
+                String.join(", ", otherColumns.values()),
+                schemaVersion.id(),
+                String.join(", ", keys),
+                toJsonObject(jsonValues),
+                toJsonObject(exactValues),
+                relation.toSql()),
+        relation.getParameters());
+  }
+
+  /** Returns SQL that is null for a delete, and if {@code selectItems} is empty. */
+  private static String toJsonObject(List<String> selectItems) {
+    return selectItems.isEmpty()
+        ? "NULL"
+        : "CASE WHEN row_values IS NOT NULL THEN (SELECT row_to_json(j.*) FROM (SELECT %s) j) END"
+            .formatted(String.join(", ", selectItems));
+  }
+
+  private static long computeConflictId(Change loser) {
+    byte[] key = loser.key().image();
+    ByteBuffer input = ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES + key.length);
+    input.putInt(loser.key().tableId()).putLong(loser.id().origin()).putLong(loser.id().counter());
+    return Hashing.sha256().hashBytes(input.put(key).array()).asLong() & Long.MAX_VALUE;
+  }
+
+  private void updateEntries(List<Change> losers, String statementStart) throws SQLException {
+    if (!losers.isEmpty()) {
+      ChangeRelation relation =
+          new ChangeRelation(losers)
+              .withNumber("conflict_id", WireType.INT8, ConflictStore::computeConflictId)
+              .withId();
+      // ANY forces an index probe for each change, as in ChangeRelation.KEY_MATCH.
+      String condition = " WHERE t.conflict_id = ANY (ARRAY[u.conflict_id])" + ID_MATCH;
+      Sql.update(
+          connection, statementStart + relation.toSql() + condition, relation.getParameters());
+    }
+  }
+}

@@ -1,0 +1,262 @@
+package org.rowship.storage.store;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.rowship.core.change.Change;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.WireType;
+import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.SchemaVersion;
+
+/**
+ * Set-based statements on one replicated table. Each takes changes of one schema version with
+ * distinct keys. A write happens only if the stored row is the change's base, and returns the
+ * changes it skipped.
+ */
+public final class RowStore {
+  private static final String IS_BASE =
+      "t._origin = u.base_origin AND t._origin_counter = u.base_counter";
+
+  private final Connection connection;
+  private final SchemaVersion schemaVersion;
+  private final String keyMatch;
+
+  public RowStore(Connection connection, SchemaVersion schemaVersion) {
+    this.connection = connection;
+    this.schemaVersion = schemaVersion;
+    List<String> comparisons = new ArrayList<>();
+    for (Column column : schemaVersion.keyColumns()) {
+      String value = column.fromWire("u.k" + comparisons.size());
+      // ANY forces an index probe for each change, as in ChangeRelation.KEY_MATCH.
+      String operand =
+          comparisons.isEmpty() && column.isScalar() ? "ANY (ARRAY[" + value + "])" : value;
+      comparisons.add("t." + column.getQuotedName() + " = " + operand);
+    }
+    keyMatch = String.join(" AND ", comparisons);
+  }
+
+  /** Returns the condition that joins the table {@code t} to the key columns of {@code u}. */
+  String getKeyMatch() {
+    return keyMatch;
+  }
+
+  /** Returns the stored rows with the keys of {@code changes}, and locks them if {@code lock}. */
+  public List<Change> readRows(List<Change> changes, boolean lock) throws SQLException {
+    return readRows(changes, lock, ReadLimit.createUnlimited());
+  }
+
+  /** The result is incomplete if {@code limit} is exceeded afterwards. */
+  public List<Change> readRows(List<Change> changes, boolean lock, ReadLimit limit)
+      throws SQLException {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    ChangeRelation relation =
+        new ChangeRelation(changes).withKeyColumns(schemaVersion.keyColumns());
+    String sql =
+        "SELECT "
+            + limit.guardRecord(
+                StoredChanges.getRowRecord(schemaVersion), RowPartitioner.getRowSize(schemaVersion))
+            + " FROM "
+            + relation.toSql()
+            + ", "
+            + schemaVersion.tableName()
+            + " t WHERE "
+            + keyMatch;
+    return limit.query(
+        connection,
+        lock ? sql + " FOR NO KEY UPDATE OF t" : sql,
+        StoredChanges::readChange,
+        relation.getParameters());
+  }
+
+  public List<Change> updateRows(List<Change> changes, Function<Change, Arrival> arrivals)
+      throws SQLException {
+    return updateWhere(changes, createRowRelation(changes, arrivals).withBase(), IS_BASE);
+  }
+
+  /** Like {@link #updateRows}, but replaces each stored row whose change is in {@code replaced}. */
+  public List<Change> replaceRows(
+      List<Change> changes, Function<Change, Arrival> arrivals, VersionVector replaced)
+      throws SQLException {
+    StringBuilder isReplaced = new StringBuilder("CASE t._origin WHEN 0 THEN false");
+    replaced
+        .asMap()
+        .forEach(
+            (origin, counters) ->
+                isReplaced.append(
+                    " WHEN %s THEN t._origin_counter <@ '%s'::int8multirange"
+                        .formatted(origin, counters)));
+    return updateWhere(changes, createRowRelation(changes, arrivals), isReplaced + " END");
+  }
+
+  private List<Change> updateWhere(List<Change> changes, ChangeRelation relation, String condition)
+      throws SQLException {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    String assignments =
+        getAssignments().entrySet().stream()
+            .map(entry -> entry.getKey() + " = " + entry.getValue())
+            .collect(Collectors.joining(", "));
+    return findSkipped(
+        changes,
+        relation,
+        "WITH written AS (UPDATE "
+            + schemaVersion.tableName()
+            + " t SET "
+            + assignments
+            + " FROM "
+            + relation.toSql()
+            + " WHERE "
+            + keyMatch
+            + " AND "
+            + condition
+            + " RETURNING u.n) SELECT array_agg(n) FROM written");
+  }
+
+  /** Inserts rows whose keys are certainly free, which saves an index probe for each. */
+  public void appendRows(List<Change> changes, Function<Change, Arrival> arrivals)
+      throws SQLException {
+    if (RowCopy.canAppend(schemaVersion)) {
+      RowCopy.appendRows(connection, schemaVersion, changes, arrivals);
+      return;
+    }
+    ChangeRelation relation = createRowRelation(changes, arrivals);
+    Sql.update(connection, getInsert(relation), relation.getParameters());
+  }
+
+  /** Like {@link #appendRows}, but has no effect and returns false if a key is not free. */
+  public boolean tryAppendRows(List<Change> changes, Function<Change, Arrival> arrivals)
+      throws SQLException {
+    ChangeRelation relation = createRowRelation(changes, arrivals);
+    return OptimisticInsert.tryInsert(connection, getInsert(relation), relation);
+  }
+
+  /** Inserts the rows whose keys are free. The caller deals with tombstones. */
+  public List<Change> insertRows(List<Change> changes, Function<Change, Arrival> arrivals)
+      throws SQLException {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    ChangeRelation relation = createRowRelation(changes, arrivals);
+    String keyNames =
+        schemaVersion.keyColumns().stream()
+            .map(Column::getQuotedName)
+            .collect(Collectors.joining(", "));
+    String sql =
+        "WITH written AS (%s ON CONFLICT (%s) DO NOTHING RETURNING 1) SELECT count(*) FROM written"
+            .formatted(getInsert(relation), keyNames);
+    if (Sql.queryOne(connection, sql, row -> row.getInt(1), relation.getParameters())
+        == changes.size()) {
+      return List.of();
+    }
+    // RETURNING cannot name the source row, so the rare partial insert is identified by a second
+    // scan.
+    ChangeRelation ids =
+        new ChangeRelation(changes).withKeyColumns(schemaVersion.keyColumns()).withId();
+    return findSkipped(
+        changes,
+        ids,
+        "SELECT array_agg(u.n) FROM "
+            + ids.toSql()
+            + ", "
+            + schemaVersion.tableName()
+            + " t WHERE "
+            + keyMatch
+            + " AND t._origin = u.origin AND t._origin_counter = u.counter");
+  }
+
+  /** Deletes rows. The caller writes their tombstones. */
+  public List<Change> deleteRows(List<Change> changes) throws SQLException {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    ChangeRelation relation =
+        new ChangeRelation(changes).withKeyColumns(schemaVersion.keyColumns()).withBase();
+    return findSkipped(
+        changes,
+        relation,
+        "WITH written AS (DELETE FROM "
+            + schemaVersion.tableName()
+            + " t USING "
+            + relation.toSql()
+            + " WHERE "
+            + keyMatch
+            + " AND "
+            + IS_BASE
+            + " RETURNING u.n) SELECT array_agg(n) FROM written");
+  }
+
+  private String getInsert(ChangeRelation relation) {
+    Map<String, String> assignments = getAssignments();
+    for (int index = 0; index < schemaVersion.keyColumns().size(); index++) {
+      Column column = schemaVersion.keyColumns().get(index);
+      assignments.put(column.getQuotedName(), column.fromWire("u.k" + index));
+    }
+    return "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s"
+        .formatted(
+            schemaVersion.tableName(),
+            String.join(", ", assignments.keySet()),
+            String.join(", ", assignments.values()),
+            relation.toSql());
+  }
+
+  private ChangeRelation createRowRelation(
+      List<Change> changes, Function<Change, Arrival> arrivals) {
+    return new ChangeRelation(changes)
+        .withKeyColumns(schemaVersion.keyColumns())
+        .withValueColumns(schemaVersion.valueColumns())
+        .withStamp()
+        .withNumber("source", WireType.INT4, change -> arrivals.apply(change).sourceId())
+        .withNumber("position", WireType.INT8, change -> arrivals.apply(change).position());
+  }
+
+  /** Returns the expression for each column outside the key. */
+  private Map<String, String> getAssignments() {
+    Map<String, String> assignments = new LinkedHashMap<>();
+    for (Column column : schemaVersion.valueColumns()) {
+      assignments.put(column.getQuotedName(), column.fromWire("u.v" + assignments.size()));
+    }
+    assignments.put("_counter", "u.position");
+    assignments.put("_source", "u.source");
+    assignments.put("_origin", "u.origin");
+    assignments.put("_origin_counter", "u.counter");
+    assignments.put("_version", "u.version");
+    assignments.put("_edited_at", "u.edited_at");
+    assignments.put("_token_epoch", "u.token_epoch");
+    assignments.put("_token_holder", "u.token_holder");
+    return assignments;
+  }
+
+  /** Runs {@code sql}, which returns an array of indexes, and returns the other changes. */
+  private List<Change> findSkipped(List<Change> changes, ChangeRelation relation, String sql)
+      throws SQLException {
+    BitSet written = new BitSet(changes.size());
+    Sql.forEachRow(
+        connection,
+        sql,
+        row -> {
+          java.sql.Array indexes = row.getArray(1);
+          for (int index : indexes == null ? new Integer[0] : (Integer[]) indexes.getArray()) {
+            written.set(index);
+          }
+        },
+        relation.getParameters());
+    List<Change> skipped = new ArrayList<>();
+    for (int index = written.nextClearBit(0);
+        index < changes.size();
+        index = written.nextClearBit(index + 1)) {
+      skipped.add(changes.get(index));
+    }
+    return skipped;
+  }
+}

@@ -1,0 +1,107 @@
+package org.rowship.storage.store;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowImage;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.catalog.SchemaVersion;
+
+/**
+ * Reads a stored row, tombstone or loser as a {@link Change}. Each is selected as one binary record
+ * with the columns of the outbox, and has no base.
+ */
+public final class StoredChanges {
+  public static final int COLUMN_COUNT = 12;
+
+  /** Selects {@code rowship.conflict_entry t}. */
+  public static final String LOSER_RECORD = getSideRecord("t.shape_id", "t.row_values");
+
+  /** Matches {@code rowship.tombstone t} with the values in {@code rowship.violation e}. */
+  public static final String IS_EVICTION =
+      "e.table_id = t.table_id AND e.cause = 'eviction' AND e.key = t.key AND e.origin = t.origin AND e.counter = t.counter";
+
+  private StoredChanges() {}
+
+  /** Selects a replicated table with the alias {@code t}. */
+  public static String getRowRecord(SchemaVersion schemaVersion) {
+    return "record_send(ROW(t._origin, t._origin_counter, t._version, t._edited_at, t._token_epoch::int8, t._token_holder::int4, %s, 0::int8, 0::int8, %s, %s, %s))"
+        .formatted(
+            schemaVersion.tableId(),
+            schemaVersion.id(),
+            schemaVersion.getKeyImage("t"),
+            schemaVersion.getValuesImage("t"));
+  }
+
+  /** Selects {@code rowship.tombstone t}, with values if it stands for an evicted row. */
+  public static String getTombstoneRecord(SchemaVersion schemaVersion) {
+    return "coalesce((SELECT %s FROM rowship.violation e WHERE %s), %s)"
+        .formatted(
+            getSideRecord("e.shape_id", "e.row_values"),
+            IS_EVICTION,
+            getSideRecord(String.valueOf(schemaVersion.id()), "NULL::bytea"));
+  }
+
+  /** Returns the condition that {@code known} lacks the change ID in two columns. */
+  public static String getUnknownCondition(VersionVector known, String origin, String counter) {
+    if (known.isEmpty()) {
+      return "true";
+    }
+    String values =
+        known.asMap().entrySet().stream()
+            .map(
+                entry ->
+                    "(" + entry.getKey() + "::int8, '" + entry.getValue() + "'::int8multirange)")
+            .collect(Collectors.joining(", "));
+    return "NOT EXISTS (SELECT FROM (VALUES %s) k (origin, counters) WHERE k.origin = %s AND k.counters @> %s)"
+        .formatted(values, origin, counter);
+  }
+
+  /** Decodes the first column of {@code row}. */
+  public static Change readChange(ResultSet row) throws SQLException {
+    return decodeRecord(row.getBytes(1));
+  }
+
+  public static Change decodeRecord(byte[] image) {
+    byte[][] columns = new byte[COLUMN_COUNT][];
+    int offset = RowImage.FIRST_COLUMN_OFFSET;
+    for (int index = 0; index < COLUMN_COUNT; index++) {
+      int nextOffset = RowImage.getNextOffset(image, offset);
+      if (RowImage.getLength(image, offset) >= 0) {
+        columns[index] =
+            Arrays.copyOfRange(image, offset + RowImage.COLUMN_HEADER_BYTES, nextOffset);
+      }
+      offset = nextOffset;
+    }
+    return decodeColumns(columns);
+  }
+
+  /** Takes the binary value of each column. Only the last, the row's values, may be null. */
+  public static Change decodeColumns(byte[][] columns) {
+    ChangeId id = new ChangeId(Longs.fromByteArray(columns[0]), Longs.fromByteArray(columns[1]));
+    Stamp stamp =
+        new Stamp(
+            id,
+            Longs.fromByteArray(columns[2]),
+            Longs.fromByteArray(columns[3]),
+            Ints.fromByteArray(columns[5]),
+            Longs.fromByteArray(columns[4]));
+    ChangeId base = new ChangeId(Longs.fromByteArray(columns[7]), Longs.fromByteArray(columns[8]));
+    RowKey key = new RowKey(Ints.fromByteArray(columns[6]), requireNonNull(columns[10]));
+    return new Change(key, Ints.fromByteArray(columns[9]), columns[11], stamp, base);
+  }
+
+  private static String getSideRecord(String schemaVersionId, String values) {
+    return "record_send(ROW(t.origin, t.counter, t.version, t.edited_at, t.token_epoch, t.token_holder, t.table_id, 0::int8, 0::int8, %s, t.key, %s))"
+        .formatted(schemaVersionId, values);
+  }
+}

@@ -1,0 +1,158 @@
+package org.rowship.core;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.segment.ChunkedPayload;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.segment.SnapshotEstimate;
+import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.VersionVector;
+
+/** Random values of the core types. */
+public final class Samples {
+  public static final long ORIGIN = (3L << 48) + 77;
+
+  private Samples() {}
+
+  public static CounterSet createCounters(Random random) {
+    return CounterSet.of(random.longs(random.nextInt(40), 1, 60).toArray());
+  }
+
+  public static VersionVector createVersionVector(Random random) {
+    VersionVector.Builder builder = new VersionVector.Builder();
+    for (int count = random.nextInt(5); count > 0; count--) {
+      builder.add(((1L + random.nextInt(3)) << 48) + random.nextInt(2), createCounters(random));
+    }
+    return builder.build();
+  }
+
+  /** Returns a row image of bytea columns. */
+  public static byte[] createImage(byte[]... values) {
+    ByteBuffer image =
+        ByteBuffer.allocate(
+            4
+                + Arrays.stream(values)
+                    .mapToInt(value -> 8 + (value == null ? 0 : value.length))
+                    .sum());
+    image.putInt(values.length);
+    for (byte[] value : values) {
+      image
+          .putInt(17)
+          .putInt(value == null ? -1 : value.length)
+          .put(value == null ? new byte[0] : value);
+    }
+    return image.array();
+  }
+
+  /**
+   * Returns changes of {@link #ORIGIN} in three schema versions, with deletes, nulls and extreme
+   * numbers.
+   */
+  public static List<Change> createChanges(Random random, int count) {
+    List<Change> changes = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      int schemaVersionId = random.nextInt(3);
+      byte[][] values = new byte[schemaVersionId * 2][];
+      Arrays.setAll(
+          values,
+          column -> random.nextInt(5) == 0 ? null : createBytes(random, column % 2 == 0 ? 16 : 60));
+      changes.add(
+          new Change(
+              new RowKey(Integer.MAX_VALUE - schemaVersionId, createImage(createBytes(random, 8))),
+              schemaVersionId,
+              random.nextInt(4) == 0 ? null : createImage(values),
+              new Stamp(
+                  new ChangeId(ORIGIN, 1 + random.nextLong(1L << 62)),
+                  random.nextLong(Long.MAX_VALUE),
+                  random.nextLong(),
+                  random.nextInt(4096),
+                  random.nextInt(9)),
+              random.nextBoolean()
+                  ? ChangeId.NONE
+                  : new ChangeId(random.nextLong(1L << 60), random.nextLong(1L << 62))));
+    }
+    return changes;
+  }
+
+  public static Segment createSegment(Random random) {
+    List<Change> changes = createChanges(random, random.nextInt(12));
+    return Segment.ofChanges(ORIGIN, Segment.collectCounters(changes), changes);
+  }
+
+  public static Mark createMark(Random random) {
+    return new Mark(
+        Map.of(
+            1 + random.nextInt(4095),
+            new ChannelPosition(random.nextLong(1L << 62), random.nextInt(99), random.nextInt(99))),
+        createVersionVector(random));
+  }
+
+  /** Returns closed incarnations of 40 offices. Every fourth has the gap of a crash. */
+  public static VersionVector createIncarnations(Random random, int count) {
+    VersionVector.Builder builder = new VersionVector.Builder();
+    for (int index = 0; index < count; index++) {
+      long origin = (1L + index % 40) << 48 | random.nextLong() >>> 16;
+      long max = random.nextLong(100, 20_000_000_000L);
+      builder.add(
+          origin,
+          CounterSet.ofRange(1, max)
+              .subtract(CounterSet.ofRange(max - 9, random.nextInt(4) == 0 ? max - 7 : 0)));
+    }
+    return builder.build();
+  }
+
+  /** Returns one message of each type. */
+  public static List<Message> createMessages(Random random) {
+    ChunkedPayload chunkedPayload =
+        new ChunkedPayload(random.nextLong(), random.nextInt(99), random.nextInt(99));
+    SnapshotHeader header =
+        new SnapshotHeader(
+            createVersionVector(random),
+            createVersionVector(random),
+            new SnapshotEstimate(9, 3, createChanges(random, random.nextInt(3))),
+            7,
+            chunkedPayload,
+            random.nextBoolean());
+    return List.of(
+        new Message.Hello(
+            ORIGIN, true, false, createVersionVector(random), Map.of(random.nextLong(), 3)),
+        new Message.ChangedOrigins(List.of(ORIGIN, random.nextLong())),
+        new Message.ShortHello(
+            new Message.Hello(ORIGIN, false, true, createVersionVector(random), Map.of()),
+            createVersionVector(random).getDigest()),
+        new Message.Acknowledgement(random.nextLong(Long.MAX_VALUE), random.nextInt(1_000_000)),
+        new Message.Progress(
+            false,
+            true,
+            createVersionVector(random),
+            createVersionVector(random),
+            random.nextBoolean() ? createVersionVector(random) : null),
+        new Message.SegmentData(createSegment(random)),
+        new Message.SegmentData(
+            new Segment(ORIGIN, createCounters(random), 5, 500, new byte[0], chunkedPayload)),
+        new Message.Chunk(random.nextLong(), random.nextInt(99), createBytes(random, 50)),
+        new Message.SnapshotOffer(createVersionVector(random)),
+        new Message.SnapshotRequest(createVersionVector(random)),
+        new Message.SnapshotStart(header),
+        new Message.SnapshotGrowth(header),
+        new Message.Routed(1, 4095, 2, "Čakovec", createBytes(random, 50)));
+  }
+
+  private static byte[] createBytes(Random random, int maxLength) {
+    byte[] bytes = new byte[random.nextInt(maxLength + 1)];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+}

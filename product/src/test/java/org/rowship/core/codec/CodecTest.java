@@ -1,0 +1,135 @@
+package org.rowship.core.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.EndDirective;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.google.common.collect.Iterables;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rowship.core.Samples;
+import org.rowship.core.change.Change;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.FrameCompressor;
+import org.rowship.core.shipping.FrameDecompressor;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.shipping.MessageCodec;
+import org.rowship.core.version.CounterSet;
+
+class CodecTest {
+  private final Random random = new Random(1);
+
+  @Test
+  void blocksRoundTrip() {
+    for (int count : new int[] {0, 1, 2, 3, 10, 100, 500}) {
+      List<Change> changes = Samples.createChanges(random, count);
+      assertThat(BlockCodec.decode(BlockCodec.encode(changes)))
+          .usingRecursiveComparison()
+          .isEqualTo(changes);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largestRowRoundTrips(boolean isCompressible) {
+    byte[] value = new byte[Change.MAX_IMAGE_BYTES - 12];
+    if (!isCompressible) {
+      random.nextBytes(value);
+    }
+    Change sample = Samples.createChanges(random, 1).get(0);
+    Change change =
+        new Change(sample.key(), 1, Samples.createImage(value), sample.stamp(), sample.base());
+    assertThat(
+            Arrays.mismatch(
+                BlockCodec.decode(BlockCodec.encode(List.of(change))).get(0).values(),
+                change.values()))
+        .isEqualTo(-1);
+  }
+
+  @Test
+  void frameIsCompressedWithTheEarlierOnes() {
+    try (FrameCompressor compressor = new FrameCompressor();
+        FrameDecompressor decompressor = new FrameDecompressor()) {
+      for (int size : new int[] {300, 24 << 10, (24 << 10) + 1, 1, 20_000, 20_000, 5000}) {
+        byte[] plain = new byte[size];
+        random.nextBytes(plain);
+        plain[0] = 1;
+        assertThat(decompressor.decompressFrame(compressor.compressFrame(plain))).isEqualTo(plain);
+        byte[] repeated = compressor.compressFrame(plain);
+        assertThat(decompressor.decompressFrame(repeated)).isEqualTo(plain);
+        if (size == 300 || size == 5000) {
+          assertThat(repeated).hasSizeLessThan(size / 4);
+        }
+      }
+    }
+  }
+
+  @Test
+  void streamWithAnOversizedFrameOrWindowIsRefused() {
+    for (int windowLog : new int[] {15, 27}) {
+      ByteBuffer frame = ByteBuffer.allocate(1000).put((byte) 127);
+      try (ZstdCompressCtx context = new ZstdCompressCtx().setWindowLog(windowLog);
+          FrameDecompressor decompressor = new FrameDecompressor()) {
+        context.compressByteBufferStream(
+            frame, ByteBuffer.allocate(windowLog == 15 ? 30_000 : 10), EndDirective.FLUSH);
+        assertThatThrownBy(
+                () -> decompressor.decompressFrame(Arrays.copyOf(frame.array(), frame.position())))
+            .isInstanceOf(MalformedDataException.class);
+      }
+    }
+  }
+
+  @Test
+  void messagesAndMarksRoundTrip() {
+    for (int round = 0; round < 50; round++) {
+      List<Message> messages = Samples.createMessages(random);
+      Encoder frame = new Encoder();
+      messages.forEach(message -> MessageCodec.encode(message, frame));
+      assertThat(MessageCodec.decodeFrame(frame.toByteArray()))
+          .usingRecursiveComparison()
+          .isEqualTo(messages);
+      Mark mark = Samples.createMark(random);
+      assertThat(Mark.decode(mark.encode())).isEqualTo(mark);
+    }
+  }
+
+  @Test
+  void concatenationKeepsTheOrderAndDropsOverlaps() {
+    List<Change> changes = Samples.createChanges(random, 9);
+    Segment joined =
+        Iterables.getOnlyElement(
+            Segment.concatenate(
+                List.of(toSegment(changes.subList(0, 6)), toSegment(changes.subList(3, 9)))));
+    joined.validateBlock();
+    assertThat(joined.decodeBlock()).usingRecursiveComparison().isEqualTo(changes);
+  }
+
+  @Test
+  void segmentThatContradictsItsChangesIsRefused() {
+    List<Change> changes = Samples.createChanges(random, 1);
+    Segment valid = toSegment(changes);
+    for (Segment segment :
+        List.of(
+            new Segment(
+                valid.origin() + 1, valid.counters(), 1, valid.imageBytes(), valid.block(), null),
+            new Segment(
+                valid.origin(), CounterSet.EMPTY, 1, valid.imageBytes(), valid.block(), null),
+            new Segment(
+                valid.origin(), valid.counters(), 2, valid.imageBytes(), valid.block(), null),
+            new Segment(valid.origin(), valid.counters(), 1, 0, valid.block(), null),
+            toSegment(List.of(changes.get(0).withBase(changes.get(0).id()))))) {
+      assertThatThrownBy(segment::validateBlock).isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  private static Segment toSegment(List<Change> changes) {
+    return Segment.ofChanges(Samples.ORIGIN, Segment.collectCounters(changes), changes);
+  }
+}

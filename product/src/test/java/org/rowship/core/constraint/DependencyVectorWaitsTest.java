@@ -1,0 +1,90 @@
+package org.rowship.core.constraint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.constraint.DependencyVectorWaits.Decision;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.DependencyVector;
+import org.rowship.core.version.VersionVector;
+
+class DependencyVectorWaitsTest {
+  private static final long CYCLE_NANOS = DependencyVectorWaits.CYCLE_TIMEOUT.toNanos();
+  private static final long STALL_NANOS = DependencyVectorWaits.STALL_TIMEOUT.toNanos();
+
+  private final DependencyVectorWaits waits = new DependencyVectorWaits();
+
+  private static VersionVector createVersionVector(int channel, long... counters) {
+    return VersionVector.of((long) channel << 48, CounterSet.of(counters));
+  }
+
+  private static DependencyVector createDependencyVector(int channel, long... counters) {
+    return DependencyVector.of(createVersionVector(channel, counters), 0);
+  }
+
+  @Test
+  void dependencyVectorCoversACounterThatCommittedLate() {
+    DependencyVector dependencyVector =
+        DependencyVector.decode(new Decoder(createDependencyVector(2, 1, 2, 3).toByteArray()));
+    assertThat(dependencyVector.isCoveredBy(createVersionVector(2, 1, 3))).isFalse();
+    assertThat(dependencyVector.isCoveredBy(createVersionVector(2, 1, 2, 3))).isTrue();
+  }
+
+  @Test
+  void waitsWhileTheAwaitedChannelProgresses() {
+    DependencyVector dependencyVector = createDependencyVector(2, 1, 2);
+    assertThat(waits.decide(1, dependencyVector, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(1, dependencyVector, createVersionVector(2, 1), STALL_NANOS))
+        .isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(1, dependencyVector, createVersionVector(2, 1, 2), STALL_NANOS))
+        .isEqualTo(Decision.EVICT);
+  }
+
+  @Test
+  void stopsWaitingForAChannelThatHasStalled() {
+    DependencyVector dependencyVector = createDependencyVector(2, 1);
+    assertThat(waits.decide(1, dependencyVector, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(1, dependencyVector, VersionVector.EMPTY, STALL_NANOS - 1))
+        .isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(1, dependencyVector, VersionVector.EMPTY, STALL_NANOS))
+        .isEqualTo(Decision.EVICT);
+  }
+
+  @Test
+  void stopsWaitingWhileBacklogsDependOnEachOther() {
+    long[] backlog = LongStream.rangeClosed(1, 2 * DependencyVectorWaits.BACKLOG_COUNT).toArray();
+    DependencyVector alsoAwaitsARunningChannel =
+        createDependencyVector(2, backlog).union(createDependencyVector(4, 1));
+    assertThat(waits.decide(1, alsoAwaitsARunningChannel, VersionVector.EMPTY, 0))
+        .isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(2, createDependencyVector(1, backlog), VersionVector.EMPTY, 0))
+        .isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(1, alsoAwaitsARunningChannel, createVersionVector(2, 1), CYCLE_NANOS))
+        .isEqualTo(Decision.EVICT_UNREPORTED);
+    waits.recordCommit(1);
+    assertThat(
+            waits.decide(3, createDependencyVector(1, backlog), VersionVector.EMPTY, CYCLE_NANOS))
+        .isEqualTo(Decision.EVICT_UNREPORTED);
+    assertThat(waits.decide(5, createDependencyVector(1, 1), VersionVector.EMPTY, CYCLE_NANOS))
+        .isEqualTo(Decision.WAIT);
+    long laterNanos = CYCLE_NANOS + DependencyVectorWaits.INTERLEAVED_LIFETIME.toNanos();
+    assertThat(waits.decide(6, createDependencyVector(1, backlog), VersionVector.EMPTY, laterNanos))
+        .isEqualTo(Decision.WAIT);
+  }
+
+  @Test
+  void breaksACycleButNotAWaitForOne() {
+    assertThat(waits.decide(1, createDependencyVector(2, 1), VersionVector.EMPTY, 0))
+        .isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(2, createDependencyVector(1, 1), VersionVector.EMPTY, 0))
+        .isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(3, createDependencyVector(1, 1), VersionVector.EMPTY, 0))
+        .isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(3, createDependencyVector(1, 1), VersionVector.EMPTY, CYCLE_NANOS))
+        .isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(1, createDependencyVector(2, 1), VersionVector.EMPTY, CYCLE_NANOS))
+        .isEqualTo(Decision.EVICT_UNREPORTED);
+  }
+}

@@ -1,0 +1,43 @@
+package org.rowship.core.shipping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TransferProgressTest {
+  @ParameterizedTest
+  @CsvSource({
+    // The link is slower than the merge.
+    "100, 200, 0, 0, 16",
+    "100, 200, 100, 600, 16",
+    // The merge is slower than the link.
+    "100, 600, 100, 150, 34",
+    "1000, 1000, 100, 150, 34",
+    // The link or the merge has stalled, or the merge has rolled back.
+    "200, 200, 0, 0,",
+    "1000, 1000, 100, 100,",
+    "100, 200, 100, 0,"
+  })
+  void estimatesSlowerOfReceivingAndMerging(
+      long earlierBytes, long bytes, long earlierRows, long rows, @Nullable Double expected) {
+    TransferProgress earlier = new TransferProgress(1000, earlierBytes, 1000, earlierRows);
+    assertThat(new TransferProgress(1000, bytes, 1000, rows).estimateSecondsLeft(earlier, 2))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void includesMergeThatHasNotStarted() {
+    TransferProgress received = new TransferProgress(1000, 1000, 12_000_000, 0);
+    assertThat(received.estimateSecondsLeft(received, 2))
+        .isEqualTo(Math.ceil(12_000_000 * CatchUpCosts.MERGE_SECONDS_PER_ROW));
+  }
+
+  @Test
+  void hasNoEstimateBeforeFirstChunk() {
+    TransferProgress empty = new TransferProgress(0, 0, 1000, 0);
+    assertThat(empty.estimateSecondsLeft(empty, 2)).isNull();
+  }
+}

@@ -1,0 +1,88 @@
+package org.rowship.core.token;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.OfficeMove;
+import org.rowship.core.topology.Topology;
+import org.rowship.core.version.VersionVector;
+
+/** The hubs 2, 3 and 4 are below the head office 1. The depots 5 and 6 were below hub 2. */
+class RecoveryScopeTest {
+  private static final RecoveryReport SUSPENDED = createReport(1, false);
+  private static final RecoveryReport RESUMED = createReport(1, true);
+  private static final OfficeMove FIRST_MOVE = new OfficeMove(10, 5, 2, 3);
+  private static final OfficeMove SECOND_MOVE = new OfficeMove(11, 6, 2, 4);
+
+  private final RecoveryScope scope =
+      new RecoveryScope(createTopology(false), List.of(FIRST_MOVE, SECOND_MOVE));
+
+  @Test
+  void includesTheHeadOfficeAndFormerNeighborsUntilTheMoveIsSettled() {
+    assertThat(scope.findRequiredIds(5, Map.of(5, SUSPENDED, 2, RESUMED))).containsExactly(1, 2, 3);
+    assertThat(scope.findRequiredIds(2, Map.of(2, SUSPENDED))).containsExactly(1, 5, 6);
+    assertThat(scope.findRequiredIds(5, Map.of(5, createReport(1, false, 10L))))
+        .containsExactly(1, 3);
+  }
+
+  @Test
+  void followsTheLinksOfSuspendedOffices() {
+    assertThat(scope.findRequiredIds(5, Map.of(5, SUSPENDED, 2, SUSPENDED)))
+        .containsExactly(1, 2, 3, 6);
+    assertThat(scope.findRequiredIds(5, Map.of(5, SUSPENDED, 1, SUSPENDED)))
+        .containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void replacesARetiredOfficeByItsFormerNeighbors() {
+    RecoveryScope retired =
+        new RecoveryScope(
+            createTopology(true),
+            List.of(FIRST_MOVE, SECOND_MOVE, new OfficeMove(12, 2, 1, Office.NONE)));
+    assertThat(retired.findRequiredIds(5, Map.of(5, SUSPENDED))).containsExactly(1, 3, 6);
+    assertThat(retired.findRequiredIds(1, Map.of(1, SUSPENDED))).containsExactly(3, 4, 5, 6);
+    assertThat(retired.findRequiredIds(1, Map.of(1, createReport(1, false, 10L, 11L, 12L))))
+        .containsExactly(3, 4);
+  }
+
+  @Test
+  void includesTheParentOfAMoveThatLostAConflict() {
+    RecoveryScope forked =
+        new RecoveryScope(createTopology(false), List.of(new OfficeMove(9, 5, 2, 4), FIRST_MOVE));
+    assertThat(forked.findRequiredIds(5, Map.of(5, createReport(1, false, 9L))))
+        .containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void newSessionInvalidatesAllEarlierRequests() {
+    RecoveryReports reports = new RecoveryReports();
+    for (int officeId : List.of(1, 2, 1, 2)) {
+      reports.recordReport(officeId, reports.getGeneration(), RESUMED);
+    }
+    assertThat(reports.getReports()).containsOnlyKeys(1, 2);
+    int oldGeneration = reports.getGeneration();
+    reports.recordReport(2, oldGeneration, createReport(2, false));
+    reports.recordReport(1, oldGeneration, RESUMED);
+    assertThat(reports.getReports()).isEmpty();
+  }
+
+  private static RecoveryReport createReport(
+      long sessionId, boolean isResumed, Long... settledMoveIds) {
+    return new RecoveryReport(sessionId, isResumed, Set.of(settledMoveIds), VersionVector.EMPTY);
+  }
+
+  private static Topology createTopology(boolean isFirstHubRetired) {
+    return new Topology(
+        List.of(
+            new Office(1, "head", Office.NONE, null, false),
+            new Office(2, "hub-1", 1, null, isFirstHubRetired),
+            new Office(3, "hub-2", 1, null, false),
+            new Office(4, "hub-3", 1, null, false),
+            new Office(5, "depot-1", 3, null, false),
+            new Office(6, "depot-2", 4, null, false)));
+  }
+}

@@ -1,0 +1,45 @@
+package org.rowship.core.token;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.token.TokenMessage.Watermark;
+import org.rowship.core.version.ChangeId;
+
+/** What an office's database stores. A copy of it is a backup. */
+final class SimulatedDisk {
+  /** The changes of each office, in order. */
+  final Map<Integer, List<Change>> channels = new HashMap<>();
+
+  final Set<ChangeId> knownIds = new HashSet<>();
+  final Map<RowKey, Change> winners = new HashMap<>();
+  final Set<Watermark> watermarks = new HashSet<>();
+  long changeCounter;
+  long resumedOrigin;
+
+  void applyChange(Change change) {
+    if (knownIds.add(change.id())) {
+      channels.computeIfAbsent(change.id().getOfficeId(), id -> new ArrayList<>()).add(change);
+      winners.merge(
+          change.key(),
+          change,
+          (stored, arrived) ->
+              Comparator.comparing(Change::stamp).compare(stored, arrived) > 0 ? stored : arrived);
+    }
+  }
+
+  SimulatedDisk createCopy() {
+    SimulatedDisk copy = new SimulatedDisk();
+    channels.values().forEach(channel -> channel.forEach(copy::applyChange));
+    copy.watermarks.addAll(watermarks);
+    copy.changeCounter = changeCounter;
+    copy.resumedOrigin = resumedOrigin;
+    return copy;
+  }
+}

@@ -1,0 +1,148 @@
+package org.rowship.operations.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rowship.operations.status.FakeReplication.createChanges;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+import org.rowship.operations.status.NetworkStatus.Severity;
+import org.rowship.operations.status.OfficeStatus.Bottleneck;
+import org.rowship.operations.status.OfficeStatus.LinkState;
+import org.rowship.platform.routing.InMemoryNetwork;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.replication.apply.ChannelStatus;
+
+/** Runs the samplers and exchanges of 200 offices, each with its own clock, and looks from one. */
+class TreeAnalyzerTest {
+  private static final int HUB_1 = 2;
+  private static final int HUB_2 = 3;
+  private static final int DEPOT_1 = 8;
+  private static final int DEPOT_2 = 9;
+
+  private final Topology topology = FakeReplication.createTree(6, 193);
+  private final TaskGroup tasks = new TaskGroup();
+  private final InMemoryNetwork network = new InMemoryNetwork();
+  private final AtomicLong millis = new AtomicLong();
+  private final Map<Integer, FakeReplication> offices = new HashMap<>();
+  private final Map<Integer, ReportSampler> samplers = new HashMap<>();
+  private final Map<Integer, ReportExchange> exchanges = new HashMap<>();
+
+  TreeAnalyzerTest() {
+    for (Office office : topology.offices()) {
+      int id = office.id();
+      long offset = Duration.ofDays(id).toMillis();
+      FakeReplication replication = new FakeReplication(id, topology, network);
+      ReportSampler sampler =
+          new ReportSampler(
+              replication, replication::getUnmergedNeighborIds, () -> millis.get() + offset);
+      Rpc rpc = new Rpc(network.createRouter(id), tasks);
+      offices.put(id, replication);
+      samplers.put(id, sampler);
+      exchanges.put(
+          id,
+          new ReportExchange(replication, rpc, sampler::createReport, () -> millis.get() + offset));
+    }
+  }
+
+  @AfterEach
+  void closeTasks() {
+    tasks.close();
+  }
+
+  @Test
+  void showsWholeTreeFromDepotInFewBytes() throws InterruptedException {
+    assertThat(analyzeOffices())
+        .hasSize(200)
+        .allMatch(office -> office.reachable() && office.bottleneck() == Bottleneck.NONE)
+        .allMatch(office -> ProblemFinder.findProblems(office, StatusRequest.ONCE).isEmpty());
+    assertThat(network.getByteCounter(DEPOT_1).get()).isBetween(100L, 5000L);
+    assertThat(network.getByteCounter(HUB_1).get()).isLessThan(30_000);
+  }
+
+  @Test
+  void keepsLastKnownStateBehindDisconnectedLink() throws InterruptedException {
+    offices.get(HUB_2).backlogRowsByPeer.put(1, 70L);
+    analyzeOffices();
+    network.setReachable(HUB_2, false);
+    advanceSeconds(4000);
+
+    OfficeStatus hub = analyzeOffice(HUB_2);
+    assertThat(hub.link().state()).isEqualTo(LinkState.DISCONNECTED);
+    assertThat(hub.link().toParent().backlogRows()).isEqualTo(70);
+    assertThat(hub.lagSeconds()).isBetween(4100.0, 4110.0);
+    assertThat(hub.secondsToConverge()).isNull();
+    assertThat(ProblemFinder.findProblems(hub, StatusRequest.ONCE))
+        .singleElement()
+        .matches(problem -> problem.severity() == Severity.CRITICAL);
+
+    OfficeStatus depot = analyzeOffice(DEPOT_2);
+    assertThat(depot.reachable()).isFalse();
+    assertThat(depot.link().state()).isEqualTo(LinkState.UNKNOWN);
+    assertThat(depot.reportAgeSeconds()).isEqualTo(4000);
+    assertThat(ProblemFinder.findProblems(depot, StatusRequest.ONCE)).isEmpty();
+  }
+
+  @Test
+  void estimatesNetworkLimitedBacklog() throws InterruptedException {
+    offices.get(HUB_2).backlogRowsByPeer.put(DEPOT_2, 10_000L);
+    advanceSeconds(2);
+    assertThat(analyzeOffice(DEPOT_2).secondsToConverge()).isNull();
+    offices.get(HUB_2).backlogRowsByPeer.put(DEPOT_2, 8_000L);
+    OfficeStatus depot = analyzeOffice(DEPOT_2);
+    assertThat(depot.bottleneck()).isEqualTo(Bottleneck.NETWORK);
+    assertThat(depot.secondsToConverge()).isEqualTo(8);
+  }
+
+  @Test
+  void estimatesApplyLimitedBacklog() throws InterruptedException {
+    offices.get(DEPOT_2).logged = createChanges(1, 1000);
+    advanceSeconds(4);
+    offices.get(DEPOT_2).applied = createChanges(1, 200);
+    OfficeStatus depot = analyzeOffice(DEPOT_2);
+    assertThat(depot.bottleneck()).isEqualTo(Bottleneck.APPLY);
+    assertThat(depot.applyBacklogRows()).isEqualTo(800);
+    assertThat(depot.secondsToConverge()).isEqualTo(16);
+  }
+
+  @Test
+  void keepsExactLagOfBlockedChannel() throws InterruptedException {
+    offices.get(DEPOT_2).logged = createChanges(1, 1);
+    offices.get(DEPOT_2).unmergedNeighborIds = List.of(HUB_2);
+    offices.get(DEPOT_2).blockedChannels =
+        List.of(new ChannelStatus(1, Instant.now().minusSeconds(500), "row lock"));
+    for (int second = 0; second < 500; second++) {
+      advanceSeconds(1);
+    }
+    OfficeStatus depot = analyzeOffice(DEPOT_2);
+    assertThat(depot.bottleneck()).isEqualTo(Bottleneck.BLOCKED);
+    assertThat(depot.applyLagSeconds()).isEqualTo(500);
+    assertThat(ProblemFinder.findProblems(depot, StatusRequest.ONCE).toString())
+        .contains("row lock", "suspended until it has caught up with hub-2");
+  }
+
+  private void advanceSeconds(int seconds) {
+    samplers.values().forEach(ReportSampler::recordSample);
+    millis.addAndGet(seconds * 1000L);
+  }
+
+  private List<OfficeStatus> analyzeOffices() throws InterruptedException {
+    exchanges.get(DEPOT_1).refreshReports(Duration.ZERO, Duration.ofSeconds(60));
+    return TreeAnalyzer.analyzeOffices(topology, DEPOT_1, exchanges.get(DEPOT_1).getReports());
+  }
+
+  private OfficeStatus analyzeOffice(int officeId) throws InterruptedException {
+    return analyzeOffices().stream()
+        .filter(office -> office.id() == officeId)
+        .findAny()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,63 @@
+package org.rowship.platform.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.rowship.core.topology.Topology;
+
+/** A link manager that records its events. The frame "poison" makes its listener throw. */
+final class TestOffice implements AutoCloseable, LinkListener {
+  final BlockingQueue<Link> links = new LinkedBlockingQueue<>();
+  final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+  final BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
+  final LinkManager manager;
+
+  TestOffice(LinkConfig config, Supplier<Topology> topology) {
+    manager =
+        new LinkManager(
+            config,
+            topology,
+            link -> {
+              links.add(link);
+              return this;
+            });
+  }
+
+  static <T> T takeEvent(BlockingQueue<T> events) throws InterruptedException {
+    T event = events.poll(60, TimeUnit.SECONDS);
+    assertThat(event).as("event within the timeout").isNotNull();
+    return event;
+  }
+
+  void waitForError(int peerId, String expectedText) throws InterruptedException {
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    String error = manager.getLastError(peerId);
+    while ((error == null || !error.contains(expectedText)) && System.nanoTime() < deadline) {
+      Thread.sleep(10);
+      error = manager.getLastError(peerId);
+    }
+    assertThat(error).contains(expectedText);
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    if (new String(frame, StandardCharsets.UTF_8).equals("poison")) {
+      throw new IllegalArgumentException("poison frame");
+    }
+    frames.add(frame);
+  }
+
+  @Override
+  public void onClose(String reason) {
+    closeReasons.add(reason);
+  }
+
+  @Override
+  public void close() {
+    manager.close();
+  }
+}
