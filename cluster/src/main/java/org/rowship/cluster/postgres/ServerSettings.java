@@ -1,6 +1,5 @@
 package org.rowship.cluster.postgres;
 
-import com.google.common.primitives.Longs;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -8,16 +7,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.rowship.operations.server.HostResources;
 
 /** The PostgreSQL settings of a local cluster. */
 public final class ServerSettings {
   private ServerSettings() {}
 
-  /** Divides a quarter of the memory and of the free disk space between the offices. */
+  /** Sizes each server as set-up would, given its share of the memory and the free disk space. */
   public static Map<String, String> create(
       Path directory, int officeCount, Map<String, String> overrides) throws IOException {
-    long bufferMib = Longs.constrainToRange((getMemoryBytes() >> 20) / 4 / officeCount, 16, 1024);
-    long freeMib = Files.getFileStore(directory).getUsableSpace() >> 20;
     Map<String, String> settings = new LinkedHashMap<>();
     settings.put("listen_addresses", "127.0.0.1");
     settings.put("unix_socket_directories", "");
@@ -26,9 +24,10 @@ public final class ServerSettings {
     settings.put("fsync", "on");
     settings.put("max_prepared_transactions", "20");
     settings.put("max_connections", "200");
-    settings.put("shared_buffers", bufferMib + "MB");
-    settings.put(
-        "max_wal_size", Longs.constrainToRange(freeMib / 4 / officeCount, 96, 4096) + "MB");
+    new HostResources(getMemoryBytes(), Files.getFileStore(directory).getUsableSpace())
+        .divideBy(officeCount)
+        .computeSizesMib()
+        .forEach((name, sizeMib) -> settings.put(name, sizeMib + "MB"));
     // A killed server whose directory is deleted would leave its files in /dev/shm.
     settings.put("dynamic_shared_memory_type", "mmap");
     overrides.forEach(
