@@ -3,18 +3,23 @@ package org.rowship.storage.log;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Locale;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 
-/** The durable version vector in {@code rowship.version vector}. */
+/** The durable version vector in {@code rowship.knowledge}. */
 public enum VersionVectorStore {
   /** Commits with the rows that it describes. */
-  APPLIED,
+  APPLIED("applied"),
   /** What the office knows and the log cannot replay. */
-  LOG_START;
+  LOG_START("floor");
+
+  private final String kind;
+
+  VersionVectorStore(String kind) {
+    this.kind = kind;
+  }
 
   public static byte[] encode(VersionVector versionVector) {
     return new Encoder().writeVersionVector(versionVector).toByteArray();
@@ -22,8 +27,7 @@ public enum VersionVectorStore {
 
   public void append(Connection connection, VersionVector addition) throws SQLException {
     if (!addition.isEmpty()) {
-      Sql.update(
-          connection, "INSERT INTO rowship.knowledge VALUES (?, ?)", getKind(), encode(addition));
+      Sql.update(connection, "INSERT INTO rowship.knowledge VALUES (?, ?)", kind, encode(addition));
     }
   }
 
@@ -38,7 +42,7 @@ public enum VersionVectorStore {
   public void compact(Connection connection) throws SQLException {
     for (String size : List.of("< 8192", ">= 8192")) {
       String rows = "FROM rowship.knowledge WHERE kind = ? AND length(encoded) " + size;
-      if (Sql.queryBoolean(connection, "SELECT count(*) > 16 " + rows, getKind())) {
+      if (Sql.queryBoolean(connection, "SELECT count(*) > 16 " + rows, kind)) {
         append(connection, readUnion(connection, "DELETE " + rows + " RETURNING encoded"));
       }
     }
@@ -47,14 +51,7 @@ public enum VersionVectorStore {
   private VersionVector readUnion(Connection connection, String sql) throws SQLException {
     VersionVector.Builder union = new VersionVector.Builder();
     Sql.forEachRow(
-        connection,
-        sql,
-        row -> union.add(new Decoder(row.getBytes(1)).readVersionVector()),
-        getKind());
+        connection, sql, row -> union.add(new Decoder(row.getBytes(1)).readVersionVector()), kind);
     return union.build();
-  }
-
-  private String getKind() {
-    return name().toLowerCase(Locale.ROOT);
   }
 }
