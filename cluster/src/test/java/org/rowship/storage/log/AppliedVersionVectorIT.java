@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
-import org.rowship.replication.apply.RetryException;
 import org.rowship.testing.TestCluster;
 
 /** The version vector insert and the COMMIT are sent together, and their failures differ. */

@@ -29,6 +29,7 @@ import org.rowship.replication.constraint.Constraints;
 import org.rowship.storage.catalog.CatalogCache;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.Marks;
 import org.rowship.storage.log.SegmentLog;

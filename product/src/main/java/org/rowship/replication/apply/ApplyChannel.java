@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.LogEntry;
 
 /** The applier's progress in one channel. Only the scheduler's thread changes it. */

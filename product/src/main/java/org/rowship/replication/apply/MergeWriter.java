@@ -13,6 +13,7 @@ import org.rowship.core.change.Change;
 import org.rowship.core.conflict.LoserAction;
 import org.rowship.core.conflict.RowHeads;
 import org.rowship.core.version.ChangeId;
+import org.rowship.platform.database.RetryException;
 import org.rowship.replication.constraint.TransactionChecks;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.ConflictStore;

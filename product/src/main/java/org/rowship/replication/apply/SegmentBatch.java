@@ -20,6 +20,7 @@ import org.rowship.core.segment.Segment;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.RetryException;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentStore;

@@ -15,7 +15,7 @@ import org.rowship.core.constraint.CollisionRule;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
-import org.rowship.replication.apply.RetryException;
+import org.rowship.platform.database.RetryException;
 import org.rowship.replication.constraint.ViolationStore.Entry;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.RowStore;

@@ -22,8 +22,8 @@ import org.rowship.core.constraint.DependencyVectorWaits.Decision;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
-import org.rowship.replication.apply.RetryException;
 
 /**
  * Keeps the constraints that span rows in one apply transaction, which runs in the replica role.

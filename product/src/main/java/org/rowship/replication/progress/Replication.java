@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
-import org.rowship.replication.apply.ChannelStatus;
 import org.rowship.replication.ship.PeerStatus;
 import org.rowship.storage.catalog.MigrationProgress;
+import org.rowship.storage.log.ChannelStatus;
 
 /** The progress of one office's replication. All methods are thread-safe and do not block. */
 public interface Replication {

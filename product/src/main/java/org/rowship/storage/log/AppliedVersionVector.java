@@ -7,8 +7,8 @@ import org.postgresql.core.TransactionState;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
-import org.rowship.replication.apply.RetryException;
 
 /** The changes that are visible in this office's tables, uncaptured local ones aside. */
 public final class AppliedVersionVector {

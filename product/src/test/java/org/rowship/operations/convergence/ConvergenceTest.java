@@ -28,8 +28,8 @@ import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.routing.InMemoryNetwork;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
-import org.rowship.replication.apply.ChannelStatus;
 import org.rowship.storage.catalog.MigrationProgress;
+import org.rowship.storage.log.ChannelStatus;
 
 /** Waits at depot-1 (ID 4). The other leaf is depot-2 (ID 5), four links away. */
 class ConvergenceTest {

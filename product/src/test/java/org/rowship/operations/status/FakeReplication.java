@@ -12,10 +12,10 @@ import org.rowship.core.topology.Topology;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.routing.InMemoryNetwork;
-import org.rowship.replication.apply.ChannelStatus;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.PeerStatus;
 import org.rowship.storage.catalog.MigrationProgress;
+import org.rowship.storage.log.ChannelStatus;
 
 /** Replication progress that a test sets by hand. */
 public final class FakeReplication implements Replication {

@@ -19,7 +19,7 @@ import org.rowship.operations.status.OfficeStatus.LinkState;
 import org.rowship.platform.routing.InMemoryNetwork;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
-import org.rowship.replication.apply.ChannelStatus;
+import org.rowship.storage.log.ChannelStatus;
 
 /** Runs the samplers and exchanges of 200 offices, each with its own clock, and looks from one. */
 class TreeAnalyzerTest {

@@ -1,4 +1,4 @@
-package org.rowship.replication.apply;
+package org.rowship.platform.database;
 
 import java.sql.SQLException;
 

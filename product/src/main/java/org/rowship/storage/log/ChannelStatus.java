@@ -1,4 +1,4 @@
-package org.rowship.replication.apply;
+package org.rowship.storage.log;
 
 import java.time.Instant;
 
