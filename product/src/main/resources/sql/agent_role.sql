@@ -2,7 +2,6 @@
 GRANT pg_monitor TO ${agent};
 GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO ${agent};
 GRANT CREATE ON SCHEMA rowship TO ${agent};
-GRANT SELECT, INSERT ON rowship.catalog_change, rowship.migration_column TO ${guard};
 
 -- Event triggers also fire for superusers, so the agent's role must not be able to replace their functions.
 DO $rowship$

@@ -5,12 +5,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.operations.doctor.SettingChecks;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.FatalAgentException;
-import org.rowship.storage.catalog.Installer;
 
 /** Makes this agent the only one on its database. */
 final class DatabaseClaim {
@@ -68,12 +68,12 @@ final class DatabaseClaim {
     if (states.isEmpty()) {
       throw new FatalAgentException(
           "Rowship is not installed in this database; run 'rowship init' or 'rowship join'");
-    } else if (states.get(0)[0] != Installer.FORMAT_VERSION) {
+    } else if (states.get(0)[0] != FormatVersion.CURRENT) {
       throw new FatalAgentException(
           "the database has stored format "
               + states.get(0)[0]
               + ", expected "
-              + Installer.FORMAT_VERSION);
+              + FormatVersion.CURRENT);
     } else if (states.get(0)[1] != officeId) {
       throw new FatalAgentException(
           "the database belongs to office "

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -32,8 +33,20 @@ public sealed interface Message {
       boolean observesEachChange,
       VersionVector logged,
       Map<Long, Integer> chunkCounts,
-      History history)
+      History history,
+      int formatVersion)
       implements HandshakeMessage {
+    public Hello(
+        long origin,
+        boolean hasRows,
+        boolean observesEachChange,
+        VersionVector logged,
+        Map<Long, Integer> chunkCounts,
+        History history) {
+      this(
+          origin, hasRows, observesEachChange, logged, chunkCounts, history, FormatVersion.CURRENT);
+    }
+
     /** Creates a hello to a peer of whose past the sender states nothing. */
     public Hello(
         long origin,
@@ -44,8 +57,14 @@ public sealed interface Message {
       this(origin, hasRows, observesEachChange, logged, chunkCounts, History.EMPTY);
     }
 
+    /** Returns whether the sender accepts every message of this release. */
+    public boolean isUpgraded() {
+      return formatVersion >= FormatVersion.CURRENT;
+    }
+
     Hello withLogged(VersionVector newLogged) {
-      return new Hello(origin, hasRows, observesEachChange, newLogged, chunkCounts, history);
+      return new Hello(
+          origin, hasRows, observesEachChange, newLogged, chunkCounts, history, formatVersion);
     }
   }
 

@@ -22,6 +22,7 @@ import org.rowship.core.shipping.Message.SnapshotOffer;
 import org.rowship.core.shipping.Message.SnapshotRequest;
 import org.rowship.core.shipping.Message.SnapshotStart;
 import org.rowship.core.topology.Office;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
 
 /** Encodes each {@link Message} as a type number and its fields. */
@@ -40,6 +41,9 @@ public final class MessageCodec {
   private static final int SNAPSHOT_GROWTH = 12;
 
   private static final int MAX_MESSAGES_PER_FRAME = 1 << 16;
+
+  /** A hello states its format as the chunk count of this payload ID, which format 1 ignores. */
+  private static final long FORMAT_VERSION_KEY = 0;
 
   private MessageCodec() {}
 
@@ -160,7 +164,9 @@ public final class MessageCodec {
         .writeBoolean(hello.hasRows())
         .writeBoolean(hello.observesEachChange())
         .writeVersionVector(hello.logged());
-    output.writeUnsigned(hello.chunkCounts().size());
+    output.writeUnsigned(hello.chunkCounts().size() + 1);
+    output.writeUnsigned(FORMAT_VERSION_KEY);
+    output.writeUnsigned(hello.formatVersion());
     hello
         .chunkCounts()
         .forEach((payloadId, count) -> output.writeUnsigned(payloadId).writeUnsigned(count));
@@ -194,8 +200,15 @@ public final class MessageCodec {
     for (int count = input.readCount("a parcel count"); count > 0; count--) {
       chunkCounts.put(input.readUnsigned(), input.readInt("a part count", Integer.MAX_VALUE));
     }
+    Integer formatVersion = chunkCounts.remove(FORMAT_VERSION_KEY);
     return new Hello(
-        origin, hasRows, observesEachChange, logged, chunkCounts, History.decode(input));
+        origin,
+        hasRows,
+        observesEachChange,
+        logged,
+        chunkCounts,
+        History.decode(input),
+        formatVersion == null ? FormatVersion.OLDEST : formatVersion);
   }
 
   private static SegmentData decodeSegment(Decoder input) {

@@ -86,17 +86,27 @@ public final class AgentRole {
   }
 
   static void transferOwnership(Connection connection) throws SQLException {
-    String agent = getName(connection, "agent");
-    String guard = getName(connection, "guard");
-    Sql.execute(
-        connection,
-        SqlTemplate.render(
-            "agent_role.sql",
-            Map.of(
-                "agent", Sql.quoteIdentifier(agent),
-                "guard", Sql.quoteIdentifier(guard),
-                "agent_name", Sql.quoteLiteral(agent),
-                "guard_name", Sql.quoteLiteral(guard))));
+    Map<String, String> variables =
+        getRoleVariables(getName(connection, "agent"), getName(connection, "guard"));
+    Sql.execute(connection, SqlTemplate.render("agent_role.sql", variables));
+  }
+
+  /** Names the roles of an installed office. Without an agent role, both are its superuser. */
+  static Map<String, String> getScriptVariables(Connection connection) throws SQLException {
+    String owner =
+        Sql.queryOne(
+            connection,
+            "SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = 'rowship.local_state'::regclass",
+            row -> row.getString(1));
+    return getRoleVariables(owner, owner.replaceFirst("^rowship_agent_", "rowship_guard_"));
+  }
+
+  private static Map<String, String> getRoleVariables(String agent, String guard) {
+    return Map.of(
+        "agent", Sql.quoteIdentifier(agent),
+        "guard", Sql.quoteIdentifier(guard),
+        "agent_name", Sql.quoteLiteral(agent),
+        "guard_name", Sql.quoteLiteral(guard));
   }
 
   static boolean isSuperuser(Connection connection) throws SQLException {

@@ -38,19 +38,19 @@ public final class CaptureTriggers {
 
   private CaptureTriggers() {}
 
-  static void installSupport(Connection connection) throws SQLException {
+  /** Returns the variables of the capture functions that all tables share. */
+  static Map<String, Object> getSupportVariables() {
     String append =
         getOutboxAppend(
             "rowship.get_origin(), new_counter, new_version, deleted_at, old_epoch, old_holder,"
                 + " deleted_table_id, old_origin, old_counter, deleted_shape_id, key_image, NULL");
-    Sql.execute(
-        connection,
-        SqlTemplate.render(
-            "capture_support.sql",
-            Map.of(
-                "append_delete", append,
-                "max_key_bytes", MAX_KEY_BYTES,
-                "max_image_bytes", Change.MAX_IMAGE_BYTES)));
+    return Map.of(
+        "append_delete",
+        append,
+        "max_key_bytes",
+        MAX_KEY_BYTES,
+        "max_image_bytes",
+        Change.MAX_IMAGE_BYTES);
   }
 
   /** Creates or replaces the triggers of {@code table}. */

@@ -8,6 +8,7 @@ import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Database;
@@ -22,23 +23,6 @@ import org.rowship.storage.log.VersionVectorStore;
  * {@code rowship.next_key()}, which column defaults may name.
  */
 public final class Installer {
-  public static final int FORMAT_VERSION = 1;
-
-  private static final List<String> SCRIPTS =
-      List.of(
-          "keys.sql",
-          "schema.sql",
-          "identity.sql",
-          "row_status.sql",
-          "constraint.sql",
-          "conflict.sql",
-          "status.sql",
-          "token_guard.sql",
-          "token_request.sql",
-          "membership.sql",
-          "table_check.sql",
-          "migration.sql",
-          "replica_identity.sql");
   private static final List<String> INTERNAL_TABLES =
       List.of(
           "rowship.office",
@@ -103,7 +87,8 @@ public final class Installer {
     }
     try (Connection connection = database.connect()) {
       removeIncompleteInstallation(connection);
-      Sql.execute(connection, SqlTemplate.render("keys.sql", Map.of("office_id", officeId)));
+      Sql.execute(
+          connection, SqlTemplate.render("routines/00_keys.sql", Map.of("office_id", officeId)));
     }
   }
 
@@ -160,7 +145,7 @@ public final class Installer {
         Sql.update(
             connection,
             "INSERT INTO rowship.local_state VALUES (?, ?, false, ?)",
-            FORMAT_VERSION,
+            FormatVersion.CURRENT,
             officeId,
             slotName);
         ChangeId seed = drawChangeId(connection);
@@ -184,6 +169,7 @@ public final class Installer {
         if (hasAgentRole) {
           AgentRole.transferOwnership(connection);
         }
+        SchemaScripts.runSuperuserScripts(connection, officeId);
         DdlGuard.recordDefinitions(connection);
         connection.commit();
         return login;
@@ -219,18 +205,9 @@ public final class Installer {
   }
 
   private static void createSchema(Connection connection, int officeId) throws SQLException {
-    Map<String, Object> variables =
-        Map.of(
-            "office_id",
-            officeId,
-            "stamp_column_names",
-            "'{" + String.join(",", StampColumns.NAMES) + "}'");
     connection.setAutoCommit(false);
-    for (String script : SCRIPTS) {
-      Sql.execute(connection, SqlTemplate.render(script, variables));
-    }
-    CaptureTriggers.installSupport(connection);
-    Sql.execute(connection, Sql.readScript("ddl_guard.sql"));
+    SchemaScripts.runNewScripts(connection, SchemaScripts.TABLES, officeId);
+    SchemaScripts.replaceRoutines(connection, officeId);
     connection.commit();
     connection.setAutoCommit(true);
   }

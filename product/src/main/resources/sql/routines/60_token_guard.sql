@@ -1,30 +1,7 @@
 -- The rules that decide whether this office may write a protected row.
 
--- The tokens of an incarnation are suspended until it has a row here with no pending office.
--- The table is unlogged, so that recovery from the crash of one backend empties it. Such a crash keeps
--- the incarnation, but can lose relayed changes for which a restored neighbor relies on this office.
-CREATE UNLOGGED TABLE rowship.token_resumption (origin bigint PRIMARY KEY, pending_ids int[] NOT NULL);
-
--- The changes of author_origin above counter were made after the incarnation local_origin started,
--- so no earlier incarnation can have used a token that one of them hands over.
-CREATE TABLE rowship.token_watermark (
-  local_origin bigint NOT NULL,
-  author_origin bigint NOT NULL,
-  counter bigint NOT NULL,
-  PRIMARY KEY (local_origin, author_origin)
-);
-
--- The rows of office_move that this office knew while its tokens were resumed and only its current
--- links were open. This disk has all that it exchanged over the links that those moves ended.
-CREATE TABLE rowship.settled_move (id bigint PRIMARY KEY);
-
--- The incarnation key_floor_origin has generated the key counters above key_floor, and no earlier one has.
--- They are sequences so that every session sees them at once, and no rollback resets them.
-CREATE SEQUENCE rowship.key_floor;
-CREATE SEQUENCE rowship.key_floor_origin;
-
 -- next_key() calls this under its lock, before it advances the counter to clock_micros.
-CREATE FUNCTION rowship.record_key_floor(clock_micros bigint) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION rowship.record_key_floor(clock_micros bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF pg_sequence_last_value('rowship.key_floor_origin') IS DISTINCT FROM rowship.get_origin() THEN
     PERFORM setval('rowship.key_floor', clock_micros);
@@ -32,13 +9,13 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION rowship.are_tokens_resumed() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION rowship.are_tokens_resumed() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM rowship.token_resumption r WHERE r.origin = rowship.get_origin() AND r.pending_ids = '{}');
 END $$;
 
 -- Returns whether a token that this office holds by the given change cannot come from an old disk.
-CREATE FUNCTION rowship.is_token_usable(change_origin bigint, change_counter bigint) RETURNS boolean
+CREATE OR REPLACE FUNCTION rowship.is_token_usable(change_origin bigint, change_counter bigint) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN change_origin = rowship.get_origin() OR rowship.are_tokens_resumed() OR EXISTS (
@@ -49,7 +26,7 @@ END $$;
 -- Returns the only office that may create the token of a key. home_key is the first key column if
 -- that is a bigint. A retired office stays the first holder until the manager revokes the token.
 -- In a session with enable_seqscan = off, the scan's cost would start the JIT compiler for each row.
-CREATE FUNCTION rowship.get_first_holder(home_key bigint) RETURNS int LANGUAGE plpgsql STABLE SET jit = off AS $$
+CREATE OR REPLACE FUNCTION rowship.get_first_holder(home_key bigint) RETURNS int LANGUAGE plpgsql STABLE SET jit = off AS $$
 DECLARE
   home_id int := home_key >> 51;
 BEGIN
@@ -61,7 +38,7 @@ BEGIN
 END $$;
 
 -- Returns whether no earlier incarnation can have created the token of a key that has none here.
-CREATE FUNCTION rowship.is_first_token_usable(home_key bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION rowship.is_first_token_usable(home_key bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN coalesce(pg_sequence_last_value('rowship.key_floor_origin') = rowship.get_origin()
       AND home_key # (${office_id}::bigint << 51)
@@ -69,7 +46,7 @@ BEGIN
     OR rowship.are_tokens_resumed();
 END $$;
 
-CREATE FUNCTION rowship.describe_token_suspension() RETURNS text LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION rowship.describe_token_suspension() RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN format('the tokens of %s are suspended since its database started, until it has caught up with %s',
     rowship.get_office_name(${office_id}),
@@ -78,7 +55,7 @@ BEGIN
 END $$;
 
 -- Refuses a write. Only the capture triggers call it.
-CREATE FUNCTION rowship.raise_token_error(relation regclass, row_key jsonb, holder int) RETURNS void
+CREATE OR REPLACE FUNCTION rowship.raise_token_error(relation regclass, row_key jsonb, holder int) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
   IF holder = ${office_id} THEN

@@ -1,22 +1,14 @@
--- The agent replaces this one row every few seconds. It is unlogged, so an idle office writes no WAL for it.
-CREATE UNLOGGED TABLE rowship.status_snapshot (
-  is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton),
-  updated_at timestamptz NOT NULL,
-  status json NOT NULL,
-  reports bytea NOT NULL -- The last report of each office, for the agent's next start.
-);
-
-CREATE VIEW rowship.network_status AS
+CREATE OR REPLACE VIEW rowship.network_status AS
 SELECT s.office, s.severity, s.open_conflicts, s.seconds_to_converge, snapshot.updated_at
 FROM rowship.status_snapshot snapshot,
   json_to_record(snapshot.status) s(office text, severity text, open_conflicts bigint, seconds_to_converge float8);
 
-CREATE VIEW rowship.status_problem AS
+CREATE OR REPLACE VIEW rowship.status_problem AS
 SELECT p.*, snapshot.updated_at
 FROM rowship.status_snapshot snapshot,
   json_to_recordset(snapshot.status -> 'problems') p(severity text, office text, message text);
 
-CREATE VIEW rowship.office_status AS
+CREATE OR REPLACE VIEW rowship.office_status AS
 SELECT o.id AS office_id, o.name AS office, o.parent, o.reachable, o.report_age_seconds, o.has_rows,
   o.link ->> 'state' AS link_state,
   (o.link ->> 'last_contact_seconds')::float8 AS last_contact_seconds,

@@ -1,21 +1,18 @@
 -- The parts of capture that are the same for every table. Only the triggers call them.
 
--- A copy of local_state.has_rows that plans fold into a constant. Replacing it invalidates them.
-CREATE FUNCTION rowship.has_rows() RETURNS boolean LANGUAGE sql IMMUTABLE AS 'SELECT false';
-
-CREATE FUNCTION rowship.redefine_has_rows() RETURNS trigger
+CREATE OR REPLACE FUNCTION rowship.redefine_has_rows() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format('CREATE OR REPLACE FUNCTION rowship.has_rows() RETURNS boolean LANGUAGE sql IMMUTABLE AS %L',
     'SELECT ' || NEW.has_rows);
   RETURN NULL;
 END $$;
-CREATE TRIGGER redefine_has_rows AFTER UPDATE OF has_rows ON rowship.local_state
+CREATE OR REPLACE TRIGGER redefine_has_rows AFTER UPDATE OF has_rows ON rowship.local_state
   FOR EACH ROW EXECUTE FUNCTION rowship.redefine_has_rows();
 ALTER TABLE rowship.local_state ENABLE ALWAYS TRIGGER redefine_has_rows;
 
 -- Reads the table, because the first copy is visible slightly before the plans are invalidated.
-CREATE FUNCTION rowship.check_first_copy(relation regclass) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION rowship.check_first_copy(relation regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT (SELECT has_rows FROM rowship.local_state) THEN
     RAISE object_not_in_prerequisite_state USING
@@ -26,7 +23,7 @@ END $$;
 
 -- Returns the tombstone of a key, or a row of nulls. The table is often empty when the plan is cached,
 -- and each insert adds a placeholder, so a sequential scan would make a series of inserts quadratic.
-CREATE FUNCTION rowship.find_tombstone(row_table_id int, key_image bytea) RETURNS rowship.tombstone
+CREATE OR REPLACE FUNCTION rowship.find_tombstone(row_table_id int, key_image bytea) RETURNS rowship.tombstone
 LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   tombstone rowship.tombstone;
@@ -37,7 +34,7 @@ BEGIN
 END $$;
 
 -- Most inserted keys have no entry, and this lookup starts faster than find_tombstone.
-CREATE FUNCTION rowship.has_tombstone_entry(row_table_id int, key_image bytea) RETURNS boolean
+CREATE OR REPLACE FUNCTION rowship.has_tombstone_entry(row_table_id int, key_image bytea) RETURNS boolean
 LANGUAGE plpgsql SET enable_seqscan = off AS $$
 BEGIN
   PERFORM FROM rowship.tombstone t WHERE t.table_id = row_table_id AND t.key = key_image;
@@ -46,7 +43,7 @@ END $$;
 
 -- Writes the tombstone and the outbox row of a delete, and returns its counter. The arguments
 -- describe the deleted row.
-CREATE FUNCTION rowship.capture_delete(
+CREATE OR REPLACE FUNCTION rowship.capture_delete(
   deleted_table_id int, deleted_shape_id int, key_image bytea, relation regclass,
   old_origin bigint, old_counter bigint, old_version bigint, old_holder int, old_epoch bigint) RETURNS bigint
 LANGUAGE plpgsql AS $$
@@ -82,7 +79,7 @@ BEGIN
 END $$;
 
 -- Raises the error for a row that failed a check. key_image is null if the key is unchanged.
-CREATE FUNCTION rowship.refuse_row(relation regclass, key_image bytea, values_image bytea) RETURNS void
+CREATE OR REPLACE FUNCTION rowship.refuse_row(relation regclass, key_image bytea, values_image bytea) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
   IF length(key_image) > ${max_key_bytes} THEN
@@ -96,12 +93,12 @@ BEGIN
 END $$;
 
 -- Returns whether a visible row with this xmin was written by the current transaction.
-CREATE FUNCTION rowship.is_own_uncommitted_row(row_xmin xid) RETURNS boolean LANGUAGE sql
+CREATE OR REPLACE FUNCTION rowship.is_own_uncommitted_row(row_xmin xid) RETURNS boolean LANGUAGE sql
 RETURN pg_xact_status((pg_current_xact_id()::text::bigint - age(row_xmin))::text::xid8) = 'in progress';
 
 -- Corrects the stamp of a row whose key was deleted while the insert ran. The replica role suppresses
 -- ordinary triggers, and restamp_triggers.sql exempts PostgreSQL's constraint checks from that.
-CREATE FUNCTION rowship.restamp_row(relation regclass, key_condition text, new_row anyelement) RETURNS void
+CREATE OR REPLACE FUNCTION rowship.restamp_row(relation regclass, key_condition text, new_row anyelement) RETURNS void
 LANGUAGE plpgsql SET session_replication_role = replica AS $$
 DECLARE
   row_count bigint;

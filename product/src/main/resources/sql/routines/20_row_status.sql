@@ -1,7 +1,7 @@
 -- Looks rows up by a key such as {"id": 7}, with the caller's privileges.
 
 -- Returns the primary key's columns, in order. PL/pgSQL keeps the plan for the whole session.
-CREATE FUNCTION rowship.get_key_columns(relation regclass) RETURNS text[]
+CREATE OR REPLACE FUNCTION rowship.get_key_columns(relation regclass) RETURNS text[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   RETURN (SELECT array_agg(a.attname::text ORDER BY k.position)
@@ -10,7 +10,7 @@ BEGIN
 END $$;
 
 -- Returns an SQL condition on the alias t that selects the row with this key.
-CREATE FUNCTION rowship.get_key_condition(relation regclass, key jsonb) RETURNS text
+CREATE OR REPLACE FUNCTION rowship.get_key_condition(relation regclass, key jsonb) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   key_columns text[] := rowship.get_key_columns(relation);
@@ -26,7 +26,7 @@ BEGIN
 END $$;
 
 -- Like to_jsonb. A json value that jsonb cannot hold, such as one with a NUL escape, becomes a string.
-CREATE FUNCTION rowship.convert_to_jsonb(value anyelement) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION rowship.convert_to_jsonb(value anyelement) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN to_jsonb(value);
 EXCEPTION WHEN data_exception THEN
@@ -34,7 +34,7 @@ EXCEPTION WHEN data_exception THEN
 END $$;
 
 -- Returns the row with its stamp, or null if there is none.
-CREATE FUNCTION rowship.get_stamped_row(relation regclass, key jsonb) RETURNS jsonb
+CREATE OR REPLACE FUNCTION rowship.get_stamped_row(relation regclass, key jsonb) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   stamped_row jsonb;
@@ -52,7 +52,7 @@ EXCEPTION WHEN untranslatable_character OR numeric_value_out_of_range OR invalid
 END $$;
 
 -- Returns no row if the key has none. A version is confirmed once the parent has applied it.
-CREATE FUNCTION rowship.get_row_status("table" regclass, key jsonb)
+CREATE OR REPLACE FUNCTION rowship.get_row_status("table" regclass, key jsonb)
 RETURNS TABLE (version bigint, confirmed boolean, origin text, token_holder text, edited_at timestamptz)
 LANGUAGE sql STABLE BEGIN ATOMIC
   SELECT s._version,

@@ -1,5 +1,3 @@
--- The history of schema changes.
-
 -- The tables that the office was installed with. A new office starts from them and replays the migrations.
 CREATE TABLE rowship.initial_table (name text PRIMARY KEY, token boolean NOT NULL, token_condition text);
 
@@ -32,21 +30,6 @@ CREATE TABLE rowship.discarded_entry (
   edited_at timestamptz NOT NULL
 );
 
-CREATE VIEW rowship.discarded_value WITH (security_barrier) AS
-SELECT e.version AS migration, e.table_name, e.row_key, e.row_values, rowship.get_office_name(e.id >> 51) AS office, e.edited_at
-FROM rowship.discarded_entry e
-  LEFT JOIN rowship.replicated_table t USING (table_id)
-  LEFT JOIN pg_class c ON c.oid = t.relation
-WHERE CASE WHEN c.oid IS NULL THEN has_table_privilege('rowship.discarded_entry', 'SELECT')
-  ELSE has_schema_privilege(c.relnamespace, 'USAGE') AND has_table_privilege(c.oid, 'SELECT') AND NOT row_security_active(c.oid) END;
-GRANT SELECT ON rowship.discarded_value TO PUBLIC;
-
--- Inside a function, a script cannot commit or roll back a part of its migration.
-CREATE FUNCTION rowship.run_script(script text) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  EXECUTE script;
-END $$;
-
--- Renames the keys of an object. new_names maps old names to new ones.
-CREATE FUNCTION rowship.rename_keys(object jsonb, new_names jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE STRICT
-RETURN coalesce((SELECT jsonb_object_agg(coalesce(new_names ->> key, key), value) FROM jsonb_each(object)), '{}');
+-- Has rows only inside a migration's transaction: each column, with the default that it was created with.
+CREATE TABLE rowship.migration_column (
+  relation oid, column_number smallint, first_default text, PRIMARY KEY (relation, column_number));

@@ -1,13 +1,13 @@
 -- Decides whether a table can be replicated. The installer and the DDL guard share these functions.
 
 -- Returns the table and, recursively, its partitions.
-CREATE FUNCTION rowship.get_table_tree(relation regclass) RETURNS SETOF regclass LANGUAGE sql STABLE ROWS 2
+CREATE OR REPLACE FUNCTION rowship.get_table_tree(relation regclass) RETURNS SETOF regclass LANGUAGE sql STABLE ROWS 2
 AS $$
   SELECT relation UNION SELECT relid FROM pg_partition_tree(relation);
 $$;
 
 -- Returns the user-defined types that the table's columns use, also inside other types.
-CREATE FUNCTION rowship.get_used_types(relation regclass) RETURNS SETOF oid LANGUAGE sql STABLE ROWS 2
+CREATE OR REPLACE FUNCTION rowship.get_used_types(relation regclass) RETURNS SETOF oid LANGUAGE sql STABLE ROWS 2
 AS $$
   WITH RECURSIVE used (type_oid) AS (
     SELECT atttypid FROM pg_attribute WHERE attrelid = relation AND atttypid >= 16384
@@ -21,7 +21,7 @@ AS $$
 $$;
 
 -- Returns the type below any domains, with the modifier that applies to it.
-CREATE FUNCTION rowship.get_base_type(type_oid oid, modifier int, OUT base_oid oid, OUT base_modifier int)
+CREATE OR REPLACE FUNCTION rowship.get_base_type(type_oid oid, modifier int, OUT base_oid oid, OUT base_modifier int)
 LANGUAGE sql STABLE AS $$
   WITH RECURSIVE chain (base_oid, base_modifier) AS (
     SELECT type_oid, modifier
@@ -31,7 +31,7 @@ LANGUAGE sql STABLE AS $$
 $$;
 
 -- Returns the columns of a unique index that draw their values from a sequence of this office.
-CREATE FUNCTION rowship.get_unique_serial_columns(relation regclass) RETURNS SETOF pg_attribute LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION rowship.get_unique_serial_columns(relation regclass) RETURNS SETOF pg_attribute LANGUAGE sql STABLE
 AS $$
   SELECT a FROM pg_attribute a
   WHERE a.attrelid = relation
@@ -42,7 +42,7 @@ AS $$
 $$;
 
 -- Tombstones and conflicts find a row by the bytes of its key, so equal keys must have equal bytes.
-CREATE FUNCTION rowship.find_key_problem(relation regclass) RETURNS text LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION rowship.find_key_problem(relation regclass) RETURNS text LANGUAGE sql STABLE
 RETURN (SELECT problem FROM pg_constraint k
     JOIN pg_attribute a ON a.attrelid = relation AND a.attnum = ANY (k.conkey)
     CROSS JOIN rowship.get_base_type(a.atttypid, a.atttypmod) b
@@ -65,7 +65,7 @@ RETURN (SELECT problem FROM pg_constraint k
   WHERE k.conrelid = relation AND k.contype = 'p' AND problem IS NOT NULL LIMIT 1);
 
 -- Returns why the table cannot be replicated and the remedy, or null.
-CREATE FUNCTION rowship.find_table_problem(relation regclass) RETURNS text
+CREATE OR REPLACE FUNCTION rowship.find_table_problem(relation regclass) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   tree oid[] := ARRAY(SELECT rowship.get_table_tree(relation));
@@ -95,7 +95,7 @@ BEGIN
 END $$;
 
 -- Returns the foreign keys through which a change of the table writes to a table that is not replicated.
-CREATE FUNCTION rowship.get_local_cascades(relation regclass) RETURNS SETOF text
+CREATE OR REPLACE FUNCTION rowship.get_local_cascades(relation regclass) RETURNS SETOF text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT format('%I on %s', k.conname, k.conrelid::regclass) FROM pg_constraint k
   WHERE k.contype = 'f' AND k.conparentid = 0 AND k.confrelid IN (SELECT rowship.get_table_tree(relation))

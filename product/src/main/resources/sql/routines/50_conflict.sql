@@ -2,7 +2,7 @@
 
 -- A role sees the conflicts of a table only if it can read all of that table's rows and columns.
 -- The winner is read from the table, so it costs a lookup only in queries that select it.
-CREATE VIEW rowship.conflict_detail WITH (security_barrier) AS
+CREATE OR REPLACE VIEW rowship.conflict_detail WITH (security_barrier) AS
 SELECT e.conflict_id, t.relation, e.row_key, e.losing_row, e.exact_values, e.kind, e.detected_at,
   e.origin AS losing_origin, e.edited_at AS losing_edited_at,
   d.origin AS deleting_origin, d.edited_at AS deleted_at,
@@ -18,7 +18,7 @@ FROM rowship.conflict_log e
 WHERE e.is_reported AND c.relnamespace <> 'rowship'::regnamespace AND has_schema_privilege(c.relnamespace, 'USAGE')
   AND has_table_privilege(t.relation, 'SELECT') AND NOT row_security_active(t.relation);
 
-CREATE VIEW rowship.conflict AS
+CREATE OR REPLACE VIEW rowship.conflict AS
 SELECT conflict_id, relation::text AS table_name, row_key, losing_row,
   rowship.get_stamped_row(relation, winning_key) - ${stamp_column_names}::text[] AS winning_row,
   rowship.get_office_name(losing_origin >> 48) AS losing_office,
@@ -31,13 +31,14 @@ FROM rowship.conflict_detail;
 GRANT SELECT ON rowship.conflict_detail, rowship.conflict TO PUBLIC;
 
 ALTER TABLE rowship.resolution ENABLE ROW LEVEL SECURITY;
+DROP POLICY IF EXISTS writers_resolve ON rowship.resolution;
 CREATE POLICY writers_resolve ON rowship.resolution FOR INSERT WITH CHECK (EXISTS (
   SELECT FROM rowship.conflict_detail c
   WHERE c.conflict_id = resolution.conflict_id AND has_table_privilege(c.relation, 'UPDATE')));
 GRANT INSERT (conflict_id, keep) ON rowship.resolution TO PUBLIC;
 
 -- Writes the given column values, as text, to the row with this key. Null deletes the row.
-CREATE FUNCTION rowship.write_row(relation regclass, key jsonb, row_values jsonb) RETURNS void
+CREATE OR REPLACE FUNCTION rowship.write_row(relation regclass, key jsonb, row_values jsonb) RETURNS void
 LANGUAGE plpgsql SET DateStyle = 'ISO,MDY' SET IntervalStyle = postgres SET lc_monetary = 'C' AS $$
 DECLARE
   key_condition text := rowship.get_key_condition(relation, key);
@@ -63,7 +64,7 @@ BEGIN
 END $$;
 
 -- Marks a conflict as resolved. Keeping the loser writes it as a new edit, with the caller's privileges.
-CREATE FUNCTION rowship.resolve_conflict(conflict_id bigint, keep text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION rowship.resolve_conflict(conflict_id bigint, keep text) RETURNS void LANGUAGE plpgsql AS $$
 #variable_conflict use_variable
 DECLARE
   conflict rowship.conflict_detail;

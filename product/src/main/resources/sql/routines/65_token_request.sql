@@ -1,25 +1,6 @@
 -- How applications ask the agent for tokens.
 
--- A caller renews expires_at while it waits, so a cancelled call leaves no request behind.
-CREATE UNLOGGED TABLE rowship.token_request (
-  request_id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-  requested_at timestamptz NOT NULL DEFAULT clock_timestamp(),
-  expires_at timestamptz NOT NULL DEFAULT clock_timestamp() + interval '2 seconds',
-  -- These two identify the call in pg_stat_activity.
-  statement_started_at timestamptz NOT NULL DEFAULT statement_timestamp(),
-  pid int NOT NULL DEFAULT pg_backend_pid(),
-  is_granted boolean NOT NULL DEFAULT false,
-  -- The agent writes these two: the index into the arrays of the key that it waits for, and why.
-  waiting_index int,
-  waiting_for text,
-  role_name name NOT NULL,
-  table_ids int[] NOT NULL,
-  row_keys jsonb[] NOT NULL,
-  key_images bytea[] NOT NULL
-) WITH (fillfactor = 50, vacuum_truncate = false);
-CREATE INDEX ON rowship.token_request (expires_at);
-
-CREATE VIEW rowship.token_wait WITH (security_barrier) AS
+CREATE OR REPLACE VIEW rowship.token_wait WITH (security_barrier) AS
 SELECT r.pid, r.role_name, r.requested_at, cardinality(r.row_keys) AS row_count, t.relation::text AS table_name,
   r.row_keys[coalesce(r.waiting_index, 1)] AS row_key, r.waiting_for
 FROM rowship.token_request r JOIN rowship.replicated_table t ON t.table_id = r.table_ids[coalesce(r.waiting_index, 1)]
@@ -27,17 +8,17 @@ WHERE NOT r.is_granted AND r.expires_at > clock_timestamp() AND pg_has_role(r.ro
 GRANT SELECT ON rowship.token_wait TO PUBLIC;
 
 -- Inside a SECURITY DEFINER function, current_user is no longer the caller.
-CREATE FUNCTION rowship.get_calling_role() RETURNS name LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION rowship.get_calling_role() RETURNS name LANGUAGE sql STABLE
 RETURN coalesce(nullif(current_setting('role'), 'none'), session_user);
 
-CREATE FUNCTION rowship.find_token(table_id int, row_key jsonb,
+CREATE OR REPLACE FUNCTION rowship.find_token(table_id int, row_key jsonb,
   OUT key_image bytea, OUT holder int, OUT epoch bigint, OUT is_usable boolean) LANGUAGE plpgsql STABLE AS $$
 BEGIN
   EXECUTE format('SELECT * FROM rowship.find_token_%s($1)', table_id) INTO key_image, holder, epoch, is_usable USING row_key;
 END $$;
 
 -- Returns the holder as this office knows it, also of a deleted key and of one that never existed.
-CREATE FUNCTION rowship.get_token_status("table" regclass, key jsonb,
+CREATE OR REPLACE FUNCTION rowship.get_token_status("table" regclass, key jsonb,
   OUT holder text, OUT epoch bigint, OUT is_writable boolean, OUT is_suspended boolean)
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -55,7 +36,7 @@ BEGIN
 END $$;
 
 -- Returns the new request's ID, or null if none of the tables has tokens.
-CREATE FUNCTION rowship.create_token_request(relations regclass[], keys jsonb[]) RETURNS bigint
+CREATE OR REPLACE FUNCTION rowship.create_token_request(relations regclass[], keys jsonb[]) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   request rowship.token_request;
@@ -92,7 +73,7 @@ END $$;
 
 -- Returns null once the rows are writable, and otherwise what the request waits for. It deletes
 -- the request on success and if is_last. A holder needs no agent, so without one it reads the rows.
-CREATE FUNCTION rowship.poll_token_request(id bigint, is_last boolean) RETURNS text
+CREATE OR REPLACE FUNCTION rowship.poll_token_request(id bigint, is_last boolean) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   request rowship.token_request;
@@ -143,7 +124,7 @@ END $$;
 
 -- The agent holds an advisory lock for each request that it has read and not yet granted. Waits up
 -- to 250 ms for that lock, and returns false at once if it is free. The lock only wakes the caller.
-CREATE FUNCTION rowship.await_token_answer(id bigint) RETURNS boolean
+CREATE OR REPLACE FUNCTION rowship.await_token_answer(id bigint) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '250ms' AS $$
 DECLARE
   lock_class int := 'rowship.token_request'::regclass::int;
@@ -159,7 +140,7 @@ EXCEPTION WHEN lock_not_available THEN
 END $$;
 
 -- Returns the server's message, in its language, for a COMMIT where transaction control is refused.
-CREATE FUNCTION rowship.get_atomic_commit_error() RETURNS text LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION rowship.get_atomic_commit_error() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   COMMIT;
 EXCEPTION WHEN invalid_transaction_termination THEN
@@ -167,7 +148,7 @@ EXCEPTION WHEN invalid_transaction_termination THEN
 END $$;
 
 -- keys maps table names to a key or an array of keys: {"rate": [{"id": 7}, {"id": 8}]}.
-CREATE PROCEDURE rowship.acquire_tokens(keys jsonb, timeout interval DEFAULT '30 seconds') LANGUAGE plpgsql AS $$
+CREATE OR REPLACE PROCEDURE rowship.acquire_tokens(keys jsonb, timeout interval DEFAULT '30 seconds') LANGUAGE plpgsql AS $$
 DECLARE
   started_at timestamptz := pg_catalog.clock_timestamp();
   elapsed interval;
@@ -210,7 +191,7 @@ BEGIN
 END $$;
 
 -- key is one key such as {"id": 7}, or an array of keys.
-CREATE PROCEDURE rowship.acquire_token("table" regclass, key jsonb, timeout interval DEFAULT '30 seconds')
+CREATE OR REPLACE PROCEDURE rowship.acquire_token("table" regclass, key jsonb, timeout interval DEFAULT '30 seconds')
 LANGUAGE plpgsql AS $$
 DECLARE
   keys jsonb;

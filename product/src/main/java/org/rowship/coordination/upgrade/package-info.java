@@ -1,0 +1,5 @@
+/**
+ * Upgrades a database of format 1 in place, together with the scripts in {@code sql/upgrade}, and
+ * tells the offices each other's releases.
+ */
+package org.rowship.coordination.upgrade;

@@ -1,0 +1,94 @@
+package org.rowship.storage.catalog;
+
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import org.rowship.core.version.FormatVersion;
+import org.rowship.platform.database.ScriptDirectory;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlTemplate;
+
+/**
+ * Runs the scripts that define the schema {@code rowship}, for installations and upgrades alike,
+ * inside the caller's transaction. The scripts of a directory run in the order of their names.
+ */
+public final class SchemaScripts {
+  /** Each runs once in a database. */
+  public static final String TABLES = "tables";
+
+  /** Functions, views and triggers. They are repeatable. */
+  public static final String ROUTINES = "routines";
+
+  /** Repeatable too. After an upgrade they are pending until {@code rowship upgrade} has run. */
+  public static final String SUPERUSER = "superuser";
+
+  private SchemaScripts() {}
+
+  /** Runs the scripts in {@code directory} that have never run in this database. */
+  public static void runNewScripts(Connection connection, String directory, int officeId)
+      throws SQLException {
+    for (String name : ScriptDirectory.listScripts(directory)) {
+      if (!hasRun(connection, name)) {
+        runScript(connection, name, getVariables(officeId));
+      }
+    }
+  }
+
+  public static void replaceRoutines(Connection connection, int officeId) throws SQLException {
+    for (String name : ScriptDirectory.listScripts(ROUTINES)) {
+      runScript(connection, name, getVariables(officeId));
+    }
+  }
+
+  /** What these scripts create belongs to the superuser unless they change its owner. */
+  public static void runSuperuserScripts(Connection connection, int officeId) throws SQLException {
+    Map<String, Object> variables = getVariables(officeId);
+    variables.putAll(AgentRole.getScriptVariables(connection));
+    for (String name : ScriptDirectory.listScripts(SUPERUSER)) {
+      runScript(connection, name, variables);
+    }
+  }
+
+  /** Returns whether this release's text of a script such as {@code superuser/x.sql} has run. */
+  public static boolean isInstalled(Connection connection, String name) throws SQLException {
+    return Sql.queryBoolean(
+        connection,
+        "SELECT EXISTS (SELECT FROM rowship.installed_script WHERE name = ? AND checksum = ?)",
+        name,
+        computeChecksum(name));
+  }
+
+  private static boolean hasRun(Connection connection, String name) throws SQLException {
+    return Sql.queryBoolean(
+            connection, "SELECT to_regclass('rowship.installed_script') IS NOT NULL")
+        && Sql.queryBoolean(
+            connection,
+            "SELECT EXISTS (SELECT FROM rowship.installed_script WHERE name = ?)",
+            name);
+  }
+
+  private static void runScript(Connection connection, String name, Map<String, Object> variables)
+      throws SQLException {
+    Sql.execute(connection, SqlTemplate.render(name, variables));
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.installed_script VALUES (?, ?) ON CONFLICT (name) DO UPDATE SET checksum = excluded.checksum",
+        name,
+        computeChecksum(name));
+  }
+
+  private static String computeChecksum(String name) {
+    return Hashing.sha256().hashString(Sql.readScript(name), StandardCharsets.UTF_8).toString();
+  }
+
+  private static Map<String, Object> getVariables(int officeId) {
+    Map<String, Object> variables = new HashMap<>(CaptureTriggers.getSupportVariables());
+    variables.put("office_id", officeId);
+    variables.put("format_version", FormatVersion.CURRENT);
+    variables.put("stamp_column_names", "'{" + String.join(",", StampColumns.NAMES) + "}'");
+    return variables;
+  }
+}

@@ -1,0 +1,37 @@
+-- The origins with which each neighbor has connected. Only the newest may connect again.
+CREATE TABLE rowship.peer_origin (
+  origin bigint PRIMARY KEY,
+  peer_id int NOT NULL,
+  arrival_number bigint GENERATED ALWAYS AS IDENTITY
+);
+
+-- While this table has a row, the agent does not start. "rowship office recover" deletes it.
+CREATE TABLE rowship.halt (
+  kind text NOT NULL CHECK (kind IN ('CLONE', 'ROLLBACK')),
+  message text NOT NULL,
+  origin bigint NOT NULL,
+  -- The knowledge that the neighbor had acknowledged before the histories diverged.
+  delivered bytea NOT NULL,
+  peer_id int NOT NULL,
+  -- The office that was rolled back, and those of its changes that both histories certainly share.
+  forked_office_id int NOT NULL,
+  common bytea NOT NULL
+);
+
+-- The neighbors to which a discarded copy may have shipped changes of office_id with reused IDs.
+CREATE TABLE rowship.suspect_peer (
+  peer_id int,
+  office_id int,
+  common bytea NOT NULL,
+  -- The changes that discarded_witness does not describe. NULL at other offices than office_id.
+  unwitnessed bytea,
+  is_confirmed boolean NOT NULL DEFAULT false,
+  PRIMARY KEY (peer_id, office_id)
+);
+
+-- One witness for each of this office's own segments in a discarded log, while a neighbor is suspect.
+CREATE TABLE rowship.discarded_witness (
+  origin bigint NOT NULL,
+  counter bigint NOT NULL,
+  edited_at_micros bigint NOT NULL
+);
