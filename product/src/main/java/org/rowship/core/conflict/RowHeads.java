@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,7 +19,7 @@ import org.rowship.core.version.ChangeId;
  * as its base, so they do not depend on the order of arrival.
  */
 public final class RowHeads {
-  private final List<Change> heads;
+  private final Map<ChangeId, Change> heads = new LinkedHashMap<>();
 
   /** The version number of each base that was named but has not arrived. */
   private final Map<ChangeId, Long> missingBases;
@@ -26,7 +27,7 @@ public final class RowHeads {
   private final Set<ChangeId> appliedIds = new HashSet<>();
 
   public RowHeads(Collection<Change> heads, Map<ChangeId, Long> missingBases) {
-    this.heads = new ArrayList<>(heads);
+    heads.forEach(head -> this.heads.put(head.id(), head));
     this.missingBases = new HashMap<>(missingBases);
   }
 
@@ -36,11 +37,11 @@ public final class RowHeads {
    * @param isKnown whether a change was applied before this object was created
    */
   public void applyChange(Change change, Predicate<ChangeId> isKnown) {
-    if (missingBases.remove(change.id()) == null && !hasHead(change.id())) {
-      heads.add(change);
+    if (missingBases.remove(change.id()) == null) {
+      heads.putIfAbsent(change.id(), change);
     }
     ChangeId base = change.base();
-    boolean replacedHead = heads.removeIf(head -> head.id().equals(base));
+    boolean replacedHead = heads.remove(base) != null;
     if (!replacedHead
         && !base.equals(ChangeId.NONE)
         && !appliedIds.contains(base)
@@ -56,10 +57,10 @@ public final class RowHeads {
    */
   public void mergeSnapshot(
       RowHeads sender, Predicate<ChangeId> isKnownToSender, Predicate<ChangeId> isKnown) {
-    List<Change> newHeads = new ArrayList<>(sender.heads);
+    List<Change> newHeads = new ArrayList<>(sender.heads.values());
     newHeads.removeIf(head -> hasHead(head.id()) || hasReplaced(head.id(), isKnown));
-    heads.removeIf(head -> sender.hasReplaced(head.id(), isKnownToSender));
-    heads.addAll(newHeads);
+    heads.keySet().removeIf(id -> sender.hasReplaced(id, isKnownToSender));
+    newHeads.forEach(head -> heads.put(head.id(), head));
     missingBases.putAll(sender.missingBases);
     missingBases.keySet().removeIf(isKnown.or(isKnownToSender));
   }
@@ -73,23 +74,25 @@ public final class RowHeads {
     missingBases.forEach(
         (base, version) -> {
           if (isKnownToSender.test(base)) {
-            heads.removeIf(
-                head -> isKnownToSender.test(head.id()) && head.stamp().version() < version);
+            heads
+                .values()
+                .removeIf(
+                    head -> isKnownToSender.test(head.id()) && head.stamp().version() < version);
           }
         });
     missingBases.keySet().removeIf(isKnownToSender);
   }
 
   public List<Change> getHeads() {
-    return Collections.unmodifiableList(heads);
+    return List.copyOf(heads.values());
   }
 
   public Change getWinner() {
-    return Collections.max(heads, Comparator.comparing(Change::stamp));
+    return Collections.max(heads.values(), Comparator.comparing(Change::stamp));
   }
 
   public List<Change> getLosers() {
-    List<Change> losers = new ArrayList<>(heads);
+    List<Change> losers = new ArrayList<>(heads.values());
     ChangeId winnerId = getWinner().id();
     losers.removeIf(head -> head.id().equals(winnerId));
     return losers;
@@ -108,7 +111,7 @@ public final class RowHeads {
   }
 
   private boolean hasHead(ChangeId id) {
-    return heads.stream().anyMatch(head -> head.id().equals(id));
+    return heads.containsKey(id);
   }
 
   private boolean hasReplaced(ChangeId id, Predicate<ChangeId> isKnown) {

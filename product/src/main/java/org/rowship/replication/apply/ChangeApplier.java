@@ -38,13 +38,8 @@ final class ChangeApplier {
     }
     Map<RowKey, RowEdit> editsByKey = new HashMap<>(edits.size() * 2);
     edits.forEach(edit -> editsByKey.put(edit.getKey(), edit));
-    SlowPath.mergeRows(
-        transaction,
-        unchained,
-        (key, heads, isKnown) ->
-            requireNonNull(editsByKey.get(key))
-                .getChanges()
-                .forEach(change -> heads.applyChange(change, isKnown)));
+    SlowPath.applyChanges(
+        transaction, unchained, key -> requireNonNull(editsByKey.get(key)).getChanges());
   }
 
   /** Returns the tables whose changes need {@link #applyInOrder}. */

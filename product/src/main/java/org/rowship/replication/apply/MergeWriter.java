@@ -35,8 +35,8 @@ final class MergeWriter {
     this.transaction = transaction;
   }
 
-  void addRow(StoredRow stored, RowHeads merged) throws RetryException {
-    Change winner = merged.getWinner();
+  void addRow(StoredRow stored, RowHeads merged) throws SQLException {
+    Change winner = readValues(stored, merged.getWinner());
     addWinner(stored.winner, stored.isInTable, winner);
     LoserAction.computeActions(stored.losers, merged, losers::put);
     Set<ChangeId> storedIds = new HashSet<>();
@@ -56,6 +56,18 @@ final class MergeWriter {
                         winner.key(), winner.schemaVersionId(), id, version));
               }
             });
+  }
+
+  /** Stored losers are read without their values, which only a promoted one needs. */
+  private Change readValues(StoredRow stored, Change winner) throws SQLException {
+    return stored.losers.stream().anyMatch(loser -> loser.change().id().equals(winner.id()))
+        ? new ConflictStore(transaction.getConnection())
+            .findHeads(List.of(winner)).stream()
+                .findAny()
+                .orElseThrow(
+                    () -> new RetryException("loser " + winner.id() + " expired meanwhile"))
+                .change()
+        : winner;
   }
 
   private void addWinner(@Nullable Change stored, boolean isInTable, Change winner)

@@ -6,10 +6,12 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.conflict.Loser;
 import org.rowship.core.conflict.RowHeads;
 import org.rowship.core.version.ChangeId;
 import org.rowship.storage.catalog.SchemaVersion;
@@ -29,8 +31,44 @@ public final class SlowPath {
     void merge(RowKey key, RowHeads heads, Predicate<ChangeId> isKnown);
   }
 
-  /** Merges the rows with the keys of {@code changes}, which are distinct. */
+  /** Reads the stored losers that a merge can affect, without their values. */
+  @FunctionalInterface
+  private interface LoserReader {
+    List<Loser> readLosers(ConflictStore store, List<Change> keys, List<Change> missingBases)
+        throws SQLException;
+  }
+
+  /**
+   * Merges the rows with the keys of {@code changes}, which are distinct. {@code merger} sees each
+   * stored loser, without its values.
+   */
   public static void mergeRows(ApplyTransaction transaction, List<Change> changes, Merger merger)
+      throws SQLException {
+    mergeRows(
+        transaction, changes, (store, keys, missingBases) -> store.readHeadStamps(keys), merger);
+  }
+
+  /**
+   * Applies the changes that {@code newChanges} returns for each key of {@code changes}. A new
+   * change never promotes a loser, so the cost is independent of the number of conflicts of its
+   * row.
+   */
+  static void applyChanges(
+      ApplyTransaction transaction, List<Change> changes, Function<RowKey, List<Change>> newChanges)
+      throws SQLException {
+    mergeRows(
+        transaction,
+        changes,
+        (store, keys, missingBases) ->
+            store.readAffectedStamps(
+                keys.stream().flatMap(key -> newChanges.apply(key.key()).stream()).toList(),
+                missingBases),
+        (key, heads, isKnown) ->
+            newChanges.apply(key).forEach(change -> heads.applyChange(change, isKnown)));
+  }
+
+  private static void mergeRows(
+      ApplyTransaction transaction, List<Change> changes, LoserReader losers, Merger merger)
       throws SQLException {
     for (List<Change> tableChanges :
         changes.stream()
@@ -42,38 +80,39 @@ public final class SlowPath {
           transaction,
           schemaVersion,
           tableChanges,
+          losers,
           merger,
           ReadLimit.createForKeys(tableChanges.size()))) {
         for (List<Change> group :
-            RowPartitioner.partitionChanges(
+            RowPartitioner.partitionByRowSize(
                 transaction.getConnection(), schemaVersion, tableChanges)) {
-          tryMerge(transaction, schemaVersion, group, merger, ReadLimit.createUnlimited());
+          tryMerge(transaction, schemaVersion, group, losers, merger, ReadLimit.createUnlimited());
         }
       }
     }
   }
 
-  /** Returns false, with nothing merged, if the stored rows and losers exceed {@code limit}. */
+  /** Returns false, with nothing merged, if the stored rows exceed {@code limit}. */
   private static boolean tryMerge(
       ApplyTransaction transaction,
       SchemaVersion schemaVersion,
       List<Change> changes,
+      LoserReader losers,
       Merger merger,
       ReadLimit limit)
       throws SQLException {
     Map<RowKey, StoredRow> rows = new HashMap<>(changes.size() * 2);
     changes.forEach(change -> rows.put(change.key(), new StoredRow()));
     lockWinners(transaction, schemaVersion, changes, rows, limit);
-    ConflictStore conflicts = new ConflictStore(transaction.getConnection());
-    conflicts
-        .readHeads(changes, limit)
-        .forEach(loser -> requireNonNull(rows.get(loser.change().key())).losers.add(loser));
     if (limit.isExceeded()) {
       return false;
     }
-    conflicts
-        .readMissingBases(changes)
-        .forEach(base -> requireNonNull(rows.get(base.key())).missingBases.add(base));
+    ConflictStore conflicts = new ConflictStore(transaction.getConnection());
+    List<Change> missingBases = conflicts.readMissingBases(changes);
+    missingBases.forEach(base -> requireNonNull(rows.get(base.key())).missingBases.add(base));
+    losers
+        .readLosers(conflicts, changes, missingBases)
+        .forEach(loser -> requireNonNull(rows.get(loser.change().key())).losers.add(loser));
     Predicate<ChangeId> isKnown = transaction.getKnownChanges();
     MergeWriter writer = new MergeWriter(transaction);
     for (Change change : changes) {

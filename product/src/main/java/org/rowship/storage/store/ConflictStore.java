@@ -1,13 +1,17 @@
 package org.rowship.storage.store;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
@@ -24,6 +28,9 @@ import org.rowship.storage.catalog.SchemaVersion;
  */
 public final class ConflictStore {
   private static final String ID_MATCH = " AND t.origin = u.origin AND t.counter = u.counter";
+  private static final String STAMP_RECORD =
+      StoredChanges.LOSER_RECORD.replace(
+          "t.row_values", "CASE WHEN t.row_values IS NOT NULL THEN ''::bytea END");
 
   private final Connection connection;
 
@@ -38,18 +45,67 @@ public final class ConflictStore {
 
   /** Returns the losers that are heads, for the keys of {@code changes}. */
   public List<Loser> readHeads(List<Change> changes) throws SQLException {
-    return readHeads(changes, ReadLimit.createUnlimited());
+    return readByKey(StoredChanges.LOSER_RECORD, changes, "t.is_head");
   }
 
-  /** The result is incomplete if {@code limit} is exceeded afterwards. */
-  public List<Loser> readHeads(List<Change> changes, ReadLimit limit) throws SQLException {
+  /** Like {@link #readHeads}, but each loser that is no delete has an empty array as its values. */
+  public List<Loser> readHeadStamps(List<Change> changes) throws SQLException {
+    return readByKey(STAMP_RECORD, changes, "t.is_head");
+  }
+
+  /**
+   * Like {@link #readHeadStamps}, for only the losers that {@code newChanges} can affect: their
+   * bases, and the unreported losers of each row of which one of the {@code missingBases} arrives.
+   */
+  public List<Loser> readAffectedStamps(List<Change> newChanges, List<Change> missingBases)
+      throws SQLException {
+    List<Change> named = new ArrayList<>(newChanges);
+    Set<ChangeId> newIds = new HashSet<>();
+    for (Change change : newChanges) {
+      newIds.add(change.id());
+      named.add(createMissingBase(change.key(), change.schemaVersionId(), change.base(), 0));
+    }
+    List<Change> arrived =
+        missingBases.stream().filter(base -> newIds.contains(base.id())).toList();
+    Map<Long, Loser> losers = new HashMap<>();
+    for (Loser loser :
+        Iterables.concat(
+            readById(STAMP_RECORD, named), readByKey(STAMP_RECORD, arrived, "NOT t.is_reported"))) {
+      losers.put(computeConflictId(loser.change()), loser);
+    }
+    return List.copyOf(losers.values());
+  }
+
+  /** Returns the heads with the key and the ID of one of {@code changes}, with their values. */
+  public List<Loser> findHeads(List<Change> changes) throws SQLException {
+    return readById(StoredChanges.LOSER_RECORD, changes);
+  }
+
+  private List<Loser> readByKey(String record, List<Change> changes, String condition)
+      throws SQLException {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
     ChangeRelation relation = new ChangeRelation(changes).withRowKey();
-    return limit.query(
+    return readLosers(record, relation.toLookupSql("rowship.conflict_entry", condition), relation);
+  }
+
+  private List<Loser> readById(String record, List<Change> changes) throws SQLException {
+    ChangeRelation relation = withConflictIds(changes).withId();
+    return readLosers(
+        record,
+        relation.toSql()
+            + ", LATERAL (SELECT * FROM rowship.conflict_entry t WHERE t.conflict_id = u.conflict_id"
+            + ID_MATCH
+            + " OFFSET 0) t WHERE t.is_head",
+        relation);
+  }
+
+  private List<Loser> readLosers(String record, String fromClause, ChangeRelation relation)
+      throws SQLException {
+    return Sql.query(
         connection,
-        "SELECT "
-            + limit.guardRecord(StoredChanges.LOSER_RECORD, "coalesce(length(t.row_values), 0)")
-            + ", t.is_reported FROM "
-            + relation.toLookupSql("rowship.conflict_entry", "t.is_head"),
+        "SELECT " + record + ", t.is_reported FROM " + fromClause,
         row -> new Loser(StoredChanges.readChange(row), row.getBoolean(2)),
         relation.getParameters());
   }
@@ -114,8 +170,7 @@ public final class ConflictStore {
     insertEntries(
         "rowship.conflict_entry",
         schemaVersion,
-        new ChangeRelation(losers)
-            .withNumber("conflict_id", WireType.INT8, ConflictStore::computeConflictId),
+        withConflictIds(losers),
         ImmutableMap.of(
             "conflict_id", "conflict_id",
             "is_head", String.valueOf(isHead),
@@ -191,6 +246,11 @@ public final class ConflictStore {
             .formatted(String.join(", ", selectItems));
   }
 
+  private static ChangeRelation withConflictIds(List<Change> losers) {
+    return new ChangeRelation(losers)
+        .withNumber("conflict_id", WireType.INT8, ConflictStore::computeConflictId);
+  }
+
   private static long computeConflictId(Change loser) {
     byte[] key = loser.key().image();
     ByteBuffer input = ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES + key.length);
@@ -200,10 +260,7 @@ public final class ConflictStore {
 
   private void updateEntries(List<Change> losers, String statementStart) throws SQLException {
     if (!losers.isEmpty()) {
-      ChangeRelation relation =
-          new ChangeRelation(losers)
-              .withNumber("conflict_id", WireType.INT8, ConflictStore::computeConflictId)
-              .withId();
+      ChangeRelation relation = withConflictIds(losers).withId();
       // ANY forces an index probe for each change, as in ChangeRelation.KEY_MATCH.
       String condition = " WHERE t.conflict_id = ANY (ARRAY[u.conflict_id])" + ID_MATCH;
       Sql.update(

@@ -21,6 +21,9 @@ public final class RowPartitioner {
   /** Smaller values are not counted, because callers limit the number of keys. */
   static final int MIN_COUNTED_BYTES = 1024;
 
+  private static final String LOSERS_SIZE =
+      "coalesce((SELECT sum(length(e.row_values)) FROM rowship.conflict_entry e WHERE e.table_id = u.table_id AND e.key = u.key AND e.is_head), 0)";
+
   private RowPartitioner() {}
 
   /**
@@ -29,7 +32,17 @@ public final class RowPartitioner {
   public static List<List<Change>> partitionChanges(
       Connection connection, SchemaVersion schemaVersion, List<Change> changes)
       throws SQLException {
-    long[] sizes = readSizes(connection, schemaVersion, changes);
+    return partitionBySize(changes, readSizes(connection, schemaVersion, changes, LOSERS_SIZE));
+  }
+
+  /** Like {@link #partitionChanges}, for a caller that reads no values of losers. */
+  public static List<List<Change>> partitionByRowSize(
+      Connection connection, SchemaVersion schemaVersion, List<Change> changes)
+      throws SQLException {
+    return partitionBySize(changes, readSizes(connection, schemaVersion, changes, "0"));
+  }
+
+  private static List<List<Change>> partitionBySize(List<Change> changes, long[] sizes) {
     List<List<Change>> groups = new ArrayList<>();
     int start = 0;
     long groupBytes = 0;
@@ -45,7 +58,7 @@ public final class RowPartitioner {
   }
 
   private static long[] readSizes(
-      Connection connection, SchemaVersion schemaVersion, List<Change> changes)
+      Connection connection, SchemaVersion schemaVersion, List<Change> changes, String losersSize)
       throws SQLException {
     long[] sizes = new long[changes.size()];
     if (changes.size() <= 1) {
@@ -56,15 +69,14 @@ public final class RowPartitioner {
     Sql.forEachRow(
         connection,
         """
-        SELECT n, size FROM (SELECT u.n, coalesce((SELECT %s FROM %s t WHERE %s), 0) + coalesce((
-          SELECT sum(length(e.row_values)) FROM rowship.conflict_entry e
-          WHERE e.table_id = u.table_id AND e.key = u.key AND e.is_head), 0) AS size
+        SELECT n, size FROM (SELECT u.n, coalesce((SELECT %s FROM %s t WHERE %s), 0) + %s AS size
         FROM %s OFFSET 0) s WHERE size >= %s
         """
             .formatted(
                 getRowSize(schemaVersion),
                 schemaVersion.tableName(),
                 new RowStore(connection, schemaVersion).getKeyMatch(),
+                losersSize,
                 relation.toSql(),
                 MIN_COUNTED_BYTES),
         row -> sizes[row.getInt(1)] = row.getLong(2),
