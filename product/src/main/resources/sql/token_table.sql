@@ -6,7 +6,7 @@ CREATE OR REPLACE FUNCTION rowship.is_protected_${suffix}(record) RETURNS boolea
 BEGIN
   RETURN (SELECT (
 ${condition}
-  ) IS TRUE FROM (SELECT ($1::${table}).*) t);
+  ) IS TRUE FROM (SELECT ${row_columns} FROM (SELECT ($1::${table}).*) t) t);
 END $rowship$;
 
 -- Returns the token of a key such as {"id": 7}. Holder 0 means that the row is not protected.

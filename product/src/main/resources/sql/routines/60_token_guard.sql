@@ -9,6 +9,9 @@ BEGIN
   END IF;
 END $$;
 
+CREATE OR REPLACE FUNCTION rowship.is_retired() RETURNS boolean LANGUAGE sql
+RETURN pg_sequence_last_value('rowship.retirement') IS NOT NULL;
+
 CREATE OR REPLACE FUNCTION rowship.are_tokens_resumed() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM rowship.token_resumption r WHERE r.origin = rowship.get_origin() AND r.pending_ids = '{}');
@@ -18,9 +21,9 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.is_token_usable(change_origin bigint, change_counter bigint) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN change_origin = rowship.get_origin() OR rowship.are_tokens_resumed() OR EXISTS (
+  RETURN NOT rowship.is_retired() AND (change_origin = rowship.get_origin() OR rowship.are_tokens_resumed() OR EXISTS (
     SELECT FROM rowship.token_watermark w
-    WHERE w.local_origin = rowship.get_origin() AND w.author_origin = change_origin AND w.counter < change_counter);
+    WHERE w.local_origin = rowship.get_origin() AND w.author_origin = change_origin AND w.counter < change_counter));
 END $$;
 
 -- Returns the only office that may create the token of a key. home_key is the first key column if
@@ -40,14 +43,17 @@ END $$;
 -- Returns whether no earlier incarnation can have created the token of a key that has none here.
 CREATE OR REPLACE FUNCTION rowship.is_first_token_usable(home_key bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN coalesce(pg_sequence_last_value('rowship.key_floor_origin') = rowship.get_origin()
+  RETURN NOT rowship.is_retired() AND (coalesce(pg_sequence_last_value('rowship.key_floor_origin') = rowship.get_origin()
       AND home_key # (${office_id}::bigint << 51)
         BETWEEN pg_sequence_last_value('rowship.key_floor') AND pg_sequence_last_value('rowship.key_counter'), false)
-    OR rowship.are_tokens_resumed();
+    OR rowship.are_tokens_resumed());
 END $$;
 
 CREATE OR REPLACE FUNCTION rowship.describe_token_suspension() RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
+  IF rowship.is_retired() THEN
+    RETURN format('%s is retired, and its tokens have returned to the head office', rowship.get_office_name(${office_id}));
+  END IF;
   RETURN format('the tokens of %s are suspended since its database started, until it has caught up with %s',
     rowship.get_office_name(${office_id}),
     coalesce((SELECT string_agg(rowship.get_office_name(id), ', ') FROM rowship.token_resumption r, unnest(r.pending_ids) id
@@ -58,7 +64,10 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.raise_token_error(relation regclass, row_key jsonb, holder int) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  IF holder = ${office_id} THEN
+  IF rowship.is_retired() THEN
+    RAISE SQLSTATE 'RS001' USING
+      MESSAGE = format('cannot write row %s of %s: %s', row_key, relation, rowship.describe_token_suspension());
+  ELSIF holder = ${office_id} THEN
     RAISE SQLSTATE 'RS001' USING
       MESSAGE = format('cannot write row %s of %s: %s', row_key, relation, rowship.describe_token_suspension()),
       HINT = format('CALL rowship.acquire_token(%L, %L, ''10s'') waits for that. If the office is isolated and its disk is current, an operator can run "rowship office vouch".',
@@ -69,5 +78,5 @@ BEGIN
     row_key, relation, coalesce(rowship.get_office_name(holder), 'office ' || holder), relation, row_key);
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.record_key_floor, rowship.are_tokens_resumed, rowship.is_token_usable, rowship.get_first_holder,
+REVOKE ALL ON FUNCTION rowship.record_key_floor, rowship.is_retired, rowship.are_tokens_resumed, rowship.is_token_usable, rowship.get_first_holder,
   rowship.is_first_token_usable, rowship.describe_token_suspension, rowship.raise_token_error FROM PUBLIC;

@@ -92,7 +92,7 @@ BEGIN
       token := rowship.find_token(request.table_ids[key_index], request.row_keys[key_index]);
       IF token.holder = 0 OR token.is_usable THEN
         key_index := key_index + 1;
-      ELSIF token.holder = ${office_id} THEN
+      ELSIF token.holder = ${office_id} OR rowship.is_retired() THEN
         cause := rowship.describe_token_suspension();
       ELSIF has_agent AND request.waiting_for IS NOT NULL THEN
         key_index := request.waiting_index;

@@ -1,7 +1,12 @@
 -- The tokens of an incarnation are suspended until it has a row here with no pending office.
 -- The table is unlogged, so that recovery from the crash of one backend empties it. Such a crash keeps
 -- the incarnation, but can lose relayed changes for which a restored neighbor relies on this office.
-CREATE UNLOGGED TABLE rowship.token_resumption (origin bigint PRIMARY KEY, pending_ids int[] NOT NULL);
+CREATE UNLOGGED TABLE rowship.token_resumption (
+  origin bigint PRIMARY KEY,
+  pending_ids int[] NOT NULL,
+  -- False while the office has recovered its own changes, but not yet those that it had relayed.
+  is_caught_up boolean NOT NULL DEFAULT true
+);
 
 -- The changes of author_origin above counter were made after the incarnation local_origin started,
 -- so no earlier incarnation can have used a token that one of them hands over.

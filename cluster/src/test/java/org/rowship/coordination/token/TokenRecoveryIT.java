@@ -30,14 +30,20 @@ class TokenRecoveryIT {
 
   @Test
   @Order(1)
-  void transferOfAnEvictedRowKeepsItsValues() throws Exception {
+  void transferOfAnEvictedRowKeepsItsValuesAndItsRank() throws Exception {
     depot.acquire("rate", formatKeys(1));
     cluster.cutLink("depot-1");
-    depot.execute("UPDATE rate SET code = 'a' WHERE id = 1");
     head.execute("UPDATE rate SET code = 'a', value = 7 WHERE id = 2");
+    depot.execute("UPDATE rate SET code = 'a' WHERE id = 1");
     cluster.healLink("depot-1");
     cluster.waitUntilValue("head", "SELECT count(*) FROM rate WHERE id = 2", 0);
-    hub.acquire("rate", formatKeys(2));
+    for (TokenClient client : List.of(hub, depot, hub)) {
+      client.acquire("rate", formatKeys(2));
+    }
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryLong(office, "SELECT id FROM rate WHERE code = 'a'")).isOne();
+    }
     Waits.waitUntilAsserted(
         () -> {
           depot.execute("UPDATE rate SET code = NULL WHERE id = 1");
@@ -84,5 +90,12 @@ class TokenRecoveryIT {
     assertThat(cluster.queryLong("head", "SELECT value FROM rate WHERE id = 4")).isOne();
     Waits.waitUntilAsserted(
         () -> cluster.assertCopiesEqual(List.of("head", "hub-1"), List.of("rate")));
+
+    String update = "UPDATE rate SET value = value + 1 WHERE id = 4";
+    Waits.waitUntilAsserted(() -> depot.assertRefused(update, "depot-1 is retired"));
+    cluster.kill("depot-1", ProcessKind.BOTH);
+    cluster.start("depot-1", ProcessKind.DATABASE);
+    depot.assertRefused(update, "depot-1 is retired");
+    depot.assertRefused("INSERT INTO rate VALUES (rowship.next_key())", "depot-1 is retired");
   }
 }

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenService;
+import org.rowship.core.token.ContinuityProof;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.task.FatalAgentException;
 import org.rowship.platform.task.TaskGroup;
@@ -19,6 +20,7 @@ public final class Agent {
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(5);
 
   private final OfficeDirectory directory;
+  private final ContinuityProof continuity = new ContinuityProof();
   private @Nullable String lastFailure;
 
   public Agent(OfficeDirectory directory) {
@@ -66,8 +68,9 @@ public final class Agent {
 
   private Throwable runSession(Operations operations) throws InterruptedException {
     try (TaskGroup tasks = new TaskGroup()) {
-      Session session = new Session(directory, operations.getAdmin(), tasks);
-      operations.attachSession(session, new TokenService(session));
+      Session session = new Session(directory, operations.getAdmin(), continuity, tasks);
+      operations.attachSession(
+          session, new TokenService(session.getTokenContext(), session.getAdmin()));
       return tasks.awaitFailure();
     } catch (InterruptedException e) {
       throw e;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.ParentFinder;
 import org.rowship.coordination.recovery.Halt;
 import org.rowship.coordination.recovery.HistoryGuard;
+import org.rowship.coordination.token.TokenGate;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
@@ -62,6 +63,7 @@ final class Engine implements Replication {
   private final LocalOffice local;
   private final SegmentWriter segmentWriter;
   private final Applier applier;
+  private final TokenGate tokenGate;
   private final ConstraintMonitor constraintMonitor;
   private final Peers peers;
   private final BlockingQueue<CompletableFuture<MigrationProgress>> captureRequests =
@@ -98,7 +100,10 @@ final class Engine implements Replication {
     constraintMonitor = new ConstraintMonitor(constraints, catalogs);
     LogFlusher flusher = new LogFlusher(log, applied);
     segmentWriter = new SegmentWriter(officeId, log, writer, flusher, constraints);
+    tokenGate = new TokenGate(log.getStore(), catalogs::get, topology);
+    constraints.setUrgentChannels(channel -> tokenGate.isChannelAwaited(channel, applied.get()));
     applier = new Applier(origin, database, catalogs, log, applied, constraints, marks, tasks);
+    applier.addGate(tokenGate);
     local =
         new LocalOffice(
             origin,
@@ -142,11 +147,12 @@ final class Engine implements Replication {
     }
   }
 
-  void startParentFinder(OfficeDirectory directory, Rpc rpc) {
-    tasks.start(
-        "parent-finder",
-        new ParentFinder(this, getRouter(), rpc, getLinkConfig(directory), topology::setFoundParent)
-            ::run);
+  ParentFinder startParentFinder(OfficeDirectory directory, Rpc rpc) {
+    ParentFinder finder =
+        new ParentFinder(
+            this, getRouter(), rpc, getLinkConfig(directory), topology::setFoundParent);
+    tasks.start("parent-finder", finder::run);
+    return finder;
   }
 
   private void serveCaptureRequests(Connection connection)
@@ -201,6 +207,10 @@ final class Engine implements Replication {
 
   void setEnrolmentHandler(EnrolmentHandler handler) {
     links.thenAccept(manager -> manager.setEnrolmentHandler(handler));
+  }
+
+  TokenGate getTokenGate() {
+    return tokenGate;
   }
 
   Applier getApplier() {

@@ -1,7 +1,10 @@
 package org.rowship.app.agent;
 
 import org.rowship.coordination.enrolment.EnrolmentService;
+import org.rowship.coordination.membership.ParentFinder;
 import org.rowship.coordination.migration.MigrationService;
+import org.rowship.coordination.token.TokenContext;
+import org.rowship.core.token.ContinuityProof;
 import org.rowship.operations.verify.VerifyService;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.config.OfficeDirectory;
@@ -19,14 +22,29 @@ public final class Session {
   private final Engine engine;
   private final Rpc rpc;
   private final AdminServer admin;
+  private final TokenContext tokenContext;
 
-  Session(OfficeDirectory directory, AdminServer admin, TaskGroup tasks) throws Exception {
+  Session(OfficeDirectory directory, AdminServer admin, ContinuityProof continuity, TaskGroup tasks)
+      throws Exception {
     this.directory = directory;
     this.tasks = tasks;
     this.admin = admin;
     engine = new Engine(directory, tasks);
+    continuity.startSession(
+        () -> engine.getLoggedVersionVector().union(engine.getAppliedVersionVector()));
     rpc = new Rpc(engine.getRouter(), tasks);
-    engine.startParentFinder(directory, rpc);
+    ParentFinder parentFinder = engine.startParentFinder(directory, rpc);
+    tokenContext =
+        new TokenContext(
+            getDatabase(),
+            this::getCatalog,
+            engine,
+            getRouter(),
+            rpc,
+            tasks,
+            engine.getTokenGate(),
+            continuity,
+            parentFinder::isRetired);
     MigrationService.startService(getDatabase(), engine, rpc, tasks);
     engine.setEnrolmentHandler(EnrolmentService.startService(directory, engine, rpc, admin, tasks));
     new VerifyService(getDatabase(), engine, engine.getApplier(), rpc, admin, tasks).start();
@@ -59,6 +77,10 @@ public final class Session {
   /** Returns the agent's HTTP server. Pass each registration to {@link TaskGroup#register}. */
   public AdminServer getAdmin() {
     return admin;
+  }
+
+  TokenContext getTokenContext() {
+    return tokenContext;
   }
 
   public Catalog getCatalog() {

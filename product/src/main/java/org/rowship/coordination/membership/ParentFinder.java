@@ -70,6 +70,12 @@ public final class ParentFinder {
         });
   }
 
+  /** Returns whether a neighbor or the membership has stated that this office is retired. */
+  public boolean isRetired() {
+    Office office = replication.getTopology().findOffice(config.officeId());
+    return isRetired.get() || (office != null && office.retired());
+  }
+
   /** Runs until the thread is interrupted. At the head office, it returns at once. */
   public void run() throws InterruptedException {
     while (replication.getTopology().getParentId(config.officeId()) != Office.NONE) {

@@ -4,11 +4,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.rowship.coordination.membership.OfficeTable;
+import org.rowship.core.token.RecoveryProgress;
 import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.token.RecoveryReports;
 import org.rowship.core.token.RecoveryScope;
@@ -22,7 +22,7 @@ import org.rowship.replication.progress.Replication;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed request is repeated.
 final class RecoveryCheck {
-  private static final Endpoint<Boolean, RecoveryReport> REPORT =
+  static final Endpoint<Boolean, RecoveryReport> REPORT =
       new Endpoint<>("token/recovery", Boolean.class, RecoveryReport.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration REQUEST_INTERVAL = Duration.ofSeconds(1);
@@ -41,10 +41,8 @@ final class RecoveryCheck {
     rpc.register(REPORT, (senderId, request) -> localReport.get());
   }
 
-  /**
-   * Returns the offices whose version vector is unknown or not yet applied, and sends due requests.
-   */
-  List<Integer> findPendingIds(Connection connection) throws SQLException {
+  /** Returns the progress by the reports so far, and sends due requests. */
+  RecoveryProgress readProgress(Connection connection) throws SQLException {
     // The membership is read second, so it includes each move in this version vector.
     VersionVector applied = replication.getAppliedVersionVector();
     RecoveryScope scope =
@@ -54,14 +52,8 @@ final class RecoveryCheck {
       Map<Integer, RecoveryReport> known = new HashMap<>(reports.getReports());
       known.put(replication.getOfficeId(), localReport.get());
       requiredIds = scope.findRequiredIds(replication.getOfficeId(), known);
-      List<Integer> pendingIds =
-          requiredIds.stream()
-              .filter(
-                  id ->
-                      !known.containsKey(id) || !applied.containsAll(known.get(id).versionVector()))
-              .toList();
       sendDueRequests();
-      return pendingIds;
+      return scope.getProgress(replication.getOfficeId(), known, applied);
     }
   }
 

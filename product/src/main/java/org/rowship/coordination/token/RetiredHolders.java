@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.rowship.app.agent.Session;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Transfer;
 import org.rowship.core.topology.Office;
@@ -18,11 +17,11 @@ final class RetiredHolders {
   private static final int BATCH_SIZE = 2000;
   private static final Duration LOCK_TIMEOUT = Duration.ofMillis(100);
 
-  private final Session session;
+  private final TokenContext context;
   private final Set<Integer> finishedIds = new HashSet<>();
 
-  RetiredHolders(Session session) {
-    this.session = session;
+  RetiredHolders(TokenContext context) {
+    this.context = context;
   }
 
   static Set<Integer> getRetiredIds(Topology topology) {
@@ -34,14 +33,14 @@ final class RetiredHolders {
 
   /** Runs at the head office, while its tokens are not suspended. */
   void returnTokens() throws SQLException {
-    Set<Integer> retiredIds = getRetiredIds(session.getReplication().getTopology());
+    Set<Integer> retiredIds = getRetiredIds(context.replication().getTopology());
     if (finishedIds.containsAll(retiredIds)) {
       return;
     }
-    TokenStore store = new TokenStore(session);
+    TokenStore store = new TokenStore(context);
     try {
       boolean isFinished = true;
-      for (Table table : session.getCatalog().getTables()) {
+      for (Table table : context.getCatalog().getTables()) {
         isFinished &= !table.token() || returnTokens(store, table, retiredIds);
       }
       if (isFinished) {
@@ -56,7 +55,7 @@ final class RetiredHolders {
   private boolean returnTokens(TokenStore store, Table table, Set<Integer> retiredIds)
       throws SQLException {
     int[] officeIds = retiredIds.stream().mapToInt(Integer::intValue).toArray();
-    int managerId = session.getReplication().getOfficeId();
+    int managerId = context.replication().getOfficeId();
     while (true) {
       store.setLockTimeout(Duration.ZERO);
       List<RowKey> keys =

@@ -11,11 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.rowship.app.agent.Session;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Token;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.admin.Access;
+import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.text.TextTable;
@@ -49,23 +49,22 @@ public record TokenQueues(List<RowQueue> queues, int totalCount) {
         + (totalCount > queues.size() ? "and " + (totalCount - queues.size()) + " more" : "");
   }
 
-  static void register(Session session, Supplier<Map<RowKey, List<Integer>>> queues) {
-    int managerId = session.getReplication().getTopology().getHead().id();
-    session.getRpc().register(GET, (senderId, request) -> describe(session, queues.get()));
-    session
-        .getTasks()
+  static void register(
+      TokenContext context, AdminServer admin, Supplier<Map<RowKey, List<Integer>>> queues) {
+    int managerId = context.getManagerId();
+    context.rpc().register(GET, (senderId, request) -> describe(context, queues.get()));
+    context
+        .tasks()
         .register(
-            session
-                .getAdmin()
-                .register(
-                    GET,
-                    Access.CONSOLE,
-                    request -> session.getRpc().call(managerId, GET, request, TIMEOUT)));
+            admin.register(
+                GET,
+                Access.CONSOLE,
+                request -> context.rpc().call(managerId, GET, request, TIMEOUT)));
   }
 
-  private static TokenQueues describe(Session session, Map<RowKey, List<Integer>> allQueues)
+  private static TokenQueues describe(TokenContext context, Map<RowKey, List<Integer>> allQueues)
       throws SQLException {
-    Map<Integer, Table> tables = Maps.uniqueIndex(session.getCatalog().getTables(), Table::id);
+    Map<Integer, Table> tables = Maps.uniqueIndex(context.getCatalog().getTables(), Table::id);
     // The queues of a removed table remain until their requests have ended.
     Map<RowKey, List<Integer>> queues =
         Maps.filterKeys(allQueues, key -> tables.containsKey(key.tableId()));
@@ -75,9 +74,9 @@ public record TokenQueues(List<RowQueue> queues, int totalCount) {
             .limit(MAX_QUEUE_COUNT)
             .map(Map.Entry::getKey)
             .toList();
-    Topology topology = session.getReplication().getTopology();
+    Topology topology = context.replication().getTopology();
     List<RowQueue> rows = new ArrayList<>();
-    try (Connection connection = session.getDatabase().connect()) {
+    try (Connection connection = context.database().connect()) {
       for (Map.Entry<Integer, List<RowKey>> group :
           Multimaps.asMap(Multimaps.index(longest, RowKey::tableId)).entrySet()) {
         Table table = requireNonNull(tables.get(group.getKey()));

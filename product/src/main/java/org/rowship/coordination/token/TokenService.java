@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.PGConnection;
-import org.rowship.app.agent.Session;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Actions;
 import org.rowship.core.token.Observation;
@@ -21,11 +20,12 @@ import org.rowship.core.token.TokenCodec;
 import org.rowship.core.token.TokenMessage;
 import org.rowship.core.token.TokenNode;
 import org.rowship.core.token.Transfer;
+import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.Signal;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.progress.Replication;
-import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.Catalog;
 
 /** Connects an office's {@link TokenNode} to its database and to the other offices. */
 public final class TokenService {
@@ -35,14 +35,15 @@ public final class TokenService {
   private static final Duration WRITE_POLL_INTERVAL = Duration.ofMillis(4);
   private static final Duration ACTIVE_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(10);
-  private static final Duration RETIREMENT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
-  private final Session session;
+  private final TokenContext context;
   private final Replication replication;
   private final TokenNode node;
   private final TokenStore store;
   private final RequestStore requests;
   private final Suspension suspension;
+  private final RetiredHolders retiredHolders;
   private final BlockedTransfers blocked = new BlockedTransfers();
   private final Signal signal = new Signal();
   private final Queue<Delivery> inbox = new ConcurrentLinkedQueue<>();
@@ -50,26 +51,28 @@ public final class TokenService {
 
   private record Delivery(int senderId, List<TokenMessage> messages) {}
 
-  public TokenService(Session session) throws SQLException {
-    this.session = session;
-    replication = session.getReplication();
-    node = new TokenNode(replication.getOrigin(), replication.getTopology().getHead().id());
+  public TokenService(TokenContext context, AdminServer admin) throws SQLException {
+    this.context = context;
+    replication = context.replication();
+    node = new TokenNode(replication.getOrigin(), context.getManagerId());
     // Only the store's connection meets applications' locks and has a lock timeout.
-    Connection connection = session.getDatabase().connect(session.getTasks());
-    store = new TokenStore(session);
+    Connection connection = context.openConnection();
+    store = new TokenStore(context);
     requests = new RequestStore(connection);
-    suspension = new Suspension(connection, replication, session.getRpc());
-    session.getTasks().start("tokens", this::run);
-    TokenQueues.register(session, this::getQueues);
+    suspension = new Suspension(connection, context);
+    retiredHolders = new RetiredHolders(context);
+    context.tasks().start("tokens", this::run);
+    context.tasks().startPeriodic("token-maintenance", MAINTENANCE_INTERVAL, this::runMaintenance);
+    TokenQueues.register(context, admin, this::getQueues);
   }
 
   /** Returns the offices that the tokens here wait for, or none if no table is protected. */
   public List<Integer> getSuspendingIds() {
-    return hasProtectedTables() ? suspension.getPendingIds() : List.of();
+    return hasProtectedTables(context.getCatalog()) ? suspension.getPendingIds() : List.of();
   }
 
-  private boolean hasProtectedTables() {
-    return session.getCatalog().getTables().stream().anyMatch(Table::token);
+  static boolean hasProtectedTables(Catalog catalog) {
+    return catalog.getTables().stream().anyMatch(table -> table.token() && !table.isInternal());
   }
 
   private Map<RowKey, List<Integer>> getQueues() {
@@ -79,7 +82,7 @@ public final class TokenService {
   }
 
   private void run() throws SQLException, InterruptedException {
-    while (!hasProtectedTables() || !replication.hasRows()) {
+    while (!hasProtectedTables(context.getCatalog()) || !replication.hasRows()) {
       suspension.update(List.of());
       Thread.sleep(ACTIVE_INTERVAL.toMillis());
     }
@@ -97,9 +100,9 @@ public final class TokenService {
   }
 
   private void startHelperThreads() {
-    TaskGroup tasks = session.getTasks();
-    session
-        .getRouter()
+    TaskGroup tasks = context.tasks();
+    context
+        .router()
         .subscribe(TOPIC, (senderId, body) -> deliver(senderId, TokenCodec.decode(body)));
     replication.addApplyListener(
         () -> {
@@ -107,23 +110,21 @@ public final class TokenService {
             signal.notifyWaiter();
           }
         });
+    tasks.startPeriodic(
+        "token-bases", DestroyedBases.INTERVAL, new DestroyedBases(context)::checkAwaitedBases);
     tasks.start("token-requests", this::listenForRequests);
-    tasks.start("token-locks", () -> blocked.run(new TokenStore(session), signal::notifyWaiter));
-    if (replication.getOfficeId() == replication.getTopology().getHead().id()) {
-      RetiredHolders retired = new RetiredHolders(session);
-      tasks.startPeriodic(
-          "token-retirement",
-          RETIREMENT_INTERVAL,
-          () -> {
-            if (!suspension.isSuspended()) {
-              retired.returnTokens();
-            }
-          });
+    tasks.start("token-locks", () -> blocked.run(new TokenStore(context), signal::notifyWaiter));
+  }
+
+  private void runMaintenance() throws SQLException {
+    suspension.storeRetirement();
+    if (replication.getOfficeId() == context.getManagerId() && suspension.isCaughtUp()) {
+      retiredHolders.returnTokens();
     }
   }
 
   private void listenForRequests() throws SQLException {
-    Connection connection = session.getDatabase().connect(session.getTasks());
+    Connection connection = context.openConnection();
     Sql.execute(connection, "LISTEN rowship_token_request");
     while (true) {
       signal.notifyWaiter();
@@ -140,13 +141,14 @@ public final class TokenService {
   private Duration runStep() throws SQLException {
     Actions actions = decide();
     actions.getMessages().forEach(this::sendMessages);
+    context.gate().setRequestedChannels(actions.getAwaitedChannels());
     requests.writeAnswers(actions.getAnswers(), replication.getTopology());
     if (writeTransfers(actions.getTransfers())) {
       return Duration.ZERO;
     } else if (actions.awaitsLocalWrite()) {
       return WRITE_POLL_INTERVAL;
     }
-    return hasActiveKeys || suspension.isSuspended() ? ACTIVE_INTERVAL : IDLE_INTERVAL;
+    return hasActiveKeys || !suspension.isCaughtUp() ? ACTIVE_INTERVAL : IDLE_INTERVAL;
   }
 
   private Actions decide() throws SQLException {
@@ -179,7 +181,7 @@ public final class TokenService {
 
   private void sendMessages(int officeId, List<TokenMessage> messages) {
     for (List<TokenMessage> part : Lists.partition(messages, MAX_MESSAGES_PER_BODY)) {
-      session.getRouter().send(officeId, TOPIC, TokenCodec.encode(part));
+      context.router().send(officeId, TOPIC, TokenCodec.encode(part));
     }
   }
 

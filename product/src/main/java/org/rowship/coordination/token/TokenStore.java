@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.rowship.app.agent.Session;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Token;
 import org.rowship.core.token.Transfer;
@@ -28,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class TokenStore {
   private static final Logger LOG = LoggerFactory.getLogger(TokenStore.class);
 
-  private final Session session;
+  private final TokenContext context;
   private final Connection connection;
   private String lastFailure = "";
 
@@ -37,9 +36,9 @@ final class TokenStore {
     List<T> run(TokenTable table) throws SQLException;
   }
 
-  TokenStore(Session session) throws SQLException {
-    this.session = session;
-    connection = session.getDatabase().connect(session.getTasks());
+  TokenStore(TokenContext context) throws SQLException {
+    this.context = context;
+    connection = context.openConnection();
     Sql.execute(
         connection,
         "SET session_replication_role = replica; SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off");
@@ -57,7 +56,7 @@ final class TokenStore {
     Map<RowKey, Token> tokens = new HashMap<>();
     Map<Integer, List<RowKey>> keysByTable =
         Multimaps.asMap(Multimaps.index(keys, RowKey::tableId));
-    for (Table table : session.getCatalog().getTables()) {
+    for (Table table : context.getCatalog().getTables()) {
       List<RowKey> tableKeys = keysByTable.get(table.id());
       if (tableKeys != null && table.token()) {
         try {
@@ -74,7 +73,7 @@ final class TokenStore {
   List<Transfer> transferTokens(Collection<Transfer> transfers, boolean waitsForRowLocks)
       throws SQLException {
     List<Transfer> committed = new ArrayList<>();
-    Catalog catalog = session.getCatalog();
+    Catalog catalog = context.getCatalog();
     for (Table table : catalog.getTables()) {
       List<Transfer> live = new ArrayList<>();
       List<Transfer> absent = new ArrayList<>();

@@ -40,7 +40,7 @@ final class TokenTable {
       stamped AS MATERIALIZED (SELECT *, nextval('rowship.change_counter') AS _version FROM locked),
       written AS (
         UPDATE %2$s t SET _counter = k._version, _origin_counter = k._version, _origin = rowship.get_origin(),
-          _source = rowship.get_office_id(), _version = t._version + 1, _edited_at = clock_timestamp(),
+          _source = rowship.get_office_id(), _version = t._version + 1,
           _token_holder = k._token_holder, _token_epoch = k._token_epoch
         FROM stamped k WHERE %3$s
         RETURNING k._counter AS n, t._origin, t._origin_counter, t._version, t._edited_at, t._token_epoch, t._token_holder,
@@ -66,7 +66,7 @@ final class TokenTable {
         WHERE NOT s.is_live AND s.holder = u.holder AND s.epoch = u.epoch AND d.table_id = %3$s AND d.key = u.key),
       written AS (
         UPDATE rowship.tombstone t SET origin = rowship.get_origin(), counter = nextval('rowship.change_counter'),
-          version = l.version + 1, edited_at = clock_timestamp(), token_epoch = l.new_epoch,
+          version = l.version + 1, token_epoch = l.new_epoch,
           token_holder = l.new_holder, placeholder_counter = NULL
         FROM locked l WHERE t.table_id = %3$s AND t.key = l.key
         RETURNING t.*, l.n, l.base_origin, l.base_counter),

@@ -1,8 +1,12 @@
 package org.rowship.core.change;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.VersionVector;
 
 /**
  * One version of a row.
@@ -49,6 +53,26 @@ public record Change(
    */
   public static boolean containsMigration(List<Change> changes) {
     return changes.stream().anyMatch(change -> change.key.tableId() == MIGRATION_TABLE_ID);
+  }
+
+  /** Returns the bases of the token transfers in {@code changes} that other offices made. */
+  public static VersionVector findTransferBases(List<Change> changes) {
+    ListMultimap<Long, Long> countersByOrigin = ArrayListMultimap.create();
+    for (Change change : changes) {
+      if (change.stamp.mayBeTransfer()
+          && change.base.counter() > 0
+          && change.base.getOfficeId() != change.id().getOfficeId()) {
+        countersByOrigin.put(change.base.origin(), change.base.counter());
+      }
+    }
+    VersionVector.Builder bases = new VersionVector.Builder();
+    countersByOrigin
+        .asMap()
+        .forEach(
+            (origin, counters) ->
+                bases.add(
+                    origin, CounterSet.of(counters.stream().mapToLong(Long::longValue).toArray())));
+    return bases.build();
   }
 
   public static long sumByteCounts(List<Change> changes) {

@@ -20,6 +20,36 @@ public record Stamp(
           .thenComparingLong(Stamp::editedAtMicros)
           .thenComparing(Stamp::id);
 
+  /**
+   * A hub may still have changes that it accepted before a retirement. The holder can have raised
+   * the epoch in them, by a release and by each first token, and a revocation must outrank them.
+   */
+  public static final int REVOCATION_EPOCH_STEP = 1_000_000;
+
+  /**
+   * Returns whether the change may be a token transfer, which repeats the values of its base. A
+   * revocation cannot be told from a later edit of the same row.
+   */
+  public boolean mayBeTransfer() {
+    return tokenHolder != 0
+        && (tokenHolder != id.getOfficeId() || tokenEpoch >= REVOCATION_EPOCH_STEP);
+  }
+
+  /**
+   * Returns a stamp that is equal for an edit and for each token transfer after it. A transfer
+   * raises the version and the epoch, and keeps the edit time.
+   */
+  public Stamp withoutTransfers() {
+    if (tokenHolder == 0) {
+      return this;
+    }
+    long transferCount = tokenEpoch % REVOCATION_EPOCH_STEP + tokenEpoch / REVOCATION_EPOCH_STEP;
+    boolean isDemoted = version == 0 || version < transferCount;
+    return isDemoted
+        ? new Stamp(ChangeId.NONE, 0, editedAtMicros, 0, 0)
+        : new Stamp(ChangeId.NONE, version - transferCount, editedAtMicros, 0, 1);
+  }
+
   @Override
   public int compareTo(Stamp other) {
     return WINNER_ORDER.compare(this, other);

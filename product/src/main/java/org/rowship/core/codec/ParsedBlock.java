@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
 import org.rowship.core.version.ChangeId;
 
 /** A valid block whose rows are still in columns. Only {@link #createChanges()} copies them. */
@@ -74,6 +75,10 @@ public final class ParsedBlock {
 
   public ChangeId getBase(int index) {
     return stamps.getBase(index);
+  }
+
+  public Stamp getStamp(int index) {
+    return stamps.getStamp(index);
   }
 
   public List<Change> createChanges() {

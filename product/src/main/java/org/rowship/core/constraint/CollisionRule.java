@@ -12,9 +12,9 @@ import org.rowship.core.change.Change;
  * collider of higher rank in the table, so the steps below reach it in any order.
  */
 public final class CollisionRule {
-  /** Seeded rows share a stamp, so the key breaks ties. */
+  /** Moving a token changes no rank. Seeded rows share a stamp, so the key breaks ties. */
   public static final Comparator<Change> RANK =
-      Comparator.comparing(Change::stamp)
+      Comparator.comparing((Change change) -> change.stamp().withoutTransfers())
           .thenComparing(change -> change.key().image(), Arrays::compare);
 
   private CollisionRule() {}

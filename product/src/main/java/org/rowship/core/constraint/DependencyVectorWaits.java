@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 
@@ -41,6 +42,13 @@ public final class DependencyVectorWaits {
   private final Map<Integer, Wait> waitsByChannel = new HashMap<>();
   private final Map<Integer, Long> interleavedAtNanosByChannel = new HashMap<>();
 
+  private IntPredicate isUrgent = channel -> false;
+
+  /** An urgent channel carries a requested token, and waits for at most {@link #CYCLE_TIMEOUT}. */
+  public void setUrgentChannels(IntPredicate predicate) {
+    isUrgent = predicate;
+  }
+
   /** Returns the decision for a batch of {@code channel} alone. */
   public Decision decide(
       int channel, DependencyVector dependencyVector, VersionVector applied, long nowNanos) {
@@ -57,6 +65,11 @@ public final class DependencyVectorWaits {
     long startNanos = previous == null ? nowNanos : previous.startNanos();
     waitsByChannel.put(
         channel, new Wait(dependencyVector, missingCount, startNanos, progressNanos));
+    if (isUrgent.test(channel)
+        && (isInterleaved(channel, nowNanos) || nowNanos - startNanos >= CYCLE_TIMEOUT.toNanos())) {
+      interleavedAtNanosByChannel.put(channel, nowNanos);
+      return Decision.EVICT_UNREPORTED;
+    }
     // Backlogs that depend on each other would meet a new cycle at almost every collision.
     if (missingCount > BACKLOG_COUNT
         && (missingCounts.keySet().stream().anyMatch(awaited -> isInterleaved(awaited, nowNanos))

@@ -66,7 +66,7 @@ public record Segment(
 
   /**
    * Joins consecutive segments of one origin that have no chunked payload. A migration starts a new
-   * one.
+   * one. So does a token transfer that waits for another channel, which may wait for earlier parts.
    */
   public static List<Segment> concatenate(List<Segment> segments) {
     List<Segment> joined = new ArrayList<>();
@@ -76,7 +76,8 @@ public record Segment(
     long origin = segments.get(0).origin;
     for (Segment segment : segments) {
       List<Change> block = segment.decodeBlock();
-      if (!counters.isEmpty() && Change.containsMigration(block)) {
+      if (!counters.isEmpty()
+          && (Change.containsMigration(block) || !Change.findTransferBases(block).isEmpty())) {
         joined.add(ofChanges(origin, counters, changes).withDependencyVector(dependencyVector));
         changes.clear();
         counters = CounterSet.EMPTY;

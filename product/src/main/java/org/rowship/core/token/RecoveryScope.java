@@ -1,6 +1,7 @@
 package org.rowship.core.token;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.stream.Collectors;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeMove;
 import org.rowship.core.topology.Topology;
+import org.rowship.core.version.VersionVector;
 
 /**
  * Finds the offices that can have a change which a suspended office's disk has lost. Such a change
@@ -19,6 +21,31 @@ import org.rowship.core.topology.Topology;
  * because no other office can state that the list of moves is complete.
  */
 public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
+  /**
+   * Compares {@code applied} with the reports. The tokens of {@code officeId} wait only for its own
+   * changes, which alone can have moved them, and for the head office's, which list the moves. So
+   * no other office's backlog delays them.
+   */
+  public RecoveryProgress getProgress(
+      int officeId, Map<Integer, RecoveryReport> reports, VersionVector applied) {
+    int headId = topology.getHead().id();
+    List<Integer> pendingIds = new ArrayList<>();
+    boolean isCaughtUp = true;
+    for (int id : findRequiredIds(officeId, reports)) {
+      RecoveryReport report = reports.get(id);
+      VersionVector missing = report == null ? null : report.versionVector().subtract(applied);
+      isCaughtUp &= missing != null && missing.isEmpty();
+      if (missing == null
+          || !missing.filterOffices(author -> author == officeId || author == headId).isEmpty()) {
+        pendingIds.add(id);
+      }
+    }
+    // An office behind a pending neighbor may only be unreachable through it.
+    List<Integer> neighborIds =
+        pendingIds.stream().filter(topology.getNeighborIds(officeId)::contains).toList();
+    return new RecoveryProgress(neighborIds.isEmpty() ? pendingIds : neighborIds, isCaughtUp);
+  }
+
   /**
    * Returns the other active offices whose version vector {@code officeId} must apply. The result
    * can grow with {@code reports}, which must include the one of {@code officeId}.

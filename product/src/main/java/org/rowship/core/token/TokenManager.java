@@ -94,6 +94,9 @@ final class TokenManager {
         int keyCount = keyCounts.count(token.holderId());
         WaitCause cause = moveToken(entry.getKey(), queue, token, keyCount, observation, actions);
         sendStatuses(entry.getKey(), queue, cause, actions);
+        if (!queue.waiters.isEmpty()) {
+          actions.recordWait(cause);
+        }
       }
       if (queue.waiters.isEmpty()) {
         entries.remove();

@@ -1,6 +1,7 @@
 package org.rowship.core.token;
 
 import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
 
 /**
  * A replicated change that moves a token and raises its epoch. It happens only if the key still has
@@ -9,13 +10,9 @@ import org.rowship.core.change.RowKey;
  * @param isRevocation whether the manager takes the token from a retired holder
  */
 public record Transfer(RowKey key, Token token, int newHolderId, boolean isRevocation) {
-  /**
-   * A hub may still have changes that it accepted before the retirement. The holder can have raised
-   * the epoch in them, by a release and by each first token, and a revocation must outrank them.
-   */
-  private static final int REVOCATION_EPOCH_STEP = 1_000_000;
-
+  /** A demoted row gets an epoch above its version, by which it keeps its rank in a collision. */
   public long getNewEpoch() {
-    return token.epoch() + (isRevocation ? REVOCATION_EPOCH_STEP : 1);
+    boolean isDemoted = token.version() == 0 && token.authorId() != 0;
+    return token.epoch() + (isRevocation ? Stamp.REVOCATION_EPOCH_STEP : 1) + (isDemoted ? 1 : 0);
   }
 }

@@ -100,6 +100,7 @@ final class NetworkConfigParser {
     for (String name : tableEntries.getKeys()) {
       YamlMapping entry = tableEntries.getMapping(name, "table '" + name + "'");
       entry.checkKeys(List.of("token", "token_condition"));
+      entry.checkValuesPresent();
       TableConfig table =
           new TableConfig(name, entry.getBoolean("token"), entry.findString("token_condition"));
       if (table.tokenCondition() != null && !table.token()) {

@@ -84,6 +84,17 @@ final class YamlMapping {
     }
   }
 
+  /** Refuses a key without a value, which would otherwise count as missing. */
+  void checkValuesPresent() {
+    for (String key : entries.keySet()) {
+      String value = findString(key);
+      if (value == null || value.isBlank()) {
+        throw createError(
+            key, "'" + key + "' of " + description + " has no value; set one or remove the key");
+      }
+    }
+  }
+
   /** Returns an empty mapping if {@code key} is missing or has no value. */
   YamlMapping getMapping(String key, String childDescription) {
     NodeTuple entry = entries.get(key);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.Segment;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Database;
@@ -68,6 +69,7 @@ public final class Applier {
   private final SegmentLog log;
   private final AppliedVersionVector applied;
   private final Marks marks;
+  private final List<SegmentGate> gates = new CopyOnWriteArrayList<>();
   private final WorkerPool workers;
   private final Signal signal = new Signal();
   private final RateLimiter rateLimiter = new RateLimiter(this::isCatchingUp, System.nanoTime());
@@ -101,6 +103,22 @@ public final class Applier {
             tasks,
             () -> new ApplyWorker(database.connect(tasks), catalogs, applied, constraints, origin));
     log.subscribe(signal);
+  }
+
+  /** Adds a gate that each segment must pass. It must precede {@link #run()} to see them all. */
+  public void addGate(SegmentGate gate) {
+    gates.add(gate);
+  }
+
+  private @Nullable String findWaitCause(Segment next, VersionVector committed)
+      throws SQLException {
+    for (SegmentGate gate : gates) {
+      String cause = gate.findWaitCause(next, committed);
+      if (cause != null) {
+        return cause;
+      }
+    }
+    return null;
   }
 
   public void addListener(Runnable listener) {
@@ -142,7 +160,9 @@ public final class Applier {
         channels.computeIfAbsent(
             channel,
             id ->
-                new ApplyChannel(new ChannelCursor(log, id, marks.get(officeId).getPosition(id))));
+                new ApplyChannel(
+                    new ChannelCursor(log, id, marks.get(officeId).getPosition(id)),
+                    this::findWaitCause));
       }
       long pauseNanos =
           rateLimiter.getRemainingNanos(isCatchingUp ? 1 : LIVE_INTERVAL_COUNT, System.nanoTime());
@@ -175,7 +195,8 @@ public final class Applier {
       LogEntry next = channel.getRunningBatchCount() == 0 ? channel.peek(applied.get()) : null;
       if (next != null && !needsOwnBatch(channel, next) && freeBytes > 0) {
         freeBytes -=
-            channel.takeEntries(entries, BACKLOG_ROW_COUNT, SegmentBatch.MAX_IMAGE_BYTES / 8);
+            channel.takeEntries(
+                entries, applied.get(), BACKLOG_ROW_COUNT, SegmentBatch.MAX_IMAGE_BYTES / 8);
       }
     }
     if (!entries.isEmpty()) {
@@ -194,6 +215,7 @@ public final class Applier {
       List<LogEntry> entries = new ArrayList<>();
       channel.takeEntries(
           entries,
+          applied.get(),
           Math.max(1, BATCH_ROW_COUNT >> Math.min(30, 2 * channel.getFailureCount())),
           BATCH_IMAGE_BYTES);
       startBatch(

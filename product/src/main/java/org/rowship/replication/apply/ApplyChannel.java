@@ -1,6 +1,7 @@
 package org.rowship.replication.apply;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,11 @@ final class ApplyChannel {
   /** Failures are expected under contention, so fewer than this are not reported. */
   private static final int REPORTED_FAILURE_COUNT = 4;
 
+  private static final Duration REPORTED_WAIT = Duration.ofSeconds(5);
+
   private final ChannelCursor cursor;
+  private final SegmentGate gate;
+  private volatile @Nullable ChannelStatus gateStatus;
   private ChannelPosition committedPosition;
   private int runningBatchCount;
 
@@ -27,7 +32,8 @@ final class ApplyChannel {
   private long retryAtNanos = System.nanoTime();
   private volatile @Nullable ChannelStatus blockedStatus;
 
-  ApplyChannel(ChannelCursor cursor) {
+  ApplyChannel(ChannelCursor cursor, SegmentGate gate) {
+    this.gate = gate;
     this.cursor = cursor;
     committedPosition = cursor.getPosition();
   }
@@ -53,7 +59,10 @@ final class ApplyChannel {
   }
 
   @Nullable ChannelStatus getBlockedStatus() {
-    return blockedStatus;
+    ChannelStatus wait = gateStatus;
+    return wait != null && wait.blockedAt().plus(REPORTED_WAIT).isBefore(Instant.now())
+        ? wait
+        : blockedStatus;
   }
 
   /** Returns the number of changes that no batch has taken yet. */
@@ -79,20 +88,31 @@ final class ApplyChannel {
         clearFailures();
       }
     }
-    return entry;
+    String cause = entry == null ? null : gate.findWaitCause(entry.segment(), applied);
+    if (cause == null) {
+      gateStatus = null;
+      return entry;
+    } else if (gateStatus == null) {
+      gateStatus = new ChannelStatus(getId(), Instant.now(), cause);
+    }
+    return null;
   }
 
   /**
    * Moves entries to {@code batch} up to the limits, and at least one. Returns their image bytes.
    */
-  long takeEntries(List<LogEntry> batch, long maxRowCount, long maxImageBytes) throws SQLException {
+  long takeEntries(
+      List<LogEntry> batch, VersionVector applied, long maxRowCount, long maxImageBytes)
+      throws SQLException {
     long rowCount = 0;
     long imageBytes = 0;
     runningBatchCount++;
     for (LogEntry entry = cursor.peek();
         entry != null && rowCount < maxRowCount;
         entry = cursor.peek()) {
-      if (rowCount > 0 && imageBytes + entry.segment().imageBytes() > maxImageBytes) {
+      if (rowCount > 0
+          && (imageBytes + entry.segment().imageBytes() > maxImageBytes
+              || gate.findWaitCause(entry.segment(), applied) != null)) {
         break;
       }
       batch.add(entry);

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import org.rowship.core.constraint.DependencyVectorWaits;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
@@ -107,6 +108,11 @@ public final class Constraints {
   /** Returns the channels whose next batch is applied in order. */
   Set<Integer> getCollidingChannels() {
     return collidingChannels;
+  }
+
+  /** See {@link DependencyVectorWaits#setUrgentChannels}. */
+  public synchronized void setUrgentChannels(IntPredicate predicate) {
+    waits.setUrgentChannels(predicate);
   }
 
   synchronized DependencyVectorWaits.Decision decideWait(

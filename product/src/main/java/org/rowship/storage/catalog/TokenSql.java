@@ -14,7 +14,7 @@ public final class TokenSql {
   private static final String WRITE_GUARD =
       """
       IF OLD._token_holder <> 0 AND NOT (OLD._token_holder = %1$s
-          AND (OLD._origin = rowship.get_origin() OR rowship.is_token_usable(OLD._origin, OLD._origin_counter))) THEN
+          AND rowship.is_token_usable(OLD._origin, OLD._origin_counter)) THEN
           PERFORM rowship.raise_token_error(%2$s, %3$s, OLD._token_holder);
         END IF;""";
 
@@ -102,6 +102,7 @@ public final class TokenSql {
     SchemaVersion schemaVersion = table.schemaVersion();
     Map<String, Object> variables = new HashMap<>(triggerVariables);
     variables.put("condition", table.tokenCondition() == null ? "true" : table.tokenCondition());
+    variables.put("row_columns", readRowColumns(connection, table));
     variables.put("key_image", schemaVersion.getKeyImage("k"));
     variables.put("token_query", getTokenQuery(schemaVersion));
     variables.put(
@@ -126,6 +127,22 @@ public final class TokenSql {
             + INSERT_ASSIGNMENT.formatted(officeId, isProtected, "base."),
         "token_insert_stamp",
         INSERT_ASSIGNMENT.formatted(officeId, isProtected, "NEW._"));
+  }
+
+  /** Returns a select list that computes the virtual columns, which a trigger's row lacks. */
+  private static String readRowColumns(Connection connection, Table table) throws SQLException {
+    return Sql.queryOne(
+        connection,
+        """
+        SELECT CASE WHEN bool_or(attgenerated = 'v') THEN string_agg(CASE WHEN attgenerated = 'v'
+          THEN format('(%s)::%s %s AS %I', pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod),
+            'COLLATE ' || nullif(attcollation, 0)::regcollation, attname)
+          ELSE quote_ident(attname) END, ', ' ORDER BY attnum) ELSE '*' END
+        FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+        WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped
+        """,
+        row -> row.getString(1),
+        table.name());
   }
 
   /**
@@ -163,7 +180,7 @@ public final class TokenSql {
     Sql.execute(
         connection,
         "INSERT INTO rowship.token_resumption VALUES (rowship.get_origin(), '{}')"
-            + " ON CONFLICT (origin) DO UPDATE SET pending_ids = '{}'");
+            + " ON CONFLICT (origin) DO UPDATE SET pending_ids = '{}', is_caught_up = true");
   }
 
   private static String getHomeKey(SchemaVersion schemaVersion, String row) {

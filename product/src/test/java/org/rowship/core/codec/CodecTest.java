@@ -15,12 +15,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.core.Samples;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.Stamp;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.FrameCompressor;
 import org.rowship.core.shipping.FrameDecompressor;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 
 class CodecTest {
@@ -102,13 +104,36 @@ class CodecTest {
 
   @Test
   void concatenationKeepsTheOrderAndDropsOverlaps() {
-    List<Change> changes = Samples.createChanges(random, 9);
+    List<Change> changes = createChangesWithHolder(0);
     Segment joined =
         Iterables.getOnlyElement(
             Segment.concatenate(
                 List.of(toSegment(changes.subList(0, 6)), toSegment(changes.subList(3, 9)))));
     joined.validateBlock();
     assertThat(joined.decodeBlock()).usingRecursiveComparison().isEqualTo(changes);
+  }
+
+  @Test
+  void transferWithABaseInAnotherChannelStartsASegment() {
+    List<Change> changes = createChangesWithHolder(7);
+    assertThat(
+            Segment.concatenate(
+                List.of(toSegment(changes.subList(0, 6)), toSegment(changes.subList(6, 9)))))
+        .extracting(Segment::rowCount)
+        .containsExactly(6L, 3L);
+  }
+
+  private List<Change> createChangesWithHolder(int holderId) {
+    return Samples.createChanges(random, 9).stream()
+        .map(
+            change ->
+                new Change(
+                    change.key(),
+                    change.schemaVersionId(),
+                    change.values(),
+                    new Stamp(change.id(), 2, 0, holderId, 1),
+                    new ChangeId(9L << 48, 1)))
+        .toList();
   }
 
   @Test

@@ -43,6 +43,19 @@ class DependencyVectorWaitsTest {
   }
 
   @Test
+  void channelWithARequestedTokenDoesNotWaitForABacklog() {
+    DependencyVector backlog = createDependencyVector(2, 1, 2, 3);
+    waits.setUrgentChannels(channel -> channel == 1);
+    assertThat(waits.decide(1, backlog, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(3, backlog, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
+    VersionVector applied = createVersionVector(2, 1);
+    assertThat(waits.decide(3, backlog, applied, CYCLE_NANOS)).isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(1, backlog, applied, CYCLE_NANOS)).isEqualTo(Decision.EVICT_UNREPORTED);
+    waits.recordCommit(1);
+    assertThat(waits.decide(1, backlog, applied, CYCLE_NANOS)).isEqualTo(Decision.EVICT_UNREPORTED);
+  }
+
+  @Test
   void stopsWaitingForAChannelThatHasStalled() {
     DependencyVector dependencyVector = createDependencyVector(2, 1);
     assertThat(waits.decide(1, dependencyVector, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);

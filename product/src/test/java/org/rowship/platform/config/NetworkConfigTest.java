@@ -75,6 +75,9 @@ class NetworkConfigTest {
           "  ..: {id: 2, parent: head}"                      | line 3: office name '..' must be
           "tables: [a]"                                      | line 3: 'tables' must be a mapping
           "tables:/  a: {token: maybe}"                      | line 4: 'token' of table 'a' must be true or false
+          "tables:/  a:/    token:"                          | line 5: 'token' of table 'a' has no value
+          "tables:/  a: {token: null}"                       | line 4: 'token' of table 'a' has no value
+          "tables:/  a: {token: true, token_condition: ' '}" | line 4: 'token_condition' of table 'a' has no value
           "tables:/  a: {token_condition: x}"                | line 4: 'token_condition' of table 'a' requires
           "  a: {id: 2]"                                     | line 3: invalid YAML
           """)

@@ -1,0 +1,123 @@
+package org.rowship.coordination.token;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.codec.ParsedBlock;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.token.TransferGate;
+import org.rowship.core.topology.Topology;
+import org.rowship.core.version.VersionVector;
+import org.rowship.replication.apply.SegmentGate;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.log.ChunkReader;
+import org.rowship.storage.log.SegmentStore;
+
+/** Finds the token transfers in received segments for a {@link TransferGate}. Thread-safe. */
+public final class TokenGate implements SegmentGate {
+  private final SegmentStore store;
+  private final Supplier<Catalog> catalogs;
+  private final Supplier<Topology> topology;
+  private final TransferGate gate;
+
+  /** The last segment of each channel, so that one that waits is decoded once. */
+  private final Map<Integer, Inspection> inspections = new HashMap<>();
+
+  private volatile Set<Integer> requestedChannels = Set.of();
+
+  private record Inspection(VersionVector changes, VersionVector bases) {}
+
+  public TokenGate(SegmentStore store, Supplier<Catalog> catalogs, Supplier<Topology> topology) {
+    this.store = store;
+    this.catalogs = catalogs;
+    this.topology = topology;
+    gate = new TransferGate(topology.get().getHead().id());
+  }
+
+  @Override
+  public synchronized @Nullable String findWaitCause(Segment next, VersionVector applied)
+      throws SQLException {
+    if (next.rowCount() == 0 || !TokenService.hasProtectedTables(catalogs.get())) {
+      return null;
+    }
+    VersionVector changes = next.getVersionVector();
+    Inspection inspection = inspections.get(next.getChannel());
+    if (inspection == null || !inspection.changes().equals(changes)) {
+      inspection = new Inspection(changes, readTransferBases(next));
+      inspections.put(next.getChannel(), inspection);
+    }
+    VersionVector missing =
+        gate.findMissingBases(next.getChannel(), changes, inspection.bases(), applied);
+    return missing.isEmpty()
+        ? null
+        : missing.countByOffice().keySet().stream()
+            .map(topology.get()::getName)
+            .collect(Collectors.joining(", ", "a token transfer waits for the changes of ", ""));
+  }
+
+  /** Returns whether a token call or a transfer waits for the changes of {@code channel}. */
+  public boolean isChannelAwaited(int channel, VersionVector applied) {
+    return requestedChannels.contains(channel)
+        || !getAwaitedBases(applied).filterOffice(channel).isEmpty();
+  }
+
+  /** Sets the channels in which requested tokens are in transit. */
+  void setRequestedChannels(Set<Integer> channels) {
+    requestedChannels = channels;
+  }
+
+  synchronized VersionVector getAwaitedBases(VersionVector applied) {
+    return gate.getAwaitedBases(applied);
+  }
+
+  synchronized void recordDestroyed(VersionVector changes) {
+    gate.recordDestroyed(changes);
+  }
+
+  /**
+   * A segment of several blocks is one transaction, and transfers share theirs with no edit. So a
+   * block without a transfer ends the search.
+   */
+  private VersionVector readTransferBases(Segment segment) throws SQLException {
+    VersionVector.Builder bases = new VersionVector.Builder();
+    try {
+      if (segment.chunkedPayload() == null) {
+        addTransferBases(segment.block(), bases);
+      } else {
+        ChunkReader reader = new ChunkReader(store, segment.chunkedPayload());
+        boolean hasTransfers = true;
+        while (hasTransfers && reader.hasNextBlock()) {
+          hasTransfers = addTransferBases(reader.readRawBlock(), bases);
+        }
+      }
+    } catch (MalformedDataException e) {
+      // Applying the segment fails in the same way, and reports it for this channel alone.
+      return VersionVector.EMPTY;
+    }
+    return bases.build();
+  }
+
+  /** Returns whether {@code block} has a transfer. */
+  private static boolean addTransferBases(byte[] block, VersionVector.Builder bases) {
+    ParsedBlock parsed = BlockCodec.parse(block, BlockCodec.MAX_BLOCK_BYTES);
+    if (IntStream.range(0, parsed.getChangeCount())
+        .noneMatch(index -> parsed.getStamp(index).mayBeTransfer())) {
+      return false;
+    }
+    List<Change> changes = parsed.createChanges();
+    // A relay of format version 1 can join a migration with a grant whose base needs the migration.
+    if (!Change.containsMigration(changes)) {
+      bases.add(Change.findTransferBases(changes));
+    }
+    return true;
+  }
+}

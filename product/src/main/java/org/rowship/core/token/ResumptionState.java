@@ -1,0 +1,10 @@
+package org.rowship.core.token;
+
+/** How much an office has recovered since its database started, in ascending order. */
+public enum ResumptionState {
+  SUSPENDED,
+  /** It has its own changes. Only those move its tokens away, so the tokens are usable. */
+  RESUMED,
+  /** It also has each change that it had relayed, so a restored neighbor can rely on it. */
+  CAUGHT_UP
+}
