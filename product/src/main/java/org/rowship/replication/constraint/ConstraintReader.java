@@ -52,7 +52,8 @@ final class ConstraintReader {
       SELECT k.conrelid::regclass || '.' || k.conname, child.table_id, coalesce(parent.table_id, 0),
         CASE WHEN k.conrelid = child.relation THEN 'true'
           ELSE format('t.tableoid IN (SELECT relid FROM pg_partition_tree(%%L))', k.conrelid::regclass) END,
-        k.confrelid::regclass::text, r.*, has_any_column_privilege(k.confrelid, 'UPDATE') AS is_lockable
+        k.confrelid::regclass::text, r.*, has_any_column_privilege(k.confrelid, 'UPDATE') AS is_lockable,
+        to_jsonb(k.*) ->> 'conperiod' = 'true' AS has_period
       FROM pg_constraint k JOIN rowship.replicated_table child ON child.relation IN (k.conrelid, pg_partition_root(k.conrelid))
         LEFT JOIN rowship.replicated_table parent ON parent.relation IN (k.confrelid, pg_partition_root(k.confrelid)),
         LATERAL (SELECT array_agg(c.attname::text ORDER BY n), array_agg(p.attname::text ORDER BY n),
@@ -160,6 +161,7 @@ final class ConstraintReader {
         row.getString(4),
         row.getString(5),
         row.getBoolean("is_lockable"),
+        row.getBoolean("has_period"),
         references);
   }
 

@@ -19,9 +19,6 @@ import org.rowship.storage.store.StoredChanges;
 
 /** Logs the rows of one table whose foreign key has no parent. The rows themselves stay. */
 final class OrphanChecker {
-  private static final String IS_PARENT_MISSING = "NOT EXISTS (%s OFFSET 0)";
-  private static final String IS_PARENT_UNLOCKABLE =
-      "CASE WHEN EXISTS (%1$s AND p.xmax = '0' OFFSET 0) THEN false ELSE NOT EXISTS (%1$s FOR KEY SHARE SKIP LOCKED) END";
 
   private final Connection connection;
   private final TableConstraints table;
@@ -128,14 +125,28 @@ final class OrphanChecker {
           key.references().stream()
               .map(reference -> reference.getComparison("p." + reference.parentColumn()))
               .collect(Collectors.joining(" AND "));
+      String parents = key.parentName() + " p WHERE " + match;
+      String hasParent =
+          locksParent && key.isParentLockable()
+              ? "CASE WHEN %s THEN true ELSE %s END"
+                  .formatted(
+                      matchParents(key, parents + " AND p.xmax = '0' OFFSET 0"),
+                      matchParents(key, parents + " FOR KEY SHARE SKIP LOCKED"))
+              : matchParents(key, parents + " OFFSET 0");
       alternatives.add(
-          "(%s AND num_nulls(%s) = 0 AND %s)"
-              .formatted(
-                  key.childCondition(),
-                  columns,
-                  (locksParent && key.isParentLockable() ? IS_PARENT_UNLOCKABLE : IS_PARENT_MISSING)
-                      .formatted("SELECT FROM " + key.parentName() + " p WHERE " + match)));
+          "(%s AND num_nulls(%s) = 0 AND NOT %s)"
+              .formatted(key.childCondition(), columns, hasParent));
     }
     return String.join(" OR ", alternatives);
+  }
+
+  /** Returns the condition that the rows of the FROM clause {@code parents} satisfy {@code key}. */
+  private static String matchParents(ForeignKey key, String parents) {
+    if (!key.hasPeriod()) {
+      return "EXISTS (SELECT FROM " + parents + ")";
+    }
+    TableConstraints.Reference period = key.references().get(key.references().size() - 1);
+    return "coalesce(t.%s <@ (SELECT range_agg(period) FROM (SELECT p.%s FROM %s) parent (period)), false)"
+        .formatted(period.childColumn(), period.parentColumn(), parents);
   }
 }

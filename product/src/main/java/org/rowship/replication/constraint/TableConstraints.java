@@ -38,6 +38,7 @@ record TableConstraints(
   /**
    * @param childCondition selects the rows of {@code t} that have the constraint, which can be
    *     those of one partition
+   * @param hasPeriod whether the last reference is a range that the parents must cover together
    */
   record ForeignKey(
       String name,
@@ -45,6 +46,7 @@ record TableConstraints(
       String childCondition,
       String parentName,
       boolean isParentLockable,
+      boolean hasPeriod,
       List<Reference> references) {}
 
   /** The column names are quoted. */

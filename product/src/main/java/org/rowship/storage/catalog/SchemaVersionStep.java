@@ -2,14 +2,14 @@ package org.rowship.storage.catalog;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.ByteArrayOutputStream;
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.util.ByteConverter;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowImage;
 import org.rowship.platform.database.WireType;
@@ -28,6 +28,10 @@ public record SchemaVersionStep(
     List<Source> sources,
     Map<String, String> renamedColumns,
     List<String> droppedColumns) {
+  private static final int NUMERIC_BASE = 10_000;
+  private static final short NUMERIC_NEGATIVE = 0x4000;
+  private static final int NUMERIC_SIGN_OFFSET = 4;
+  private static final int NUMERIC_SCALE_OFFSET = 6;
 
   /**
    * Where a column's value comes from.
@@ -91,22 +95,44 @@ public record SchemaVersionStep(
     } else if (type == WireType.FLOAT4) {
       return ByteBuffer.allocate(Double.BYTES).putDouble(ByteBuffer.wrap(value).getFloat()).array();
     } else if (type == WireType.NUMERIC) {
-      // NaN and the infinities are not BigDecimals, and have no scale.
-      return ByteConverter.numeric(value) instanceof BigDecimal decimal
-          ? padDecimal(decimal, target)
-          : value;
+      return padScale(value, target.minScale());
     }
     long integer = new BigInteger(value).longValue();
     return switch (target.type()) {
       case INT4 -> ByteBuffer.allocate(Integer.BYTES).putInt((int) integer).array();
       case INT8 -> ByteBuffer.allocate(Long.BYTES).putLong(integer).array();
-      case NUMERIC -> padDecimal(BigDecimal.valueOf(integer), target);
+      case NUMERIC -> padScale(encodeNumeric(integer), target.minScale());
       default ->
           throw new IllegalArgumentException("cannot convert " + type + " to " + target.type());
     };
   }
 
-  private static byte[] padDecimal(BigDecimal decimal, Source target) {
-    return ByteConverter.numeric(decimal.setScale(Math.max(decimal.scale(), target.minScale())));
+  /**
+   * Returns the bytes that PostgreSQL sends for {@code integer}. The driver's encoding of the same
+   * number can have another weight or trailing zeros, which would make equal rows differ.
+   */
+  private static byte[] encodeNumeric(long integer) {
+    Deque<Short> digits = new ArrayDeque<>();
+    int weight = -1;
+    for (long rest = integer; rest != 0; rest /= NUMERIC_BASE, weight++) {
+      if (!digits.isEmpty() || rest % NUMERIC_BASE != 0) {
+        digits.push((short) Math.abs(rest % NUMERIC_BASE));
+      }
+    }
+    ByteBuffer numeric = ByteBuffer.allocate((4 + digits.size()) * Short.BYTES);
+    numeric.putShort((short) digits.size()).putShort((short) Math.max(0, weight));
+    numeric.putShort(integer < 0 ? NUMERIC_NEGATIVE : 0).putShort((short) 0);
+    digits.forEach(numeric::putShort);
+    return numeric.array();
+  }
+
+  /** NaN and the infinities have the high bit of the sign set, and no scale. */
+  private static byte[] padScale(byte[] numeric, int minScale) {
+    ByteBuffer header = ByteBuffer.wrap(numeric);
+    if (header.getShort(NUMERIC_SIGN_OFFSET) >= 0
+        && header.getShort(NUMERIC_SCALE_OFFSET) < minScale) {
+      header.putShort(NUMERIC_SCALE_OFFSET, (short) minScale);
+    }
+    return numeric;
   }
 }

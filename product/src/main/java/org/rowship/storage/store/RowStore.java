@@ -127,6 +127,7 @@ public final class RowStore {
   public void appendRows(List<Change> changes, Function<Change, Arrival> arrivals)
       throws SQLException {
     if (RowCopy.canAppend(schemaVersion)) {
+      ValueSupport.checkValues(connection, schemaVersion, changes);
       RowCopy.appendRows(connection, schemaVersion, changes, arrivals);
       return;
     }
@@ -210,8 +211,9 @@ public final class RowStore {
             relation.toSql());
   }
 
-  private ChangeRelation createRowRelation(
-      List<Change> changes, Function<Change, Arrival> arrivals) {
+  private ChangeRelation createRowRelation(List<Change> changes, Function<Change, Arrival> arrivals)
+      throws SQLException {
+    ValueSupport.checkValues(connection, schemaVersion, changes);
     return new ChangeRelation(changes)
         .withKeyColumns(schemaVersion.keyColumns())
         .withValueColumns(schemaVersion.valueColumns())
