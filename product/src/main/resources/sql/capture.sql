@@ -6,10 +6,10 @@
 -- Stamps the row. It runs last among the BEFORE triggers, so it sees the final key.
 -- The transaction ID must precede the counter: gap closing finds a counter's owner only through it.
 CREATE OR REPLACE FUNCTION rowship.stamp_${suffix}() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp ${key_settings} AS $rowship$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off ${key_settings} AS $rowship$
 #variable_conflict use_variable
 DECLARE
-  tombstone rowship.tombstone;
+  tombstone rowship.tombstone_${suffix};
 BEGIN
   IF ${is_same_key} THEN
     NEW._version := OLD._version + 1;
@@ -22,16 +22,10 @@ BEGIN
       PERFORM rowship.check_first_copy(TG_RELID);
     END IF;
     ${position_guard}
-    IF rowship.has_tombstone_entry(${table_id}, ${new_key}) THEN
-      tombstone := rowship.find_tombstone(${table_id}, ${new_key});
-      NEW._version := coalesce(tombstone.version, 0) + 1;
-      NEW._token_holder := coalesce(tombstone.token_holder, 0);
-      NEW._token_epoch := coalesce(tombstone.token_epoch, 0);
-    ELSE
-      NEW._version := 1;
-      NEW._token_holder := 0;
-      NEW._token_epoch := 0;
-    END IF;
+    SELECT * INTO tombstone FROM rowship.tombstone_${suffix} t WHERE t.compact_key = ${new_compact_key};
+    NEW._version := coalesce(tombstone.version, 0) + 1;
+    NEW._token_holder := coalesce(tombstone.token_holder, 0);
+    NEW._token_epoch := coalesce(tombstone.token_epoch, 0);
     ${token_insert_stamp}
     NEW._counter := CASE WHEN pg_current_xact_id() IS NOT NULL THEN nextval('rowship.change_counter') END;
   END IF;
@@ -44,14 +38,13 @@ END $rowship$;
 
 -- Appends the change to the outbox. A key update is a delete and an insert.
 CREATE OR REPLACE FUNCTION rowship.capture_${suffix}() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp ${value_settings} AS $rowship$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off ${value_settings} AS $rowship$
 #variable_conflict use_variable
 DECLARE
-  base rowship.tombstone;
+  base rowship.tombstone_${suffix};
   key_image bytea;
   values_image bytea;
   outbox_index bigint;
-  delete_counter bigint;
 BEGIN
   IF ${is_same_key} THEN
     ${token_write_guard}
@@ -66,9 +59,9 @@ BEGIN
   END IF;
   IF OLD._version IS NOT NULL THEN
     ${token_write_guard}
-    -- Unlike PERFORM, an assignment starts no executor.
-    delete_counter := rowship.capture_delete(${table_id}, ${shape_id}, ${old_key}, TG_RELID,
-      OLD._origin, OLD._origin_counter, OLD._version, OLD._token_holder, OLD._token_epoch);
+    INSERT INTO rowship.tombstone_${suffix} VALUES (rowship.get_origin(), nextval('rowship.change_counter'),
+      OLD._version + 1, clock_timestamp(), OLD._token_epoch, OLD._token_holder, ${old_compact_key}) RETURNING * INTO base;
+    ${append_delete}
     IF NEW._version IS NULL THEN
       RETURN NULL;
     END IF;
@@ -79,16 +72,9 @@ BEGIN
     PERFORM rowship.refuse_row(TG_RELID, key_image, values_image);
   END IF;
   -- The row insert has waited for any delete of this key, so only now is its tombstone certain.
-  INSERT INTO rowship.tombstone (table_id, key, placeholder_counter)
-  VALUES (${table_id}, key_image, NEW._origin_counter) ON CONFLICT DO NOTHING;
-  IF FOUND THEN
-    base := ROW(0, 0, 0, 'epoch', 0, 0, NULL, NULL, NULL)::rowship.tombstone;
-  ELSE
-    INSERT INTO rowship.tombstone AS t (table_id, key, placeholder_counter)
-    VALUES (${table_id}, key_image, NEW._origin_counter)
-    ON CONFLICT ON CONSTRAINT tombstone_pkey DO UPDATE SET placeholder_counter = excluded.placeholder_counter
-    RETURNING t.* INTO base;
-  END IF;
+  INSERT INTO rowship.tombstone_${suffix} AS t (compact_key) VALUES (${new_compact_key})
+  ON CONFLICT (compact_key) DO UPDATE SET version = 0 WHERE false;
+  DELETE FROM rowship.tombstone_${suffix} t WHERE t.compact_key = ${new_compact_key} RETURNING t.* INTO base;
   -- From here on, base has the token that the new row must carry.
   ${token_insert_guard}
   IF NEW._version <> base.version + 1 OR NEW._token_epoch <> base.token_epoch OR NEW._token_holder <> base.token_holder THEN

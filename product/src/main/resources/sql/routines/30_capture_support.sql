@@ -21,61 +21,23 @@ BEGIN
   END IF;
 END $$;
 
--- Returns the tombstone of a key, or a row of nulls. The table is often empty when the plan is cached,
--- and each insert adds a placeholder, so a sequential scan would make a series of inserts quadratic.
-CREATE OR REPLACE FUNCTION rowship.find_tombstone(row_table_id int, key_image bytea) RETURNS rowship.tombstone
-LANGUAGE plpgsql SET enable_seqscan = off AS $$
+-- Captures the delete of an evicted row. Returns false if its tombstone no longer has the given change ID.
+CREATE OR REPLACE FUNCTION rowship.capture_evicted_delete(table_id int, shape_id int, key_image bytea, origin bigint, counter bigint)
+RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-  tombstone rowship.tombstone;
+  row_count int;
 BEGIN
-  SELECT * INTO tombstone FROM rowship.tombstone t
-  WHERE t.table_id = row_table_id AND t.key = key_image AND t.placeholder_counter IS NULL;
-  RETURN tombstone;
-END $$;
-
--- Most inserted keys have no entry, and this lookup starts faster than find_tombstone.
-CREATE OR REPLACE FUNCTION rowship.has_tombstone_entry(row_table_id int, key_image bytea) RETURNS boolean
-LANGUAGE plpgsql SET enable_seqscan = off AS $$
-BEGIN
-  PERFORM FROM rowship.tombstone t WHERE t.table_id = row_table_id AND t.key = key_image;
-  RETURN FOUND;
-END $$;
-
--- Writes the tombstone and the outbox row of a delete, and returns its counter. The arguments
--- describe the deleted row.
-CREATE OR REPLACE FUNCTION rowship.capture_delete(
-  deleted_table_id int, deleted_shape_id int, key_image bytea, relation regclass,
-  old_origin bigint, old_counter bigint, old_version bigint, old_holder int, old_epoch bigint) RETURNS bigint
-LANGUAGE plpgsql AS $$
-DECLARE
-  new_counter bigint := nextval('rowship.change_counter');
-  new_version bigint := old_version + 1;
-  deleted_at timestamptz := clock_timestamp();
-  outbox_index bigint;
-BEGIN
-  -- Most keys have no entry, and this statement starts much faster than the next.
-  INSERT INTO rowship.tombstone (origin, counter, version, edited_at, token_epoch, token_holder, table_id, key)
-  VALUES (rowship.get_origin(), new_counter, new_version, deleted_at, old_epoch, old_holder, deleted_table_id, key_image)
-  ON CONFLICT DO NOTHING;
-  IF NOT FOUND THEN
-    INSERT INTO rowship.tombstone AS t (origin, counter, version, edited_at, token_epoch, token_holder, table_id, key)
-    VALUES (rowship.get_origin(), new_counter, new_version, deleted_at, old_epoch, old_holder, deleted_table_id, key_image)
-    ON CONFLICT ON CONSTRAINT tombstone_pkey DO UPDATE SET
-      origin = excluded.origin, counter = excluded.counter, version = excluded.version, edited_at = excluded.edited_at,
-      token_epoch = excluded.token_epoch, token_holder = excluded.token_holder, placeholder_counter = NULL
-    -- A placeholder of this transaction that is newer than the deleted row belongs to a re-insert that
-    -- a trigger made before this delete was captured.
-    WHERE t.placeholder_counter IS NULL OR age(t.xmin) > 0
-      OR NOT rowship.is_own_uncommitted_row(t.xmin)
-      OR (old_origin = rowship.get_origin() AND t.placeholder_counter <= old_counter);
-    IF NOT FOUND THEN
-      RAISE triggered_data_change_violation USING
-        MESSAGE = format('a trigger re-inserted a row of %s while the statement that deleted it was running', relation),
-        HINT = 'Insert the row in a later statement, or from a deferred trigger.';
-    END IF;
-  END IF;
-  ${append_delete}
-  RETURN new_counter;
+  PERFORM pg_current_xact_id();
+  EXECUTE format($sql$
+    WITH deleted AS (
+      UPDATE rowship.tombstone_%s
+      SET (origin, counter, version, edited_at) = (rowship.get_origin(), nextval('rowship.change_counter'), version + 1, clock_timestamp())
+      WHERE (compact_key, origin, counter) = (rowship.get_compact_key($5), $2, $3)
+      RETURNING origin, counter, version, edited_at, token_epoch, token_holder)
+    INSERT INTO rowship.outbox_%s SELECT *, $1, $2, $3, $4, $5 FROM deleted $sql$,
+    table_id, pg_sequence_last_value('rowship.outbox_index')) USING table_id, origin, counter, shape_id, key_image;
+  GET DIAGNOSTICS row_count = ROW_COUNT;
+  RETURN row_count > 0;
 END $$;
 
 -- Raises the error for a row that failed a check. key_image is null if the key is unchanged.
@@ -91,10 +53,6 @@ BEGIN
   END IF;
   RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s changed or skipped the stamp of a row', relation);
 END $$;
-
--- Returns whether a visible row with this xmin was written by the current transaction.
-CREATE OR REPLACE FUNCTION rowship.is_own_uncommitted_row(row_xmin xid) RETURNS boolean LANGUAGE sql
-RETURN pg_xact_status((pg_current_xact_id()::text::bigint - age(row_xmin))::text::xid8) = 'in progress';
 
 -- Corrects the stamp of a row whose key was deleted while the insert ran. The replica role suppresses
 -- ordinary triggers, and restamp_triggers.sql exempts PostgreSQL's constraint checks from that.
@@ -117,5 +75,5 @@ BEGIN
   END IF;
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.redefine_has_rows, rowship.check_first_copy, rowship.find_tombstone, rowship.has_tombstone_entry,
-  rowship.capture_delete, rowship.refuse_row, rowship.is_own_uncommitted_row, rowship.restamp_row FROM PUBLIC;
+REVOKE ALL ON FUNCTION rowship.redefine_has_rows, rowship.check_first_copy, 
+  rowship.capture_evicted_delete, rowship.refuse_row, rowship.restamp_row FROM PUBLIC;

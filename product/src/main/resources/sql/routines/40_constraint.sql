@@ -15,18 +15,14 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   evicted record;
 BEGIN
-  SELECT v.*, r.relation INTO evicted
-  FROM rowship.violation v JOIN rowship.replicated_table r USING (table_id)
-    JOIN rowship.tombstone t USING (table_id, key, origin, counter)
-  WHERE v.conflict_id = NEW.conflict_id AND v.cause = 'eviction' AND t.placeholder_counter IS NULL FOR UPDATE OF t;
-  IF NOT FOUND THEN
+  SELECT v.*, r.relation INTO evicted FROM rowship.violation v JOIN rowship.replicated_table r USING (table_id)
+  WHERE v.conflict_id = NEW.conflict_id AND v.cause = 'eviction';
+  IF NOT FOUND OR NOT rowship.capture_evicted_delete(evicted.table_id, evicted.shape_id, evicted.key, evicted.origin, evicted.counter) THEN
     RETURN NULL;
   ELSIF evicted.token_holder <> 0
       AND NOT (evicted.token_holder = rowship.get_office_id() AND rowship.is_token_usable(evicted.origin, evicted.counter)) THEN
     PERFORM rowship.raise_token_error(evicted.relation, evicted.row_key, evicted.token_holder);
   END IF;
-  PERFORM rowship.capture_delete(evicted.table_id, evicted.shape_id, evicted.key, evicted.relation,
-    evicted.origin, evicted.counter, evicted.version, evicted.token_holder, evicted.token_epoch);
   RETURN NULL;
 END $$;
 REVOKE ALL ON FUNCTION rowship.delete_evicted_row FROM PUBLIC;

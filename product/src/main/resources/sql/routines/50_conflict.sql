@@ -1,11 +1,20 @@
 -- The conflict log as applications see it.
 
+-- Returns nulls unless a delete has won. A view calls functions with the privileges of its reader.
+CREATE OR REPLACE FUNCTION rowship.find_winning_delete(conflict_id bigint, OUT origin bigint, OUT edited_at timestamptz)
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  SELECT d.origin, d.edited_at INTO origin, edited_at FROM rowship.conflict_log e, rowship.find_tombstone(e.table_id, e.key) d
+  WHERE e.conflict_id = $1 AND e.colliders IS NULL;
+END $$;
+
 -- A role sees the conflicts of a table only if it can read all of that table's rows and columns.
 -- The winner is read from the table, so it costs a lookup only in queries that select it.
 CREATE OR REPLACE VIEW rowship.conflict_detail WITH (security_barrier) AS
 SELECT e.conflict_id, t.relation, e.row_key, e.losing_row, e.exact_values, e.kind, e.detected_at,
   e.origin AS losing_origin, e.edited_at AS losing_edited_at,
-  d.origin AS deleting_origin, d.edited_at AS deleted_at,
+  (rowship.find_winning_delete(e.conflict_id)).origin AS deleting_origin,
+  (rowship.find_winning_delete(e.conflict_id)).edited_at AS deleted_at,
   CASE WHEN r.conflict_id IS NOT NULL THEN 'resolved' WHEN e.is_head THEN 'open' ELSE 'superseded' END AS state,
   r.keep AS kept, r.resolved_at, r.resolved_by,
   e.colliders, coalesce(e.colliders -> 0 -> 'key', e.row_key) AS winning_key
@@ -13,8 +22,6 @@ FROM rowship.conflict_log e
   JOIN rowship.replicated_table t USING (table_id)
   JOIN pg_class c ON c.oid = t.relation
   LEFT JOIN rowship.resolution r USING (conflict_id)
-  LEFT JOIN rowship.tombstone d ON d.table_id = e.table_id AND d.key = e.key AND d.placeholder_counter IS NULL
-    AND e.colliders IS NULL
 WHERE e.is_reported AND c.relnamespace <> 'rowship'::regnamespace AND has_schema_privilege(c.relnamespace, 'USAGE')
   AND has_table_privilege(t.relation, 'SELECT') AND NOT row_security_active(t.relation);
 

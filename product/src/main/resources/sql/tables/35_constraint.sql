@@ -1,4 +1,4 @@
--- An eviction holds the values of a row whose stamp is in rowship.tombstone; is_head is false once a later
+-- An eviction holds the values of a row whose stamp is in a tombstone; is_head is false once a later
 -- change has replaced it. An orphan is also in its table. Each office derives these entries from its rows.
 CREATE TABLE rowship.violation (
   LIKE rowship.conflict_entry INCLUDING DEFAULTS,

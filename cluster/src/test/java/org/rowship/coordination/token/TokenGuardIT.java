@@ -113,7 +113,9 @@ class TokenGuardIT {
     head.assertRefused(insert, "depot-1 holds");
     depot.execute(insert + "; DELETE FROM \"Rate Card\"");
     cluster.waitUntilValue(
-        "head", "SELECT max(version) FROM rowship.tombstone WHERE key ~~ '%Neil%'", 3);
+        "head",
+        "SELECT max(version) FROM rowship.replicated_table, rowship.find_tombstone(table_id, record_send(ROW(convert_to('O''Neil é', 'UTF8'), 7.00)))",
+        3);
     head.assertRefused(insert, "depot-1 holds");
     head.acquire("\"Rate Card\"", key);
     depot.assertRefused(insert, "head holds");

@@ -93,7 +93,7 @@ final class GuardIT {
           DELETE FROM rowship.replicated_table | permission denied
           TABLE rowship.outbox | permission denied
           TABLE rowship.conflict_entry | permission denied
-          TABLE rowship.tombstone | permission denied
+          TABLE rowship.tombstone_1 | permission denied
           SELECT nextval('rowship.change_counter') | permission denied
           """)
   void refusesStatement(String statement, String expectedError) {

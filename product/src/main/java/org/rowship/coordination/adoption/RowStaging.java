@@ -12,6 +12,7 @@ import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
@@ -28,10 +29,10 @@ public final class RowStaging {
   private static final String SIDE_ROWS =
       """
       ?, edited_at, token_holder, table_id, shape_id, key, row_values FROM (
-        SELECT origin, counter, edited_at, token_holder, table_id, ? AS shape_id, key, NULL::bytea AS row_values
-        FROM rowship.tombstone d WHERE placeholder_counter IS NULL AND NOT EXISTS (
+        SELECT origin, counter, edited_at, token_holder, %1$s AS table_id, ? AS shape_id, %3$s AS key, NULL::bytea AS row_values
+        FROM %2$s d WHERE NOT EXISTS (
           SELECT FROM rowship.violation v
-          WHERE (v.table_id, v.cause, v.key, v.origin, v.counter) = (d.table_id, 'eviction', d.key, d.origin, d.counter))
+          WHERE (v.table_id, v.cause, v.key, v.origin, v.counter) = (%1$s, 'eviction', %3$s, d.origin, d.counter))
         UNION ALL
         SELECT origin, counter, edited_at, token_holder, table_id, shape_id, key, row_values FROM rowship.conflict_entry
         UNION ALL
@@ -73,10 +74,14 @@ public final class RowStaging {
                   + officeId
                   + " AND "
                   + StoredChanges.getUnknownCondition(own, "t._origin", "t._origin_counter"));
+      TombstoneTable tombstones = new TombstoneTable(table.schemaVersion());
       rowCount +=
           Sql.update(
               connection,
-              INSERT + SIDE_ROWS + StoredChanges.getUnknownCondition(own, "t.origin", "t.counter"),
+              INSERT
+                  + SIDE_ROWS.formatted(
+                      table.id(), tombstones.getName(), tombstones.getKeyImage("d"))
+                  + StoredChanges.getUnknownCondition(own, "t.origin", "t.counter"),
               origin,
               table.schemaVersion().id(),
               table.id(),

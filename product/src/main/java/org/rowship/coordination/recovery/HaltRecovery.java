@@ -6,6 +6,9 @@ import java.util.List;
 import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.snapshot.FirstCopyGuard;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TombstoneTable;
 
 /** Ends a halt without losing the edits that only the halted office has. */
 public final class HaltRecovery {
@@ -14,7 +17,6 @@ public final class HaltRecovery {
       List.of(
           "office",
           "resolution",
-          "tombstone",
           "missing_base",
           "violation",
           "pending_check",
@@ -73,6 +75,9 @@ public final class HaltRecovery {
     SuspectPeers.recordPeers(connection, halt);
     for (String table : DISCARDED_TABLES) {
       Sql.execute(connection, "DELETE FROM rowship." + table);
+    }
+    for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+      Sql.execute(connection, "DELETE FROM " + new TombstoneTable(table.schemaVersion()).getName());
     }
     // Without its name, the slot is replaced, and with it the discarded changes that it holds.
     Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = false, slot_name = NULL");

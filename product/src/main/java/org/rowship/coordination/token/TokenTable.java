@@ -21,6 +21,7 @@ import org.rowship.platform.database.WireType;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TokenSql;
+import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.TombstoneStore;
 
@@ -52,24 +53,16 @@ final class TokenTable {
       SELECT n FROM written
       """;
 
-  /**
-   * A placeholder without a row stands for a key that never existed. An evicted row keeps its
-   * values.
-   */
+  /** A key without a tombstone never existed. An evicted row keeps its values. */
   private static final String TOMBSTONE_TRANSFER =
       """
-      WITH locked AS MATERIALIZED (
-        SELECT u.n, u.key, u.new_holder, u.new_epoch, s.version,
-          CASE WHEN d.placeholder_counter IS NULL THEN d.origin ELSE 0 END AS base_origin,
-          CASE WHEN d.placeholder_counter IS NULL THEN d.counter ELSE 0 END AS base_counter
-        FROM %1$s, LATERAL (%2$s) s, rowship.tombstone d
-        WHERE NOT s.is_live AND s.holder = u.holder AND s.epoch = u.epoch AND d.table_id = %3$s AND d.key = u.key),
-      written AS (
-        UPDATE rowship.tombstone t SET origin = rowship.get_origin(), counter = nextval('rowship.change_counter'),
-          version = l.version + 1, token_epoch = l.new_epoch,
-          token_holder = l.new_holder, placeholder_counter = NULL
-        FROM locked l WHERE t.table_id = %3$s AND t.key = l.key
-        RETURNING t.*, l.n, l.base_origin, l.base_counter),
+      WITH written AS MATERIALIZED (
+        SELECT rowship.get_origin() AS origin, nextval('rowship.change_counter') AS counter, s.version + 1 AS version,
+          coalesce(d.edited_at, 'epoch') AS edited_at, u.new_epoch AS token_epoch, u.new_holder AS token_holder, %3$s AS table_id,
+          u.n, u.key, coalesce(d.origin, 0) AS base_origin, coalesce(d.counter, 0) AS base_counter
+        FROM %1$s, LATERAL (%2$s) s LEFT JOIN LATERAL (SELECT * FROM %7$s d WHERE d.compact_key = %8$s OFFSET 0) d ON true
+        WHERE NOT s.is_live AND s.holder = u.holder AND s.epoch = u.epoch),
+      stored AS (%9$s),
       evicted AS (
         UPDATE rowship.violation e SET (origin, counter, version, edited_at, token_epoch, token_holder)
           = (w.origin, w.counter, w.version, w.edited_at, w.token_epoch, w.token_holder)
@@ -126,17 +119,21 @@ final class TokenTable {
 
   /** Scans the table and its tombstones for at most {@code limit} keys that these offices hold. */
   List<RowKey> findKeysHeldBy(int[] officeIds, int limit) throws SQLException {
+    TombstoneTable tombstones = new TombstoneTable(schemaVersion);
     return Sql.query(
         connection,
         """
         SELECT %s FROM %s t WHERE t._token_holder = ANY (?) UNION ALL
-        SELECT key FROM rowship.tombstone WHERE table_id = ? AND token_holder = ANY (?) AND placeholder_counter IS NULL
+        SELECT %s FROM %s d WHERE d.token_holder = ANY (?)
         LIMIT ?
         """
-            .formatted(schemaVersion.getKeyImage("t"), schemaVersion.tableName()),
+            .formatted(
+                schemaVersion.getKeyImage("t"),
+                schemaVersion.tableName(),
+                tombstones.getKeyImage("d"),
+                tombstones.getName()),
         row -> new RowKey(schemaVersion.tableId(), row.getBytes(1)),
         officeIds,
-        schemaVersion.tableId(),
         officeIds,
         limit);
   }
@@ -171,6 +168,7 @@ final class TokenTable {
         .lockKeys(toChanges(transfers.stream().map(Transfer::key).toList()));
     ChangeRelation relation =
         createTransferRelation(transfers).withBytes("key", change -> change.key().image());
+    TombstoneTable tombstones = new TombstoneTable(schemaVersion);
     String sql =
         TOMBSTONE_TRANSFER.formatted(
             getKeySource(relation),
@@ -178,7 +176,10 @@ final class TokenTable {
             schemaVersion.tableId(),
             readOutboxIndex(),
             OUTBOX_COLUMNS,
-            schemaVersion.id());
+            schemaVersion.id(),
+            tombstones.getName(),
+            tombstones.compactImage("u.key"),
+            tombstones.getUpsert("written u"));
     return Sql.query(
         connection, sql, row -> transfers.get(row.getInt(1)), relation.getParameters());
   }

@@ -17,6 +17,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.StoredChanges;
@@ -48,7 +49,7 @@ final class HeadQueries {
 
   /** Returns the relation {@code h} of all heads. */
   String getRelation() {
-    return getRelation("true", "true");
+    return getRelation("true", "true", "true");
   }
 
   /** Returns the condition that some snapshots lack the change with this ID. */
@@ -69,13 +70,13 @@ final class HeadQueries {
    * Each office deletes resolved losers at its own time, so they are left out once all know that
    * they are resolved.
    */
-  private String getRelation(String rowCondition, String sideCondition) {
+  private String getRelation(String rowCondition, String sideCondition, String tombstoneCondition) {
     return """
         (SELECT %1$s AS key, t._origin AS origin, t._origin_counter AS counter, t._version AS version, t._edited_at AS edited_at,
           t._token_epoch::int8 AS token_epoch, t._token_holder::int4 AS token_holder, %2$s AS row_values, 'ROW'::text AS role
         FROM %3$s t WHERE %4$s
         UNION ALL SELECT t.key, %7$s, e.row_values, CASE WHEN e.key IS NULL THEN 'TOMBSTONE' ELSE 'ROW' END
-          FROM rowship.tombstone t LEFT JOIN rowship.violation e ON %8$s WHERE %5$s AND t.placeholder_counter IS NULL
+          FROM %10$s t LEFT JOIN rowship.violation e ON %8$s WHERE %11$s
         UNION ALL SELECT t.key, %6$s, t.row_values, 'LOSER' FROM rowship.conflict_entry t WHERE %5$s AND t.is_head
           AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = t.conflict_id AND (%9$s) IS NOT TRUE)
         UNION ALL SELECT t.key, t.origin, t.counter, 0, 'epoch', 0, 0, NULL, 'MISSING_BASE' FROM rowship.missing_base t WHERE %5$s) h
@@ -89,7 +90,9 @@ final class HeadQueries {
             ChangeRelation.STAMP,
             "t." + ChangeRelation.STAMP.replace(", ", ", t."),
             StoredChanges.IS_EVICTION,
-            isInTransit("r._origin", "r._origin_counter"));
+            isInTransit("r._origin", "r._origin_counter"),
+            new TombstoneTable(schemaVersion).getSubquery(),
+            tombstoneCondition);
   }
 
   /**
@@ -111,7 +114,10 @@ final class HeadQueries {
                 relation.toSql(),
                 DIGEST_COLUMNS,
                 BUCKET,
-                getRelation(String.join(" AND ", comparisons), "t.key = u.key")),
+                getRelation(
+                    String.join(" AND ", comparisons),
+                    "t.key = u.key",
+                    "t.compact_key = " + new TombstoneTable(schemaVersion).compactImage("u.key"))),
         consumer,
         relation.getParameters());
   }

@@ -10,8 +10,8 @@ import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.log.SegmentLog;
 
 /**
- * Frees what capture leaves behind: captured outbox rows, placeholders and retained WAL. Outbox
- * tables are truncated in rotation, which an old snapshot does not prevent as it would a vacuum.
+ * Frees what capture leaves behind: captured outbox rows and retained WAL. Outbox tables are
+ * truncated in rotation, which an old snapshot does not prevent as it would a vacuum.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 public final class CaptureMaintenance {
@@ -30,10 +30,6 @@ public final class CaptureMaintenance {
   /** Runs one pass on an auto-commit connection. */
   public void run(Connection connection) throws SQLException {
     rotateOutbox(connection);
-    // A plan that was cached for a small table would compare each row with the whole array.
-    Sql.execute(
-        connection,
-        "SELECT set_config('enable_seqscan', 'off', true); DELETE FROM rowship.tombstone WHERE ctid = ANY (ARRAY(SELECT ctid FROM rowship.tombstone WHERE placeholder_counter IS NOT NULL LIMIT 200000 FOR UPDATE SKIP LOCKED))");
     if (Sql.queryBoolean(
         connection,
         "SELECT pg_current_wal_lsn() - confirmed_flush_lsn > ? FROM pg_replication_slots WHERE slot_name = ?",

@@ -14,6 +14,7 @@ import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.StoredChanges;
@@ -124,10 +125,12 @@ final class ViolationStore {
   /** Closes the entries of evicted rows that a later change has replaced. */
   void markSuperseded(List<Change> changes) throws SQLException {
     if (!changes.isEmpty()) {
+      TombstoneTable tombstones = new TombstoneTable(schemaVersion);
       updateEntries(
           new ChangeRelation(changes),
           "is_head = false",
-          "NOT EXISTS (SELECT FROM rowship.tombstone d WHERE (d.table_id, d.key, d.origin, d.counter) = (t.table_id, t.key, t.origin, t.counter) AND d.placeholder_counter IS NULL)");
+          "NOT EXISTS (SELECT FROM %s d WHERE (d.compact_key, d.origin, d.counter) = (%s, t.origin, t.counter))"
+              .formatted(tombstones.getName(), tombstones.compactImage("t.key")));
       deleteEntries(changes, "NOT t.is_head AND NOT t.is_reported");
     }
   }

@@ -3,15 +3,14 @@ package org.rowship.replication.snapshot;
 import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.List;
-import org.rowship.core.change.RowImage;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TombstoneTable;
 
 /**
  * Keeps {@code rowship.next_key()} above the keys that come back after a restore or a rebuild. The
@@ -25,9 +24,6 @@ public final class KeyCounter {
 
   /** Exceeds what concurrent callers can draw between reading and setting the counter. */
   private static final long MARGIN = 10_000_000;
-
-  private static final int VALUE_OFFSET =
-      RowImage.FIRST_COLUMN_OFFSET + RowImage.COLUMN_HEADER_BYTES;
 
   private final long origin;
   private VersionVector checked = VersionVector.EMPTY;
@@ -86,24 +82,17 @@ public final class KeyCounter {
         firstKey + MAX_FOLLOWED_COUNTER);
   }
 
-  /** The images of positive keys sort like the keys. */
+  /** A compact key starts with the bytes of the bigint, which sort like positive keys. */
   private static long findMaxDeletedKey(Connection connection, Table table, long firstKey)
       throws SQLException {
-    List<byte[]> images =
+    List<byte[]> keys =
         Sql.query(
             connection,
-            """
-        SELECT key FROM rowship.tombstone, (SELECT int4send(?) || oidsend('int8'::regtype) || int4send(8)) h (header)
-        WHERE table_id = ? AND key BETWEEN header || int8send(?) AND header || int8send(?) ORDER BY key DESC LIMIT 1
-        """,
+            "SELECT compact_key FROM %s WHERE compact_key BETWEEN int8send(?) AND int8send(?) ORDER BY 1 DESC LIMIT 1"
+                .formatted(new TombstoneTable(table.schemaVersion()).getName()),
             row -> row.getBytes(1),
-            table.schemaVersion().keyColumns().size(),
-            table.id(),
             firstKey,
             firstKey + MAX_FOLLOWED_COUNTER);
-    return images.isEmpty()
-        ? 0
-        : Longs.fromByteArray(
-            Arrays.copyOfRange(images.get(0), VALUE_OFFSET, VALUE_OFFSET + Long.BYTES));
+    return keys.isEmpty() ? 0 : Longs.fromByteArray(keys.get(0));
   }
 }

@@ -23,6 +23,7 @@ import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.log.ChunkWriter;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.RowCopy;
@@ -116,9 +117,9 @@ final class SnapshotBuilder {
         SnapshotRole.HEAD,
         "SELECT "
             + StoredChanges.getTombstoneRecord(schemaVersion)
-            + " FROM rowship.tombstone t WHERE t.placeholder_counter IS NULL AND t.table_id = "
-            + schemaVersion.tableId()
-            + " AND "
+            + " FROM "
+            + new TombstoneTable(schemaVersion).getSubquery()
+            + " t WHERE "
             + StoredChanges.getUnknownCondition(since, "t.origin", "t.counter")
             + isNotForked.formatted("t.key"));
   }

@@ -14,6 +14,7 @@ import org.rowship.platform.database.CopyReader;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.RowCopy;
 import org.rowship.storage.store.StoredChanges;
 
@@ -30,13 +31,12 @@ final class SnapshotSampler {
       Connection connection, Catalog catalog, VersionVector since) throws SQLException {
     String isUnknown = StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter");
     Map<SchemaVersion, PageSample> pageSamples = new LinkedHashMap<>();
-    long rowCount =
-        PageSample.create(connection, "rowship.tombstone")
-            .estimateRowCount(
-                connection,
-                "t.placeholder_counter IS NULL AND "
-                    + StoredChanges.getUnknownCondition(since, "t.origin", "t.counter"));
+    long rowCount = 0;
     for (Table table : catalog.getTables()) {
+      rowCount +=
+          PageSample.create(connection, new TombstoneTable(table.schemaVersion()).getName())
+              .estimateRowCount(
+                  connection, StoredChanges.getUnknownCondition(since, "t.origin", "t.counter"));
       PageSample pages = PageSample.create(connection, table.name());
       pageSamples.put(table.schemaVersion(), pages);
       rowCount += pages.estimateRowCount(connection, isUnknown);

@@ -40,17 +40,7 @@ public final class CaptureTriggers {
 
   /** Returns the variables of the capture functions that all tables share. */
   static Map<String, Object> getSupportVariables() {
-    String append =
-        getOutboxAppend(
-            "rowship.get_origin(), new_counter, new_version, deleted_at, old_epoch, old_holder,"
-                + " deleted_table_id, old_origin, old_counter, deleted_shape_id, key_image, NULL");
-    return Map.of(
-        "append_delete",
-        append,
-        "max_key_bytes",
-        MAX_KEY_BYTES,
-        "max_image_bytes",
-        Change.MAX_IMAGE_BYTES);
+    return Map.of("max_key_bytes", MAX_KEY_BYTES, "max_image_bytes", Change.MAX_IMAGE_BYTES);
   }
 
   /** Creates or replaces the triggers of {@code table}. */
@@ -71,7 +61,13 @@ public final class CaptureTriggers {
     variables.put(
         "key_condition",
         Sql.quoteLiteral(matchKey(schemaVersion, name -> "t." + name + " = ($1)." + name)));
-    variables.put("old_key", schemaVersion.getKeyImage("OLD"));
+    variables.put("old_compact_key", new TombstoneTable(schemaVersion).getCompactKey("OLD"));
+    variables.put("new_compact_key", new TombstoneTable(schemaVersion).getCompactKey("NEW"));
+    variables.put(
+        "append_delete",
+        getOutboxAppend(
+            "base.origin, base.counter, base.version, base.edited_at, base.token_epoch, base.token_holder, %s, OLD._origin, OLD._origin_counter, %s, %s, NULL"
+                .formatted(table.id(), schemaVersion.id(), schemaVersion.getKeyImage("OLD"))));
     variables.put("new_key", schemaVersion.getKeyImage("NEW"));
     variables.put("new_values", schemaVersion.getValuesImage("NEW"));
     variables.put("append_update", getRowAppend(schemaVersion, "OLD._origin, OLD._origin_counter"));

@@ -96,6 +96,7 @@ public final class TableInstaller {
     TokenSql.protectSeededRows(connection, table);
     checkRowSizes(connection, table);
     checkValidated(connection, name);
+    new TombstoneTable(table.schemaVersion()).create(connection);
     CaptureTriggers.install(connection, table, seed.getOfficeId());
     Sql.execute(connection, "INSERT INTO rowship.catalog_change DEFAULT VALUES");
     return table;

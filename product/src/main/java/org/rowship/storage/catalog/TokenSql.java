@@ -46,11 +46,11 @@ public final class TokenSql {
           ELSE rowship.is_token_usable(s.origin, s.counter) END AS is_usable
       FROM (
         SELECT coalesce(t._token_holder, nullif(d.token_holder, 0), rowship.get_first_holder(%1$s), -1) AS holder,
-          coalesce(t._token_epoch, d.token_epoch, 0) AS epoch, coalesce(t._version, d.version, 0) AS version,
+          coalesce(t._token_epoch, d.token_epoch, 0)::int8 AS epoch, coalesce(t._version, d.version, 0) AS version,
           coalesce(t._origin, d.origin, 0) AS origin, coalesce(t._origin_counter, d.counter, 0) AS counter,
           t._version IS NOT NULL AS is_live, t._version IS NULL AND coalesce(d.token_holder, 0) = 0 AS is_first
         FROM (SELECT) one LEFT JOIN %2$s t ON %3$s
-          LEFT JOIN rowship.tombstone d ON d.table_id = %4$s AND d.key = %5$s AND d.placeholder_counter IS NULL
+          LEFT JOIN %4$s d ON d.compact_key = %5$s
         OFFSET 0) s""";
 
   private TokenSql() {}
@@ -60,12 +60,13 @@ public final class TokenSql {
    * epoch, version, author_id, is_live and is_usable.
    */
   public static String getTokenQuery(SchemaVersion schemaVersion) {
+    TombstoneTable tombstones = new TombstoneTable(schemaVersion);
     return TOKEN_QUERY.formatted(
         getHomeKey(schemaVersion, "k"),
         schemaVersion.tableName(),
         getKeyMatch(schemaVersion),
-        schemaVersion.tableId(),
-        schemaVersion.getKeyImage("k"));
+        tombstones.getName(),
+        tombstones.getCompactKey("k"));
   }
 
   /** Returns the condition that the aliases {@code t} and {@code k} have the same key. */

@@ -26,7 +26,7 @@ public final class StoredChanges {
   /** Selects {@code rowship.conflict_entry t}. */
   public static final String LOSER_RECORD = getSideRecord("t.shape_id", "t.row_values");
 
-  /** Matches {@code rowship.tombstone t} with the values in {@code rowship.violation e}. */
+  /** Matches the tombstone subquery {@code t} with the values in {@code rowship.violation e}. */
   public static final String IS_EVICTION =
       "e.table_id = t.table_id AND e.cause = 'eviction' AND e.key = t.key AND e.origin = t.origin AND e.counter = t.counter";
 
@@ -42,7 +42,7 @@ public final class StoredChanges {
             schemaVersion.getValuesImage("t"));
   }
 
-  /** Selects {@code rowship.tombstone t}, with values if it stands for an evicted row. */
+  /** Selects the tombstone subquery {@code t}, with values if it stands for an evicted row. */
   public static String getTombstoneRecord(SchemaVersion schemaVersion) {
     return "coalesce((SELECT %s FROM rowship.violation e WHERE %s), %s)"
         .formatted(

@@ -6,73 +6,81 @@ import java.util.List;
 import org.rowship.core.change.Change;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.TombstoneTable;
 
-/** Set-based statements on {@code rowship.tombstone}, for the keys of changes of one table. */
+/** Set-based statements on the tombstones of one table, for the keys of changes. */
 public final class TombstoneStore {
   private final Connection connection;
   private final SchemaVersion schemaVersion;
+  private final TombstoneTable table;
 
   public TombstoneStore(Connection connection, SchemaVersion schemaVersion) {
+    this(connection, schemaVersion, new TombstoneTable(schemaVersion));
+  }
+
+  public TombstoneStore(Connection connection, SchemaVersion schemaVersion, TombstoneTable table) {
     this.connection = connection;
     this.schemaVersion = schemaVersion;
+    this.table = table;
   }
 
   public List<Change> readTombstones(List<Change> changes) throws SQLException {
     if (changes.isEmpty()) {
       return List.of();
     }
-    ChangeRelation relation = new ChangeRelation(changes).withRowKey();
+    ChangeRelation relation = createKeyRelation(changes);
     return Sql.query(
         connection,
-        "SELECT "
-            + StoredChanges.getTombstoneRecord(schemaVersion)
-            + " FROM "
-            + relation.toLookupSql("rowship.tombstone", "t.placeholder_counter IS NULL"),
+        "SELECT %s FROM %s, LATERAL (SELECT * FROM %s t WHERE t.compact_key = %s OFFSET 0) t"
+            .formatted(
+                StoredChanges.getTombstoneRecord(schemaVersion),
+                relation.toSql(),
+                table.getSubquery(),
+                table.compactImage("u.key")),
         StoredChanges::readChange,
         relation.getParameters());
   }
 
-  /** Locks each key's entry, and creates a placeholder where there is none. */
+  /**
+   * Locks keys that have no row until the transaction ends, and waits for open inserts of them. The
+   * caller reads the rows and tombstones again afterwards.
+   */
   public void lockKeys(List<Change> changes) throws SQLException {
-    ChangeRelation relation = new ChangeRelation(changes).withRowKey();
+    ChangeRelation relation = createKeyRelation(changes);
     update(
         changes,
         relation,
-        "INSERT INTO rowship.tombstone (table_id, key, placeholder_counter) SELECT table_id, key, 0 FROM "
-            + relation.toSql()
-            + " ON CONFLICT (table_id, key) DO UPDATE SET placeholder_counter = 0 WHERE false");
+        "INSERT INTO %s (compact_key) SELECT %s FROM %s ON CONFLICT (compact_key) DO UPDATE SET version = 0 WHERE false"
+            .formatted(table.getName(), table.compactImage("u.key"), relation.toSql()));
+    update(changes, relation, getDelete(relation) + " AND t.origin = 0");
   }
 
   public void writeTombstones(List<Change> changes) throws SQLException {
-    ChangeRelation relation = new ChangeRelation(changes).withRowKey().withStamp();
-    update(
-        changes,
-        relation,
-        getInsert(relation)
-            + " ON CONFLICT (table_id, key) DO UPDATE SET (placeholder_counter, "
-            + ChangeRelation.STAMP
-            + ") = (NULL, excluded."
-            + ChangeRelation.STAMP.replace(", ", ", excluded.")
-            + ")");
+    ChangeRelation relation = createKeyRelation(changes).withStamp();
+    update(changes, relation, table.getUpsert(relation.toSql()));
   }
 
-  /** Like {@link #writeTombstones}, but has no effect and returns false if a key has an entry. */
+  /**
+   * Like {@link #writeTombstones}, but has no effect and returns false if a key has a tombstone.
+   */
   public boolean tryAppendTombstones(List<Change> changes) throws SQLException {
-    ChangeRelation relation = new ChangeRelation(changes).withRowKey().withStamp();
-    return OptimisticInsert.tryInsert(connection, getInsert(relation), relation);
+    ChangeRelation relation = createKeyRelation(changes).withStamp();
+    return OptimisticInsert.tryInsert(connection, table.getInsert(relation.toSql()), relation);
   }
 
   public void deleteTombstones(List<Change> changes) throws SQLException {
-    ChangeRelation relation = new ChangeRelation(changes).withRowKey();
-    update(
-        changes,
-        relation,
-        "DELETE FROM rowship.tombstone t USING " + relation.toSql() + ChangeRelation.KEY_MATCH);
+    ChangeRelation relation = createKeyRelation(changes);
+    update(changes, relation, getDelete(relation));
   }
 
-  private static String getInsert(ChangeRelation relation) {
-    return "INSERT INTO rowship.tombstone (table_id, key, %s) SELECT table_id, key, %s FROM %s"
-        .formatted(ChangeRelation.STAMP, ChangeRelation.STAMP, relation.toSql());
+  /** {@code ANY} forces an index probe for each key, as in {@link ChangeRelation#KEY_MATCH}. */
+  private String getDelete(ChangeRelation relation) {
+    return "DELETE FROM %s t USING %s WHERE t.compact_key = ANY (ARRAY[%s])"
+        .formatted(table.getName(), relation.toSql(), table.compactImage("u.key"));
+  }
+
+  private static ChangeRelation createKeyRelation(List<Change> changes) {
+    return new ChangeRelation(changes).withBytes("key", change -> change.key().image());
   }
 
   private void update(List<Change> changes, ChangeRelation relation, String sql)

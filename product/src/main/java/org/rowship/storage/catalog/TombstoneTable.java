@@ -1,0 +1,93 @@
+package org.rowship.storage.catalog;
+
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlTemplate;
+import org.rowship.platform.database.WireType;
+
+/**
+ * The table with the stamps of one replicated table's deleted rows. Its primary key, {@code
+ * compact_key}, is the key image without the prefix that all keys of the table share.
+ */
+public final class TombstoneTable {
+  private final SchemaVersion schemaVersion;
+  private final String name;
+
+  public TombstoneTable(SchemaVersion schemaVersion) {
+    this(schemaVersion, "rowship.tombstone_" + schemaVersion.tableId());
+  }
+
+  /** Describes a copy of the tombstone table with the qualified {@code name}. */
+  public TombstoneTable(SchemaVersion schemaVersion, String name) {
+    this.schemaVersion = schemaVersion;
+    this.name = name;
+  }
+
+  /** Returns the qualified name. */
+  public String getName() {
+    return name;
+  }
+
+  /**
+   * Returns a subquery with the stamp, {@code table_id} and {@code key} columns of the conflict
+   * log. Only a condition on its {@code compact_key} uses the index.
+   */
+  public String getSubquery() {
+    return "(SELECT origin, counter, version, edited_at, token_epoch::int8, token_holder, %s AS table_id, %s AS key, compact_key FROM %s d)"
+        .formatted(schemaVersion.tableId(), getKeyImage("d"), name);
+  }
+
+  /**
+   * Inserts {@code source}, a relation {@code u} with the stamp columns and the image {@code key}.
+   */
+  public String getInsert(String source) {
+    return "INSERT INTO %s SELECT origin, counter, version, edited_at, token_epoch, token_holder, %s FROM %s"
+        .formatted(name, compactImage("u.key"), source);
+  }
+
+  /** Like {@link #getInsert}, but replaces existing tombstones. */
+  public String getUpsert(String source) {
+    return getInsert(source)
+        + " ON CONFLICT (compact_key) DO UPDATE SET (origin, counter, version, edited_at, token_epoch, token_holder)"
+        + " = (excluded.origin, excluded.counter, excluded.version, excluded.edited_at, excluded.token_epoch, excluded.token_holder)";
+  }
+
+  public void create(Connection connection) throws SQLException {
+    Sql.execute(
+        connection, SqlTemplate.render("tombstone_table.sql", Map.of("tombstones", getName())));
+  }
+
+  /** Returns SQL for the key image of the tombstone with the alias {@code tombstone}. */
+  public String getKeyImage(String tombstone) {
+    return "(decode('%s', 'hex') || %s.compact_key)"
+        .formatted(HexFormat.of().formatHex(getImagePrefix()), tombstone);
+  }
+
+  /** Returns SQL that converts the expression {@code keyImage} to a compact key. */
+  public String compactImage(String keyImage) {
+    return "substr(" + keyImage + ", " + (getImagePrefix().length + 1) + ")";
+  }
+
+  /**
+   * Returns SQL for the compact key of {@code row}, which has the replicated table's key columns.
+   */
+  public String getCompactKey(String row) {
+    List<Column> columns = schemaVersion.keyColumns();
+    return columns.size() == 1 && columns.get(0).wireType() == WireType.INT8
+        ? "int8send(" + columns.get(0).toWire(row) + ")"
+        : compactImage(schemaVersion.getKeyImage(row));
+  }
+
+  /** Returns the column count and the first column's type, and its length if it is an integer. */
+  private byte[] getImagePrefix() {
+    WireType type = schemaVersion.keyColumns().get(0).getImageType();
+    ByteBuffer prefix = ByteBuffer.allocate((type == WireType.INT8 ? 3 : 2) * Integer.BYTES);
+    prefix.putInt(schemaVersion.keyColumns().size()).putInt(type.getOid());
+    return prefix.hasRemaining() ? prefix.putInt(Long.BYTES).array() : prefix.array();
+  }
+}
