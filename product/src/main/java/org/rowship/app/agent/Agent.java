@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import org.rowship.coordination.token.TokenService;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.task.FatalAgentException;
@@ -69,8 +68,7 @@ public final class Agent {
   private Throwable runSession(Operations operations) throws InterruptedException {
     try (TaskGroup tasks = new TaskGroup()) {
       Session session = new Session(directory, operations.getAdmin(), continuity, tasks);
-      operations.attachSession(
-          session, new TokenService(session.getTokenContext(), session.getAdmin()));
+      operations.attachSession(session, session.getTokens());
       return tasks.awaitFailure();
     } catch (InterruptedException e) {
       throw e;

@@ -1,6 +1,5 @@
 package org.rowship.app.agent;
 
-import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
@@ -9,62 +8,37 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rowship.coordination.membership.ParentFinder;
-import org.rowship.coordination.recovery.Halt;
-import org.rowship.coordination.recovery.HistoryGuard;
-import org.rowship.coordination.token.TokenGate;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
-import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.link.EnrolmentHandler;
 import org.rowship.platform.link.LinkConfig;
 import org.rowship.platform.link.LinkManager;
 import org.rowship.platform.routing.Router;
-import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.apply.Applier;
 import org.rowship.replication.capture.SegmentWriter;
-import org.rowship.replication.constraint.ConstraintMonitor;
-import org.rowship.replication.constraint.Constraints;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.LocalOffice;
 import org.rowship.replication.ship.PeerStatus;
 import org.rowship.replication.ship.Peers;
-import org.rowship.replication.snapshot.Repacker;
-import org.rowship.replication.snapshot.SnapshotReceiver;
-import org.rowship.replication.snapshot.SnapshotSender;
-import org.rowship.storage.catalog.CatalogCache;
-import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.MigrationProgress;
-import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.ChannelStatus;
-import org.rowship.storage.log.CommitTimer;
 import org.rowship.storage.log.LogFlusher;
-import org.rowship.storage.log.LogRetention;
-import org.rowship.storage.log.LogWriter;
-import org.rowship.storage.log.Marks;
-import org.rowship.storage.log.SegmentLog;
-import org.rowship.storage.log.SegmentStore;
-import org.rowship.storage.log.VersionVectorStore;
 
 /** Loads an office's durable state, and connects capture, log, links and apply. */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 final class Engine implements Replication {
 
-  private final int officeId;
-  private final Database database;
-  private final TaskGroup tasks;
-  private final TopologyCache topology;
-  private final LocalOffice local;
+  private final OfficeContext office;
+  private final ApplyWiring apply;
+  private final SnapshotWiring snapshots;
+  private final TokenWiring tokens;
   private final SegmentWriter segmentWriter;
-  private final Applier applier;
-  private final TokenGate tokenGate;
-  private final ConstraintMonitor constraintMonitor;
   private final Peers peers;
   private final BlockingQueue<CompletableFuture<MigrationProgress>> captureRequests =
       new LinkedBlockingQueue<>();
@@ -73,65 +47,43 @@ final class Engine implements Replication {
 
   /** Claims the database and starts all threads. */
   Engine(OfficeDirectory directory, TaskGroup tasks) throws Exception {
-    officeId = directory.getOfficeId();
-    this.tasks = tasks;
-    Connection connection = directory.getDatabase().connect(tasks);
-    long origin = DatabaseClaim.acquire(connection, officeId);
-    database = directory.getDatabase().bindTo(connection);
-    Halt.checkAbsent(connection);
-    topology = new TopologyCache(officeId, directory.getNetwork().topology());
-    topology.refresh(connection);
-    LogRetention.deleteAbandonedChunks(connection, officeId);
-    CatalogCache catalogs = new CatalogCache(connection);
-    Marks marks = new Marks(connection);
-    AppliedVersionVector applied =
-        new AppliedVersionVector(
-            VersionVectorStore.APPLIED.read(connection), LocalState.hasRows(connection));
-    SegmentLog log =
-        new SegmentLog(
-            new SegmentStore(database.connect(tasks)),
-            applied.get(),
-            marks.get(officeId),
-            VersionVectorStore.LOG_START.read(connection));
-    IntSupplier parentId = () -> topology.get().getParentId(officeId);
-    LogWriter writer =
-        new LogWriter(officeId, log, applied, new CommitTimer(this::isCatchingUp, parentId));
-    Constraints constraints = new Constraints(officeId, applied, connection, catalogs.get());
-    constraintMonitor = new ConstraintMonitor(constraints, catalogs);
-    LogFlusher flusher = new LogFlusher(log, applied);
-    segmentWriter = new SegmentWriter(officeId, log, writer, flusher, constraints);
-    tokenGate = new TokenGate(log.getStore(), catalogs::get, topology);
-    constraints.setUrgentChannels(channel -> tokenGate.isChannelAwaited(channel, applied.get()));
-    applier = new Applier(origin, database, catalogs, log, applied, constraints, marks, tasks);
-    applier.addGate(tokenGate);
-    local =
+    office = new OfficeContext(directory, tasks, this::isCatchingUp);
+    apply = new ApplyWiring(office);
+    tokens = new TokenWiring(office, apply);
+    snapshots = new SnapshotWiring(office, apply.applier);
+    segmentWriter =
+        new SegmentWriter(
+            office.officeId, office.log, office.writer, office.flusher, apply.constraints);
+    LocalOffice local =
         new LocalOffice(
-            origin,
-            catalogs,
-            log,
-            writer,
-            flusher,
-            applied,
-            marks,
-            new SnapshotSender(officeId, database, writer, tasks),
-            new SnapshotReceiver(
-                log, applied, applier, new Repacker(database, catalogs, tasks), parentId, tasks),
-            new HistoryGuard(origin, log, database.connect(tasks), this::captureCommitted));
-    peers = new Peers(local, topology, topology::acceptsLateEdits, tasks);
-    tasks.start("log-writer", () -> writer.run(database.connect(tasks)));
-    tasks.start("startup", () -> start(connection, directory));
+            office.origin,
+            office.catalogs,
+            office.log,
+            office.writer,
+            office.flusher,
+            office.applied,
+            office.marks,
+            snapshots.sender,
+            snapshots.receiver,
+            EntropyWiring.createHistoryGuard(office, this));
+    peers = new Peers(local, office.topology, office.topology::acceptsLateEdits, tasks);
+    tasks.start("log-writer", () -> office.writer.run(office.database.connect(tasks)));
+    tasks.start("startup", () -> start(office.claimConnection, tasks));
   }
 
-  private void start(Connection connection, OfficeDirectory directory) throws Exception {
-    segmentWriter.start(database, connection, tasks);
-    tasks.start("seal-requests", () -> serveCaptureRequests(connection));
+  private void start(Connection connection, TaskGroup tasks) throws Exception {
+    segmentWriter.start(office.database, connection, tasks);
+    tasks.start("capture-requests", () -> serveCaptureRequests(connection));
     tasks.start("flush-requests", () -> serveFlushRequests(connection));
     captureEarlierIncarnations(connection);
-    tasks.start("applier", applier::run);
-    links.complete(tasks.register(new LinkManager(getLinkConfig(directory), topology, peers)));
-    tasks.start("constraints", () -> constraintMonitor.run(database.connect(tasks)));
-    new Maintenance(officeId, database, tasks, topology, local, segmentWriter, peers)
-        .startTasks(connection);
+    apply.start();
+    links.complete(
+        tasks.register(new LinkManager(getLinkConfig(office.directory), office.topology, peers)));
+    LogWiring.start(office, snapshots.sender, peers);
+    CaptureWiring.start(office, segmentWriter);
+    snapshots.start();
+    SetupWiring.startAdoption(office);
+    ConflictWiring.start(office);
   }
 
   /**
@@ -141,18 +93,10 @@ final class Engine implements Replication {
     if (Sql.queryBoolean(
         connection,
         "SELECT started_origin IS DISTINCT FROM ? FROM rowship.local_state",
-        local.origin())) {
+        office.origin)) {
       segmentWriter.writeMarker(connection).get();
-      Sql.update(connection, "UPDATE rowship.local_state SET started_origin = ?", local.origin());
+      Sql.update(connection, "UPDATE rowship.local_state SET started_origin = ?", office.origin);
     }
-  }
-
-  ParentFinder startParentFinder(OfficeDirectory directory, Rpc rpc) {
-    ParentFinder finder =
-        new ParentFinder(
-            this, getRouter(), rpc, getLinkConfig(directory), topology::setFoundParent);
-    tasks.start("parent-finder", finder::run);
-    return finder;
   }
 
   private void serveCaptureRequests(Connection connection)
@@ -174,12 +118,11 @@ final class Engine implements Replication {
     }
   }
 
-  /** Returns the database, which accepts connections only while this engine's claim lasts. */
-  Database getDatabase() {
-    return database;
+  OfficeContext getContext() {
+    return office;
   }
 
-  private static LinkConfig getLinkConfig(OfficeDirectory directory) {
+  static LinkConfig getLinkConfig(OfficeDirectory directory) {
     OfficeSettings settings = directory.getSettings();
     long maxBytesPerSecond =
         settings.bandwidthMbitS() == null
@@ -198,7 +141,7 @@ final class Engine implements Replication {
   }
 
   private boolean isCatchingUp() {
-    return applier.isCatchingUp();
+    return apply.applier.isCatchingUp();
   }
 
   Router getRouter() {
@@ -209,46 +152,42 @@ final class Engine implements Replication {
     links.thenAccept(manager -> manager.setEnrolmentHandler(handler));
   }
 
-  TokenGate getTokenGate() {
-    return tokenGate;
+  TokenWiring getTokenWiring() {
+    return tokens;
   }
 
   Applier getApplier() {
-    return applier;
-  }
-
-  CatalogCache getCatalogs() {
-    return local.catalogs();
+    return apply.applier;
   }
 
   @Override
   public int getOfficeId() {
-    return officeId;
+    return office.officeId;
   }
 
   @Override
   public long getOrigin() {
-    return local.origin();
+    return office.origin;
   }
 
   @Override
   public Topology getTopology() {
-    return topology.get();
+    return office.topology.get();
   }
 
   @Override
   public VersionVector getLoggedVersionVector() {
-    return local.log().getLogged();
+    return office.log.getLogged();
   }
 
   @Override
   public VersionVector getAppliedVersionVector() {
-    return local.applied().get();
+    return office.applied.get();
   }
 
   @Override
   public VersionVector getCheckedVersionVector() {
-    return constraintMonitor.getCheckedVersionVector();
+    return apply.constraintMonitor.getCheckedVersionVector();
   }
 
   @Override
@@ -267,7 +206,7 @@ final class Engine implements Replication {
 
   @Override
   public boolean hasRows() {
-    return local.applied().hasRows();
+    return office.applied.hasRows();
   }
 
   @Override
@@ -288,15 +227,11 @@ final class Engine implements Replication {
 
   @Override
   public List<ChannelStatus> getBlockedChannels() {
-    return Streams.concat(
-            applier.getBlockedChannels().stream(),
-            local.snapshotReceiver().getFailures().stream(),
-            constraintMonitor.getFailures())
-        .toList();
+    return Stream.concat(apply.getFailures(), snapshots.receiver.getFailures().stream()).toList();
   }
 
   @Override
   public void addApplyListener(Runnable listener) {
-    applier.addListener(listener);
+    apply.applier.addListener(listener);
   }
 }

@@ -1,11 +1,7 @@
 package org.rowship.app.agent;
 
-import org.rowship.coordination.enrolment.EnrolmentService;
-import org.rowship.coordination.membership.ParentFinder;
-import org.rowship.coordination.migration.MigrationService;
-import org.rowship.coordination.token.TokenContext;
+import org.rowship.coordination.token.TokenService;
 import org.rowship.core.token.ContinuityProof;
-import org.rowship.operations.verify.VerifyService;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Database;
@@ -22,7 +18,7 @@ public final class Session {
   private final Engine engine;
   private final Rpc rpc;
   private final AdminServer admin;
-  private final TokenContext tokenContext;
+  private final TokenService tokens;
 
   Session(OfficeDirectory directory, AdminServer admin, ContinuityProof continuity, TaskGroup tasks)
       throws Exception {
@@ -30,24 +26,20 @@ public final class Session {
     this.tasks = tasks;
     this.admin = admin;
     engine = new Engine(directory, tasks);
-    continuity.startSession(
-        () -> engine.getLoggedVersionVector().union(engine.getAppliedVersionVector()));
     rpc = new Rpc(engine.getRouter(), tasks);
-    ParentFinder parentFinder = engine.startParentFinder(directory, rpc);
-    tokenContext =
-        new TokenContext(
-            getDatabase(),
-            this::getCatalog,
-            engine,
-            getRouter(),
-            rpc,
-            tasks,
-            engine.getTokenGate(),
-            continuity,
-            parentFinder::isRetired);
-    MigrationService.startService(getDatabase(), engine, rpc, tasks);
-    engine.setEnrolmentHandler(EnrolmentService.startService(directory, engine, rpc, admin, tasks));
-    new VerifyService(getDatabase(), engine, engine.getApplier(), rpc, admin, tasks).start();
+    OfficeContext office = engine.getContext();
+    tokens = engine.getTokenWiring().start(engine, rpc, admin, continuity);
+    UpgradeWiring.start(office, engine, rpc);
+    SetupWiring.startEnrolment(office, engine, rpc, admin);
+    EntropyWiring.start(office, engine, rpc, admin);
+  }
+
+  TokenService getTokens() {
+    return tokens;
+  }
+
+  OfficeContext getContext() {
+    return engine.getContext();
   }
 
   public OfficeDirectory getDirectory() {
@@ -55,7 +47,7 @@ public final class Session {
   }
 
   public Database getDatabase() {
-    return engine.getDatabase();
+    return getContext().database;
   }
 
   public TaskGroup getTasks() {
@@ -79,11 +71,7 @@ public final class Session {
     return admin;
   }
 
-  TokenContext getTokenContext() {
-    return tokenContext;
-  }
-
   public Catalog getCatalog() {
-    return engine.getCatalogs().get();
+    return getContext().catalogs.get();
   }
 }

@@ -19,6 +19,9 @@ public sealed interface Message {
   /** Precedes all other messages of a link, except acknowledgements. */
   sealed interface HandshakeMessage extends Message {}
 
+  /** Negotiates or describes a snapshot transfer. */
+  sealed interface SnapshotMessage extends Message {}
+
   /**
    * What the sender states before anything is shipped. {@link HelloExchange} delivers it.
    *
@@ -85,7 +88,7 @@ public sealed interface Message {
    * @param logged what it has logged since its hello or its last such message
    * @param unflushed the part of all its logged version vector that a crash of the database can
    *     lose
-   * @param unapplied the chunk whose apply it has not flushed, or null unless the receiver is its
+   * @param unapplied the part whose apply it has not flushed, or null unless the receiver is its
    *     child
    */
   record Progress(
@@ -96,7 +99,7 @@ public sealed interface Message {
       @Nullable VersionVector unapplied)
       implements Message {}
 
-  /** A segment. The parts of its chunked payload precede it. */
+  /** A segment. The chunks of its chunked payload precede it. */
   record SegmentData(Segment segment) implements Message {}
 
   record Chunk(long payloadId, int index, byte[] bytes) implements Message {}
@@ -104,15 +107,15 @@ public sealed interface Message {
   /**
    * The sender offers a snapshot transfer. {@code withheld} is a part of what it will not replay.
    */
-  record SnapshotOffer(VersionVector withheld) implements Message {}
+  record SnapshotOffer(VersionVector withheld) implements SnapshotMessage {}
 
-  record SnapshotRequest(VersionVector applied) implements Message {}
+  record SnapshotRequest(VersionVector applied) implements SnapshotMessage {}
 
-  /** Precedes the parts of a state. */
-  record SnapshotStart(SnapshotHeader header) implements Message {}
+  /** Precedes the chunks of a snapshot. */
+  record SnapshotStart(SnapshotHeader header) implements SnapshotMessage {}
 
   /** A later header of the last {@link SnapshotStart}, whose shared fields it does not repeat. */
-  record SnapshotGrowth(SnapshotHeader header) implements Message {}
+  record SnapshotGrowth(SnapshotHeader header) implements SnapshotMessage {}
 
   /** A control message on its way along the tree. */
   record Routed(int senderId, int receiverId, int hopCount, String topic, byte[] body)

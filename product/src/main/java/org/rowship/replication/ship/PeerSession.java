@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -36,9 +37,6 @@ final class PeerSession implements LinkListener {
   private static final int MAX_INBOX_BYTES = 48 << 20;
   private static final int MAX_ROUTED_EXTRA_BYTES = 4 << 20;
 
-  /** An offer is repeated until it is met, so a sample of what the peer lacks is sufficient. */
-  private static final int MAX_OFFERED_ORIGIN_COUNT = 256;
-
   private record Frame(byte[] bytes, long arrivedAtNanos) {}
 
   private final LocalOffice local;
@@ -64,7 +62,7 @@ final class PeerSession implements LinkListener {
   private volatile boolean hasReceivedFrame;
 
   private @Nullable Shipper shipper;
-  private @Nullable CatchUpPlanner planner;
+  private @Nullable SnapshotProtocol snapshots;
   private VersionVector peerLogged = VersionVector.EMPTY;
   private boolean peerHasRows;
   private boolean isPeerCaughtUp;
@@ -164,11 +162,9 @@ final class PeerSession implements LinkListener {
         while (shipper != null && !actions.isEmpty()) {
           actions.remove().run();
         }
-        if (planner != null) {
-          planner.reviseDecision();
-        }
         if (shipper != null) {
-          report(shipper, reporter);
+          Objects.requireNonNull(snapshots).update();
+          report(reporter);
           hasMoreWork |= shipper.ship(peerHasRows, System.nanoTime() + TIME_SLICE.toNanos());
           markTracker.update(shipper, frames.getWindow());
         }
@@ -216,9 +212,7 @@ final class PeerSession implements LinkListener {
   private Shipper startShipper(Message.Hello hello) throws SQLException {
     Mark resumePoint = markTracker.resumeMark(hello);
     Shipper started = new Shipper(local.log(), frames, peer, resumePoint, hello.chunkCounts());
-    if (!hello.observesEachChange()) {
-      planner = new CatchUpPlanner(local, started, frames.getWindow());
-    }
+    snapshots = new SnapshotProtocol(local, hello, started, frames, this::runInSession);
     peer.applied = VersionVector.EMPTY;
     peerLogged = hello.logged();
     peerHasRows = hello.hasRows();
@@ -239,17 +233,8 @@ final class PeerSession implements LinkListener {
       peer.receivedRows.add(data.segment().rowCount());
     } else if (message instanceof Message.Progress progress) {
       recordProgress(progress, shipper);
-    } else if (message instanceof Message.SnapshotOffer offer) {
-      if (local.snapshotReceiver().acceptOffer(link.getPeerId(), offer.withheld())) {
-        frames.write(new Message.SnapshotRequest(local.applied().get()));
-      }
-    } else if (message instanceof Message.SnapshotRequest request) {
-      local
-          .snapshotSender()
-          .prepareSnapshot(
-              link.getPeerId(),
-              request.applied(),
-              header -> runInSession(() -> shipper.startSnapshot(header)));
+    } else if (message instanceof Message.SnapshotMessage snapshotMessage) {
+      Objects.requireNonNull(snapshots).handleMessage(snapshotMessage);
     } else if (message instanceof Message.Routed routed) {
       router.accept(routed);
     } else if (message instanceof Message.HandshakeMessage) {
@@ -278,7 +263,7 @@ final class PeerSession implements LinkListener {
     isPeerCaughtUp = isStated;
   }
 
-  private void report(Shipper shipper, ProgressReporter reporter) {
+  private void report(ProgressReporter reporter) {
     if (System.nanoTime() - reportAtNanos < 0 || !frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
       return;
     }
@@ -291,10 +276,7 @@ final class PeerSession implements LinkListener {
     if (progress != null) {
       frames.write(progress);
     }
-    VersionVector withheld = shipper.getWithheld();
-    if (local.applied().hasRows() && !withheld.isEmpty()) {
-      frames.write(new Message.SnapshotOffer(withheld.limitOrigins(MAX_OFFERED_ORIGIN_COUNT)));
-    }
+    Objects.requireNonNull(snapshots).sendOffer();
   }
 
   private void sendFrame(byte[] frame) {

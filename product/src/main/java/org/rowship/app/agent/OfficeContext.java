@@ -1,0 +1,84 @@
+package org.rowship.app.agent;
+
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.rowship.coordination.recovery.Halt;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.JobScheduler;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.storage.catalog.CatalogCache;
+import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.log.AppliedVersionVector;
+import org.rowship.storage.log.CommitTimer;
+import org.rowship.storage.log.LogFlusher;
+import org.rowship.storage.log.LogRetention;
+import org.rowship.storage.log.LogWriter;
+import org.rowship.storage.log.Marks;
+import org.rowship.storage.log.SegmentLog;
+import org.rowship.storage.log.SegmentStore;
+import org.rowship.storage.log.VersionVectorStore;
+
+/** The storage and the executors of one session, on which each wiring class builds. */
+final class OfficeContext {
+  /** The interval of jobs on which replication or a client can wait. */
+  static final Duration REFRESH_INTERVAL = Duration.ofMillis(200);
+
+  final OfficeDirectory directory;
+  final TaskGroup tasks;
+  final int officeId;
+  final long origin;
+
+  /** Holds the {@link DatabaseClaim}. Wiring classes use it only in their constructors. */
+  final Connection claimConnection;
+
+  /** Accepts connections only while the claim lasts. */
+  final Database database;
+
+  final ConnectionPool pool;
+  final JobScheduler scheduler;
+  final TopologyCache topology;
+  final CatalogCache catalogs;
+  final Marks marks;
+  final AppliedVersionVector applied;
+  final SegmentLog log;
+  final LogWriter writer;
+  final LogFlusher flusher;
+
+  /** Claims the database and loads the durable state. */
+  OfficeContext(OfficeDirectory directory, TaskGroup tasks, BooleanSupplier isCatchingUp)
+      throws Exception {
+    this.directory = directory;
+    this.tasks = tasks;
+    officeId = directory.getOfficeId();
+    claimConnection = directory.getDatabase().connect(tasks);
+    origin = DatabaseClaim.acquire(claimConnection, officeId);
+    database = directory.getDatabase().bindTo(claimConnection);
+    pool = new ConnectionPool(database, tasks);
+    scheduler = new JobScheduler(pool, tasks);
+    Halt.checkAbsent(claimConnection);
+    topology = new TopologyCache(officeId, directory.getNetwork().topology());
+    topology.refresh(claimConnection);
+    LogRetention.deleteAbandonedChunks(claimConnection, officeId);
+    catalogs = new CatalogCache(claimConnection);
+    marks = new Marks(claimConnection);
+    applied =
+        new AppliedVersionVector(
+            VersionVectorStore.APPLIED.read(claimConnection), LocalState.hasRows(claimConnection));
+    log =
+        new SegmentLog(
+            new SegmentStore(database.connect(tasks)),
+            applied.get(),
+            marks.get(officeId),
+            VersionVectorStore.LOG_START.read(claimConnection));
+    writer =
+        new LogWriter(officeId, log, applied, new CommitTimer(isCatchingUp, this::getParentId));
+    flusher = new LogFlusher(log, applied);
+  }
+
+  int getParentId() {
+    return topology.get().getParentId(officeId);
+  }
+}

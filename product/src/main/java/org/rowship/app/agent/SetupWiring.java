@@ -1,0 +1,35 @@
+package org.rowship.app.agent;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import org.rowship.coordination.adoption.AdoptionPublisher;
+import org.rowship.coordination.adoption.DemotedChanges;
+import org.rowship.coordination.enrolment.EnrolmentService;
+import org.rowship.platform.admin.AdminServer;
+import org.rowship.platform.routing.Rpc;
+
+/** Starts the services for enrolment and adoption. */
+final class SetupWiring {
+  private static final Duration ADOPTION_INTERVAL = Duration.ofSeconds(1);
+
+  private SetupWiring() {}
+
+  static void startEnrolment(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin)
+      throws Exception {
+    engine.setEnrolmentHandler(
+        EnrolmentService.startService(office.directory, engine, rpc, admin, office.tasks));
+  }
+
+  static void startAdoption(OfficeContext office) throws SQLException {
+    AdoptionPublisher adoption =
+        new AdoptionPublisher(
+            office.database.connect(office.tasks),
+            new DemotedChanges(office.officeId, office.writer));
+    office.tasks.startPeriodic(
+        "adoption",
+        ADOPTION_INTERVAL,
+        () ->
+            adoption.publishApprovedRows(
+                office.catalogs.get(), office.topology.get().getHead().id()));
+  }
+}

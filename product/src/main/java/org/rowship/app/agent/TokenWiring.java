@@ -1,0 +1,49 @@
+package org.rowship.app.agent;
+
+import org.rowship.coordination.membership.ParentFinder;
+import org.rowship.coordination.token.TokenContext;
+import org.rowship.coordination.token.TokenGate;
+import org.rowship.coordination.token.TokenService;
+import org.rowship.core.token.ContinuityProof;
+import org.rowship.platform.admin.AdminServer;
+import org.rowship.platform.routing.Rpc;
+
+/** Creates and starts the services for tokens and membership. */
+final class TokenWiring {
+  private final OfficeContext office;
+  private final TokenGate gate;
+
+  TokenWiring(OfficeContext office, ApplyWiring apply) {
+    this.office = office;
+    gate = new TokenGate(office.log.getStore(), office.catalogs::get, office.topology);
+    apply.constraints.setUrgentChannels(
+        channel -> gate.isChannelAwaited(channel, office.applied.get()));
+    apply.applier.addGate(gate);
+  }
+
+  TokenService start(Engine engine, Rpc rpc, AdminServer admin, ContinuityProof continuity)
+      throws Exception {
+    continuity.startSession(
+        () -> engine.getLoggedVersionVector().union(engine.getAppliedVersionVector()));
+    ParentFinder parentFinder =
+        new ParentFinder(
+            engine,
+            engine.getRouter(),
+            rpc,
+            Engine.getLinkConfig(office.directory),
+            office.topology::setFoundParent);
+    office.tasks.start("parent-finder", parentFinder::run);
+    return new TokenService(
+        new TokenContext(
+            office.database,
+            office.catalogs::get,
+            engine,
+            engine.getRouter(),
+            rpc,
+            office.tasks,
+            gate,
+            continuity,
+            parentFinder::isRetired),
+        admin);
+  }
+}

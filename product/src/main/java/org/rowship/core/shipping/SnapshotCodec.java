@@ -1,0 +1,42 @@
+package org.rowship.core.shipping;
+
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.Encoder;
+import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.shipping.Message.SnapshotGrowth;
+import org.rowship.core.shipping.Message.SnapshotOffer;
+import org.rowship.core.shipping.Message.SnapshotRequest;
+import org.rowship.core.shipping.Message.SnapshotStart;
+
+/** The part of {@link MessageCodec} for each {@link Message.SnapshotMessage}. */
+final class SnapshotCodec {
+  private static final int SNAPSHOT_OFFER = 6;
+  private static final int SNAPSHOT_REQUEST = 7;
+  private static final int SNAPSHOT_START = 8;
+  private static final int SNAPSHOT_GROWTH = 12;
+
+  private SnapshotCodec() {}
+
+  static void encode(Message.SnapshotMessage message, Encoder output) {
+    if (message instanceof SnapshotOffer offer) {
+      output.writeUnsigned(SNAPSHOT_OFFER).writeVersionVector(offer.withheld());
+    } else if (message instanceof SnapshotRequest request) {
+      output.writeUnsigned(SNAPSHOT_REQUEST).writeVersionVector(request.applied());
+    } else if (message instanceof SnapshotStart start) {
+      start.header().encode(output.writeUnsigned(SNAPSHOT_START));
+    } else if (message instanceof SnapshotGrowth growth) {
+      growth.header().encode(output.writeUnsigned(SNAPSHOT_GROWTH));
+    }
+  }
+
+  static Message.SnapshotMessage decode(int type, Decoder input) {
+    return switch (type) {
+      case SNAPSHOT_OFFER -> new SnapshotOffer(input.readVersionVector());
+      case SNAPSHOT_REQUEST -> new SnapshotRequest(input.readVersionVector());
+      case SNAPSHOT_START -> new SnapshotStart(SnapshotHeader.decode(input));
+      case SNAPSHOT_GROWTH -> new SnapshotGrowth(SnapshotHeader.decode(input));
+      default -> throw new MalformedDataException("unknown message type " + type);
+    };
+  }
+}
