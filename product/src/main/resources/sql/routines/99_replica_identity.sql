@@ -4,7 +4,7 @@ DECLARE
   relation regclass;
 BEGIN
   FOREACH relation IN ARRAY ARRAY(
-    SELECT c.oid FROM pg_class c WHERE relnamespace = 'rowship'::regnamespace AND relkind = 'r'
+    SELECT c.oid FROM pg_class c WHERE relnamespace = 'rowship'::regnamespace AND relkind = 'r' AND relreplident <> 'f'
       AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)
   ) LOOP
     EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', relation);

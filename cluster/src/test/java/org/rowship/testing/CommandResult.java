@@ -22,9 +22,13 @@ public record CommandResult(int exitCode, String stdout, String stderr) {
 
   /** Runs the command in a new JVM. */
   public static CommandResult runRowship(String... arguments) throws IOException {
+    return runProcess(createRowshipBuilder(arguments));
+  }
+
+  public static CommandResult runProcess(ProcessBuilder builder) throws IOException {
     Path errorFile = Files.createTempFile("rowship-stderr-", ".txt");
     try {
-      Process process = createRowshipBuilder(arguments).redirectError(errorFile.toFile()).start();
+      Process process = builder.redirectError(errorFile.toFile()).start();
       process.getOutputStream().close();
       String stdout = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
       int exitCode = process.onExit().join().exitValue();

@@ -3,6 +3,7 @@ package org.rowship.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.function.ThrowingSupplier;
 import org.rowship.cluster.ClusterOptions;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.LocalOffice;
@@ -117,24 +119,45 @@ public final class TestCluster
 
   /** Returns when every office has the seed. */
   public TestCluster start() throws IOException {
+    return start(() -> LocalCluster.create(directory, writeOptions()));
+  }
+
+  /** Creates the cluster with release 0.1.0. Restarting an agent upgrades its office. */
+  public TestCluster startReleased() throws IOException {
+    return start(
+        () -> {
+          ClusterOptions options = writeOptions();
+          List<String> arguments =
+              Lists.newArrayList(
+                  "cluster",
+                  "up",
+                  "--config=" + options.configFile(),
+                  "--schema=" + options.schemaFile(),
+                  "--seed=" + options.seedFile());
+          postgresSettings.forEach((name, value) -> arguments.add("--set=" + name + "=" + value));
+          agentJavaOptions.forEach(option -> arguments.add("--agent-java-option=" + option));
+          runReleasedCommand(arguments.toArray(String[]::new)).assertSuccess();
+          return LocalCluster.open(directory);
+        });
+  }
+
+  private ClusterOptions writeOptions() throws IOException {
+    return new ClusterOptions(
+        Files.writeString(directory.resolve("network.yaml"), config),
+        Files.writeString(directory.resolve("schema.sql"), schema),
+        Files.writeString(directory.resolve("seed.sql"), seed),
+        null,
+        null,
+        officePostgresBins,
+        postgresSettings,
+        agentJavaOptions);
+  }
+
+  private TestCluster start(ThrowingSupplier<LocalCluster> creation) throws IOException {
     directory = Files.createTempDirectory("rowship-test-");
     cleanup = ExitCleanup.register(this::destroyCluster);
     try {
-      cluster =
-          assertTimeoutPreemptively(
-              START_TIMEOUT,
-              () ->
-                  LocalCluster.create(
-                      directory,
-                      new ClusterOptions(
-                          Files.writeString(directory.resolve("network.yaml"), config),
-                          Files.writeString(directory.resolve("schema.sql"), schema),
-                          Files.writeString(directory.resolve("seed.sql"), seed),
-                          null,
-                          null,
-                          officePostgresBins,
-                          postgresSettings,
-                          agentJavaOptions)));
+      cluster = assertTimeoutPreemptively(START_TIMEOUT, creation);
     } finally {
       if (cluster == null) {
         printLogs();
@@ -213,6 +236,12 @@ public final class TestCluster
     return CommandResult.runRowship(
         Stream.concat(Arrays.stream(arguments), Stream.of("--directory", directory.toString()))
             .toArray(String[]::new));
+  }
+
+  /** Like {@link #runCommand}, with release 0.1.0. */
+  public CommandResult runReleasedCommand(String... arguments) throws IOException {
+    return ReleasedBuild.runRowship(
+        List.of(ObjectArrays.concat(arguments, "--directory=" + directory)));
   }
 
   /** Runs {@code rowship schema apply} on a file that holds {@code script}. */

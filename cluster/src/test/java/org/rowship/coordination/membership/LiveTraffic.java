@@ -13,9 +13,9 @@ import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
 /** Inserts and updates rows of the table {@code traffic}, and records what was committed. */
-final class LiveTraffic implements AutoCloseable {
-  static final String TABLES = "item: {}\ntraffic: {}";
-  static final String SCHEMA =
+public final class LiveTraffic implements AutoCloseable {
+  public static final String TABLES = "item: {}\ntraffic: {}";
+  public static final String SCHEMA =
       "CREATE TABLE item (id bigint PRIMARY KEY, name text); CREATE TABLE traffic (id bigint PRIMARY KEY, edit_count int NOT NULL)";
 
   private static final int EDITS_PER_ROW = 3;
@@ -26,7 +26,7 @@ final class LiveTraffic implements AutoCloseable {
   private volatile SQLException failure;
 
   /** Returns once edits are flowing. The databases of {@code offices} must stay up. */
-  LiveTraffic(TestCluster cluster, String... offices) {
+  public LiveTraffic(TestCluster cluster, String... offices) {
     this.cluster = cluster;
     for (String office : offices) {
       tasks.start("traffic-" + office, () -> writeRows(office));
@@ -55,7 +55,7 @@ final class LiveTraffic implements AutoCloseable {
         .isZero();
   }
 
-  void assertDelivered() throws SQLException {
+  public void assertDelivered() throws SQLException {
     assertDelivered(cluster.getOfficeNames());
   }
 

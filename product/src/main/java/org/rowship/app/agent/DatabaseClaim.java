@@ -5,12 +5,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import org.rowship.core.version.FormatVersion;
 import org.rowship.operations.doctor.SettingChecks;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.FatalAgentException;
+import org.rowship.storage.catalog.StoredFormat;
 
 /** Makes this agent the only one on its database. */
 final class DatabaseClaim {
@@ -19,8 +19,15 @@ final class DatabaseClaim {
 
   /** Takes a lock that lasts as long as {@code connection}, and returns the office's origin. */
   static long acquire(Connection connection, int officeId) throws SQLException {
+    StoredFormat.requireCurrent(connection);
+    acquireForUpgrade(connection, officeId);
+    return Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
+  }
+
+  /** Takes the same lock on a database of any format. */
+  static void acquireForUpgrade(Connection connection, int officeId) throws SQLException {
     requireSafeSettings(connection);
-    checkInstallation(connection, officeId);
+    checkOfficeId(connection, officeId);
     try {
       Sql.execute(
           connection,
@@ -42,7 +49,6 @@ final class DatabaseClaim {
         .isEmpty()) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
-    return Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
   }
 
   static boolean isRefusal(Throwable failure) {
@@ -57,29 +63,12 @@ final class DatabaseClaim {
     }
   }
 
-  private static void checkInstallation(Connection connection, int officeId) throws SQLException {
-    List<int[]> states =
-        Sql.queryBoolean(connection, "SELECT to_regclass('rowship.local_state') IS NULL")
-            ? List.of()
-            : Sql.query(
-                connection,
-                "SELECT format_version, office_id FROM rowship.local_state",
-                row -> new int[] {row.getInt(1), row.getInt(2)});
-    if (states.isEmpty()) {
+  private static void checkOfficeId(Connection connection, int officeId) throws SQLException {
+    int storedId =
+        Sql.queryOne(connection, "SELECT office_id FROM rowship.local_state", row -> row.getInt(1));
+    if (storedId != officeId) {
       throw new FatalAgentException(
-          "Rowship is not installed in this database; run 'rowship init' or 'rowship join'");
-    } else if (states.get(0)[0] != FormatVersion.CURRENT) {
-      throw new FatalAgentException(
-          "the database has stored format "
-              + states.get(0)[0]
-              + ", expected "
-              + FormatVersion.CURRENT);
-    } else if (states.get(0)[1] != officeId) {
-      throw new FatalAgentException(
-          "the database belongs to office "
-              + states.get(0)[1]
-              + ", but office.yaml has id "
-              + officeId);
+          "the database belongs to office " + storedId + ", but office.yaml has id " + officeId);
     }
   }
 }

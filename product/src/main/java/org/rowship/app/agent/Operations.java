@@ -1,6 +1,7 @@
 package org.rowship.app.agent;
 
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.rowship.app.console.ConflictEndpoints;
 import org.rowship.app.console.ConsoleSite;
@@ -8,6 +9,7 @@ import org.rowship.app.console.OverviewEndpoint;
 import org.rowship.app.console.TokenEndpoints;
 import org.rowship.app.extension.Extension;
 import org.rowship.coordination.token.TokenService;
+import org.rowship.coordination.upgrade.ReleaseExchange;
 import org.rowship.operations.convergence.LossDetector;
 import org.rowship.operations.convergence.ProbeService;
 import org.rowship.operations.status.MonitoringEndpoints;
@@ -46,8 +48,13 @@ final class Operations implements AutoCloseable {
   void attachSession(Session session, TokenService tokens) throws SQLException {
     TaskGroup tasks = session.getTasks();
     Replication replication = session.getReplication();
+    ReleaseExchange releases = new ReleaseExchange(replication, session.getRpc());
+    Connection connection = session.getDatabase().connect(tasks);
+    tasks.startPeriodic(
+        "releases", ReleaseExchange.INTERVAL, () -> releases.synchronizeReleases(connection));
     StatusService status =
-        new StatusService(replication, session.getRpc(), tokens::getSuspendingIds);
+        new StatusService(
+            replication, session.getRpc(), tokens::getSuspendingIds, releases::getReleases);
     status.start(session.getDatabase(), tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));

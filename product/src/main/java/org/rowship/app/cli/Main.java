@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import org.rowship.app.agent.WarmUp;
 import org.rowship.app.extension.Extension;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.config.OfficeSettings;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,7 +16,7 @@ import picocli.CommandLine.ScopeType;
     name = "rowship",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    version = "Rowship 0.1.0",
+    version = "Rowship " + FormatVersion.RELEASE,
     usageHelpWidth = 100,
     description = "Replicates PostgreSQL tables between offices.",
     footerHeading = "%nExample:%n",
@@ -32,6 +33,7 @@ public final class Main {
           InitCommand.class,
           JoinCommand.class,
           RunCommand.class,
+          UpgradeCommand.class,
           ConflictCommand.class,
           TokenCommand.class,
           OfficeCommand.class,

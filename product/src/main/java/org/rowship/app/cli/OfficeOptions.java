@@ -3,9 +3,11 @@ package org.rowship.app.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.config.OfficeSettings;
 import picocli.CommandLine.Option;
 
 /** The options that select the office at which a command runs. */
@@ -52,5 +54,19 @@ public final class OfficeOptions {
               .formatted(officeName, directory, office.getSettings().name()));
     }
     return office;
+  }
+
+  /** Returns the URL of a local cluster's superuser, ROWSHIP_DATABASE, or the agent's URL. */
+  String findSuperuserUrl(OfficeDirectory office) throws IOException {
+    OfficeSettings settings = office.getSettings();
+    Path cluster = settings.clusterDirectory();
+    return cluster == null
+        ? Objects.requireNonNullElse(System.getenv("ROWSHIP_DATABASE"), settings.databaseUrl())
+        : Json.MAPPER
+            .readTree(cluster.resolve("cluster.json").toFile())
+            .path("offices")
+            .path(settings.name())
+            .path("admin_url")
+            .asText();
   }
 }

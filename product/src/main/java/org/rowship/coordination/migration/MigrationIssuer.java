@@ -13,6 +13,7 @@ import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaVersionStep;
+import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.store.VisibleVersionVector;
@@ -45,6 +46,7 @@ public final class MigrationIssuer {
 
   public Report issueMigration(SchemaChange change) throws SQLException, InterruptedException {
     try (Connection connection = office.getDatabase().connect()) {
+      StoredFormat.requireCurrent(connection);
       checkHeadOffice(connection);
       waitUntilCurrent(connection);
     }

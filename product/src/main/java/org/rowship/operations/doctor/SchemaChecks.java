@@ -4,8 +4,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.rowship.coordination.upgrade.SuperuserUpgrade;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.text.Units;
+import org.rowship.storage.catalog.SchemaScripts;
+import org.rowship.storage.catalog.StoredFormat;
 
 /** Checks what Rowship has installed in the database. */
 final class SchemaChecks {
@@ -17,11 +21,38 @@ final class SchemaChecks {
     Check installation = checkInstallation(connection, officeId);
     List<Check> checks = new ArrayList<>(List.of(installation));
     if (installation.level() == Check.Level.OK) {
+      Check upgrade = checkUpgrade(connection);
+      checks.add(upgrade);
+      if (upgrade.level() == Check.Level.ERROR) {
+        return checks;
+      }
       checks.addAll(checkTables(connection));
       checks.add(checkEventTriggers(connection));
       checks.add(checkRetainedWal(connection));
     }
     return checks;
+  }
+
+  private static Check checkUpgrade(Connection connection) throws SQLException {
+    int version = StoredFormat.readVersion(connection);
+    boolean isNewer = version > FormatVersion.CURRENT;
+    if (isNewer || StoredFormat.needsUpgrade(connection)) {
+      return Check.require(
+          "upgrade",
+          false,
+          "stored format " + FormatVersion.CURRENT,
+          version == FormatVersion.CURRENT ? "an unfinished upgrade" : "stored format " + version,
+          isNewer
+              ? "install the newer release"
+              : "start this release's agent, then run '" + SuperuserUpgrade.COMMAND + "'");
+    }
+    List<String> missingFeatures = SchemaScripts.findMissingFeatures(connection);
+    return Check.recommend(
+        "upgrade",
+        missingFeatures.isEmpty(),
+        "complete",
+        missingFeatures.isEmpty() ? "complete" : String.join("; ", missingFeatures),
+        "run '" + SuperuserUpgrade.COMMAND + "'");
   }
 
   private static Check checkInstallation(Connection connection, int officeId) throws SQLException {

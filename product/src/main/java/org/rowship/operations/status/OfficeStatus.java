@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param secondsToConverge at the present rates; null if the backlog is not shrinking
  * @param tokensSuspendedBy the offices that this one has not caught up with since its database
  *     started
+ * @param release the last known one, or null
  */
 public record OfficeStatus(
     int id,
@@ -36,7 +37,8 @@ public record OfficeStatus(
     @Nullable Double secondsToConverge,
     @JsonProperty("state_transfers") List<SnapshotTransfer> snapshotTransfers,
     @JsonProperty("blocked_lanes") List<BlockedChannel> blockedChannels,
-    List<String> tokensSuspendedBy) {
+    List<String> tokensSuspendedBy,
+    @Nullable String release) {
 
   /** {@code UNKNOWN} if neither end of the link is reachable. */
   public enum LinkState {

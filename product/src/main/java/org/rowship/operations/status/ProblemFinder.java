@@ -5,6 +5,9 @@ import static org.rowship.platform.text.Units.formatSeconds;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.rowship.coordination.upgrade.SuperuserUpgrade;
+import org.rowship.core.topology.OfficeRelease;
 import org.rowship.operations.status.NetworkStatus.Problem;
 import org.rowship.operations.status.NetworkStatus.Severity;
 import org.rowship.operations.status.OfficeStatus.Bottleneck;
@@ -34,6 +37,21 @@ public final class ProblemFinder {
     }
     if (office.reachable() && !office.tokensSuspendedBy().isEmpty()) {
       problems.add(new Problem(Severity.WARNING, office.name(), describeSuspension(office)));
+    }
+    return problems;
+  }
+
+  static List<Problem> findIncompleteUpgrades(
+      List<OfficeStatus> offices, Map<Integer, OfficeRelease> releases) {
+    List<Problem> problems = new ArrayList<>();
+    for (OfficeStatus office : offices) {
+      OfficeRelease release = releases.get(office.id());
+      if (release != null && !release.missingFeatures().isEmpty()) {
+        String message =
+            "its upgrade needs a superuser: run '%s' there; until then, %s"
+                .formatted(SuperuserUpgrade.COMMAND, String.join("; ", release.missingFeatures()));
+        problems.add(new Problem(Severity.WARNING, office.name(), message));
+      }
     }
     return problems;
   }

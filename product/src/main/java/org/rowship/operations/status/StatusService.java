@@ -5,10 +5,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.OfficeRelease;
 import org.rowship.core.topology.Topology;
 import org.rowship.operations.status.NetworkStatus.Problem;
 import org.rowship.operations.status.NetworkStatus.Severity;
@@ -32,12 +34,18 @@ public final class StatusService {
   private static final Duration CONTINUOUS_AGE_PER_OFFICE = Duration.ofMillis(25);
 
   private final Replication replication;
+  private final Supplier<Map<Integer, OfficeRelease>> releases;
   private final ReportSampler sampler;
   private final ReportExchange exchange;
   private final StatusStore store = new StatusStore();
   private final LagHistory history = new LagHistory();
 
-  public StatusService(Replication replication, Rpc rpc, Supplier<List<Integer>> suspendingIds) {
+  public StatusService(
+      Replication replication,
+      Rpc rpc,
+      Supplier<List<Integer>> suspendingIds,
+      Supplier<Map<Integer, OfficeRelease>> releases) {
+    this.releases = releases;
     this.replication = replication;
     sampler = new ReportSampler(replication, suspendingIds, StatusService::getMonotonicMillis);
     exchange =
@@ -85,13 +93,15 @@ public final class StatusService {
     Topology topology = replication.getTopology();
     String ownName = topology.getName(replication.getOfficeId());
     List<OfficeStatus> offices =
-        TreeAnalyzer.analyzeOffices(topology, replication.getOfficeId(), exchange.getReports());
+        TreeAnalyzer.analyzeOffices(
+            topology, replication.getOfficeId(), exchange.getReports(), releases.get());
     List<Problem> problems = new ArrayList<>();
     String databaseProblem = findDatabaseProblem();
     if (databaseProblem != null) {
       problems.add(new Problem(Severity.CRITICAL, ownName, databaseProblem));
     }
     offices.forEach(office -> problems.addAll(ProblemFinder.findProblems(office, request)));
+    problems.addAll(ProblemFinder.findIncompleteUpgrades(offices, releases.get()));
     problems.sort(Comparator.comparing(Problem::severity).reversed());
     NetworkStatus status =
         new NetworkStatus(

@@ -5,6 +5,7 @@ import static org.rowship.platform.text.Units.formatCount;
 import static org.rowship.platform.text.Units.formatSeconds;
 
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rowship.operations.status.OfficeStatus.Bottleneck;
 import org.rowship.platform.text.TextTable;
@@ -27,6 +28,7 @@ public final class StatusText {
             "LAG",
             "BOTTLENECK",
             "CONVERGES",
+            "RELEASE",
             "");
     status.offices().forEach(office -> addOffice(table, office));
     StringBuilder text = new StringBuilder(formatSummary(status) + "\n\n" + table);
@@ -88,6 +90,7 @@ public final class StatusText {
         formatSeconds(office.lagSeconds()),
         office.bottleneck() == Bottleneck.NONE ? NONE : office.bottleneck().toString(),
         formatEstimate(office.secondsToConverge()),
+        Objects.requireNonNullElse(office.release(), "unknown"),
         formatNote(office));
   }
 

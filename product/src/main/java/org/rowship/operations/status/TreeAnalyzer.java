@@ -12,6 +12,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
+import org.rowship.core.topology.OfficeRelease;
 import org.rowship.core.topology.Topology;
 import org.rowship.operations.status.OfficeReport.Aged;
 import org.rowship.operations.status.OfficeReport.Backlog;
@@ -29,6 +30,7 @@ final class TreeAnalyzer {
   private static final Direction NO_TRAFFIC = new Direction(0, 0, 0, 0, 0);
 
   private final Topology topology;
+  private final Map<Integer, OfficeRelease> releases;
   private final Map<Integer, Aged> reports = new HashMap<>();
 
   /** For each reachable office, the number of links between it and the reporting office. */
@@ -36,14 +38,17 @@ final class TreeAnalyzer {
 
   private final Set<Integer> visitedIds = new HashSet<>();
 
-  private TreeAnalyzer(Topology topology, List<Aged> agedReports) {
+  private TreeAnalyzer(
+      Topology topology, List<Aged> agedReports, Map<Integer, OfficeRelease> releases) {
+    this.releases = releases;
     this.topology = topology;
     agedReports.forEach(aged -> reports.put(aged.report().officeId(), aged));
   }
 
   /** Returns the active offices, each before its descendants. */
-  static List<OfficeStatus> analyzeOffices(Topology topology, int ownId, List<Aged> reports) {
-    TreeAnalyzer analyzer = new TreeAnalyzer(topology, reports);
+  static List<OfficeStatus> analyzeOffices(
+      Topology topology, int ownId, List<Aged> reports, Map<Integer, OfficeRelease> releases) {
+    TreeAnalyzer analyzer = new TreeAnalyzer(topology, reports, releases);
     analyzer.markReachable(ownId, 0);
     List<OfficeStatus> offices = new ArrayList<>();
     analyzer.addSubtree(topology.getHead(), 0, offices);
@@ -93,6 +98,7 @@ final class TreeAnalyzer {
                         channel.cause()))
             .toList();
     Bottleneck bottleneck = findBottleneck(link, report.apply(), transfers, blockedChannels);
+    OfficeRelease release = releases.get(office.id());
     return new OfficeStatus(
         office.id(),
         office.name(),
@@ -109,7 +115,8 @@ final class TreeAnalyzer {
         aged == null ? null : estimateSeconds(office, report, bottleneck, transfers),
         transfers,
         blockedChannels,
-        report.suspendingIds().stream().map(topology::getName).toList());
+        report.suspendingIds().stream().map(topology::getName).toList(),
+        release == null ? null : release.release());
   }
 
   private OfficeStatus.Link analyzeLink(Office office) {

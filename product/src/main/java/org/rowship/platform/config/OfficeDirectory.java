@@ -74,4 +74,9 @@ public final class OfficeDirectory {
   public OfficeSettings getSettings() {
     return settings;
   }
+
+  /** Gives {@code office.yaml} the current format. */
+  public void upgradeSettings() throws IOException {
+    OfficeSettings.upgradeFile(path.resolve(SETTINGS_FILE));
+  }
 }

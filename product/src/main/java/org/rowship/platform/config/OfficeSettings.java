@@ -3,13 +3,16 @@ package org.rowship.platform.config;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
+import org.rowship.core.version.FormatVersion;
 
 /**
  * The contents of {@code office.yaml}.
@@ -30,7 +33,8 @@ public record OfficeSettings(
     @Nullable Double bandwidthMbitS,
     @Nullable Path clusterDirectory) {
   public static final String DEFAULT_ADMIN_LISTEN = "127.0.0.1:7481";
-  private static final int FORMAT_VERSION = 1;
+  private static final Pattern FORMAT_1_ENTRY =
+      Pattern.compile("(?m)^([^#\\n]*\\bformat[\"']?\\s*:\\s*[\"']?)1\\b");
 
   public OfficeSettings {
     if (!isLoopback(adminListen)) {
@@ -55,8 +59,10 @@ public record OfficeSettings(
 
   static OfficeSettings read(Path file) throws IOException {
     YamlMapping root = YamlMapping.read(file);
-    if (!root.getString("format").equals(String.valueOf(FORMAT_VERSION))) {
-      throw root.createValueError("format", FORMAT_VERSION + " for this version of Rowship");
+    if (root.getInteger("format", FormatVersion.OLDEST, Integer.MAX_VALUE)
+        > FormatVersion.CURRENT) {
+      throw root.createValueError(
+          "format", "at most " + FormatVersion.CURRENT + " for Rowship " + FormatVersion.RELEASE);
     }
     root.checkKeys(
         List.of(
@@ -88,9 +94,20 @@ public record OfficeSettings(
         clusterDirectory == null ? null : file.resolveSibling(clusterDirectory).normalize());
   }
 
+  /** Format 2 has the same keys, so the rest of the text stays, with its comments. */
+  static void upgradeFile(Path file) throws IOException {
+    if (YamlMapping.read(file).getString("format").equals("1")) {
+      PrivateFiles.replaceText(
+          file.toRealPath(),
+          FORMAT_1_ENTRY
+              .matcher(Files.readString(file))
+              .replaceFirst("$1\\" + FormatVersion.CURRENT));
+    }
+  }
+
   void write(Path file) throws IOException {
     Map<String, @Nullable Object> root = new LinkedHashMap<>();
-    root.put("format", FORMAT_VERSION);
+    root.put("format", FormatVersion.CURRENT);
     root.put("name", name);
     root.put("id", id);
     root.put("database", databaseUrl);

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Objects;
 
 /** Writes files that only their owner can read, atomically and durably. */
@@ -18,6 +19,13 @@ public final class PrivateFiles {
 
   public static void writeText(Path file, String text) throws IOException {
     writeBytes(file, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Keeps the owner of {@code file}, also if root calls it. */
+  static void replaceText(Path file, String text) throws IOException {
+    UserPrincipal owner = Files.getOwner(file);
+    writeText(file, text);
+    Files.setOwner(file, owner);
   }
 
   /** Replaces {@code file}. Missing parent directories are created with mode 700. */

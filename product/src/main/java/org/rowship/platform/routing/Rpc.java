@@ -126,7 +126,7 @@ public final class Rpc {
   private void handleRequest(int senderId, RpcMessage request) {
     Handler<byte[], byte[]> handler = handlers.get(request.text());
     if (handler == null) {
-      sendError(senderId, request, "the endpoint has no handler");
+      sendError(senderId, request, "the endpoint has no handler at present");
       return;
     }
     try {

@@ -43,6 +43,15 @@ public final class DdlGuard {
         """);
   }
 
+  public static void recordDefinition(Connection connection, Table table) throws SQLException {
+    if (!table.isInternal()) {
+      Sql.update(
+          connection,
+          "UPDATE rowship.replicated_table SET definition = rowship.describe_table(relation) WHERE table_id = ?",
+          table.id());
+    }
+  }
+
   /** Refuses the statements that would change rows without being captured. */
   static void installStatementTriggers(Connection connection, String table) throws SQLException {
     for (String member : getTableTree(connection, table)) {

@@ -23,7 +23,7 @@ import org.rowship.storage.log.VersionVectorStore;
  * {@code rowship.next_key()}, which column defaults may name.
  */
 public final class Installer {
-  private static final List<String> INTERNAL_TABLES =
+  public static final List<String> INTERNAL_TABLES =
       List.of(
           "rowship.office",
           "rowship.resolution",

@@ -2,8 +2,11 @@ package org.rowship.storage.catalog;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.List;
+import org.rowship.core.topology.OfficeRelease;
 import org.rowship.core.version.FormatVersion;
+import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
 
 /** Which offices have announced this release's format. An office that has not counts as older. */
@@ -23,5 +26,30 @@ public final class OfficeReleases {
   public static List<String> findOutdatedOffices(Connection connection) throws SQLException {
     return Sql.query(
         connection, "SELECT unnest(rowship.get_outdated_offices())", row -> row.getString(1));
+  }
+
+  public static List<OfficeRelease> readReleases(Connection connection) throws SQLException {
+    return Sql.query(
+        connection,
+        "TABLE rowship.office_release",
+        row ->
+            new OfficeRelease(
+                row.getInt(1),
+                row.getLong(2),
+                row.getInt(3),
+                row.getString(4),
+                List.of((String[]) row.getArray(5).getArray())));
+  }
+
+  public static void writeReleases(Connection connection, Collection<OfficeRelease> releases)
+      throws SQLException {
+    Sql.update(
+        connection,
+        """
+        INSERT INTO rowship.office_release SELECT * FROM json_populate_recordset(NULL::rowship.office_release, convert_from(?, 'UTF8')::json)
+        ON CONFLICT (office_id) DO UPDATE SET (generation, format_version, release, missing_features)
+          = (excluded.generation, excluded.format_version, excluded.release, excluded.missing_features)
+        """,
+        Json.encode(releases));
   }
 }

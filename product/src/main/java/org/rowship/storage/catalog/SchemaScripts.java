@@ -4,8 +4,11 @@ import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.database.ScriptDirectory;
 import org.rowship.platform.database.Sql;
@@ -24,6 +27,8 @@ public final class SchemaScripts {
 
   /** Repeatable too. After an upgrade they are pending until {@code rowship upgrade} has run. */
   public static final String SUPERUSER = "superuser";
+
+  private static final Map<String, String> CHECKSUMS = new ConcurrentHashMap<>();
 
   private SchemaScripts() {}
 
@@ -47,11 +52,36 @@ public final class SchemaScripts {
 
   /** What these scripts create belongs to the superuser unless they change its owner. */
   public static void runSuperuserScripts(Connection connection, int officeId) throws SQLException {
+    executeSuperuserScripts(connection, officeId);
+    recordSuperuserScripts(connection);
+  }
+
+  /** Leaves {@link #recordSuperuserScripts} to the caller. */
+  public static void executeSuperuserScripts(Connection superuser, int officeId)
+      throws SQLException {
     Map<String, Object> variables = getVariables(officeId);
-    variables.putAll(AgentRole.getScriptVariables(connection));
+    variables.putAll(AgentRole.getScriptVariables(superuser));
     for (String name : ScriptDirectory.listScripts(SUPERUSER)) {
-      runScript(connection, name, variables);
+      Sql.execute(superuser, SqlTemplate.render(name, variables));
     }
+  }
+
+  public static void recordSuperuserScripts(Connection connection) throws SQLException {
+    for (String name : ScriptDirectory.listScripts(SUPERUSER)) {
+      recordScript(connection, name);
+    }
+  }
+
+  /** Returns what the first line of each pending superuser script says is missing without it. */
+  public static List<String> findMissingFeatures(Connection connection) throws SQLException {
+    List<String> features = new ArrayList<>();
+    for (String name : ScriptDirectory.listScripts(SUPERUSER)) {
+      if (!isInstalled(connection, name)) {
+        features.add(
+            Sql.readScript(name).lines().findFirst().orElseThrow().replace("-- Without it: ", ""));
+      }
+    }
+    return features;
   }
 
   /** Returns whether this release's text of a script such as {@code superuser/x.sql} has run. */
@@ -75,6 +105,10 @@ public final class SchemaScripts {
   private static void runScript(Connection connection, String name, Map<String, Object> variables)
       throws SQLException {
     Sql.execute(connection, SqlTemplate.render(name, variables));
+    recordScript(connection, name);
+  }
+
+  private static void recordScript(Connection connection, String name) throws SQLException {
     Sql.update(
         connection,
         "INSERT INTO rowship.installed_script VALUES (?, ?) ON CONFLICT (name) DO UPDATE SET checksum = excluded.checksum",
@@ -83,7 +117,9 @@ public final class SchemaScripts {
   }
 
   private static String computeChecksum(String name) {
-    return Hashing.sha256().hashString(Sql.readScript(name), StandardCharsets.UTF_8).toString();
+    return CHECKSUMS.computeIfAbsent(
+        name,
+        key -> Hashing.sha256().hashString(Sql.readScript(key), StandardCharsets.UTF_8).toString());
   }
 
   private static Map<String, Object> getVariables(int officeId) {

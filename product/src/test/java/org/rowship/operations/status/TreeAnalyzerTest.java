@@ -136,7 +136,8 @@ class TreeAnalyzerTest {
 
   private List<OfficeStatus> analyzeOffices() throws InterruptedException {
     exchanges.get(DEPOT_1).refreshReports(Duration.ZERO, Duration.ofSeconds(60));
-    return TreeAnalyzer.analyzeOffices(topology, DEPOT_1, exchanges.get(DEPOT_1).getReports());
+    return TreeAnalyzer.analyzeOffices(
+        topology, DEPOT_1, exchanges.get(DEPOT_1).getReports(), Map.of());
   }
 
   private OfficeStatus analyzeOffice(int officeId) throws InterruptedException {

@@ -1,0 +1,56 @@
+package org.rowship.app.agent;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.function.Consumer;
+import org.rowship.coordination.upgrade.DatabaseUpgrade;
+import org.rowship.core.version.FormatVersion;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.storage.catalog.StoredFormat;
+
+/** Brings an office's database and {@code office.yaml} to this release's format. */
+public final class OfficeUpgrade {
+  /** Each attempt waits a few seconds for the claim. */
+  private static final int MAX_CLAIM_ATTEMPT_COUNT = 5;
+
+  private OfficeUpgrade() {}
+
+  /** Upgrades the office, or waits briefly for a running agent to do so. */
+  public static void awaitUpgrade(OfficeDirectory directory, Consumer<String> progress)
+      throws SQLException, InterruptedException {
+    for (int attempt = 0; attempt < MAX_CLAIM_ATTEMPT_COUNT; attempt++) {
+      try {
+        upgradeOffice(directory, progress);
+        return;
+      } catch (SQLException e) {
+        if (!DatabaseClaim.isRefusal(e)) {
+          throw e;
+        }
+      }
+    }
+    throw new IllegalStateException(
+        "the running agent has not upgraded the database; restart it if it is older than %s, and otherwise see 'rowship status'"
+            .formatted(FormatVersion.RELEASE));
+  }
+
+  static void upgradeOffice(OfficeDirectory directory, Consumer<String> progress)
+      throws SQLException, InterruptedException {
+    try (TaskGroup tasks = new TaskGroup();
+        Connection connection = directory.getDatabase().connect(tasks)) {
+      if (StoredFormat.needsUpgrade(connection)) {
+        DatabaseClaim.acquireForUpgrade(connection, directory.getOfficeId());
+        // The previous holder of the claim may have finished the upgrade.
+        if (StoredFormat.needsUpgrade(connection)) {
+          new DatabaseUpgrade(connection, directory.getOfficeId(), progress).run();
+        }
+      }
+    }
+    try {
+      directory.upgradeSettings();
+    } catch (IOException e) {
+      progress.accept("office.yaml keeps its format, because it cannot be replaced: " + e);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package org.rowship.coordination.upgrade;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.FormatVersion;
+import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.CaptureTriggers;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.DdlGuard;
+import org.rowship.storage.catalog.Installer;
+import org.rowship.storage.catalog.LockBackoff;
+import org.rowship.storage.catalog.SchemaScripts;
+import org.rowship.storage.catalog.StoredFormat;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TableInstaller;
+
+/**
+ * Converts a database of format 1 while applications write. One transaction replaces the shared
+ * objects, one for each table replaces its triggers, and the last drops what the old triggers used.
+ * The table {@code rowship.pending_upgrade} exists in between, so an interrupted upgrade continues.
+ */
+public final class DatabaseUpgrade {
+  /** A transaction that waits for its first lock cannot be part of a deadlock. */
+  private static final Duration MAX_TABLE_LOCK_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Connection connection;
+  private final int officeId;
+  private final Consumer<String> progress;
+
+  @FunctionalInterface
+  private interface Transaction {
+    void run() throws SQLException;
+  }
+
+  /** {@code connection} must exclude all agents, and is not usable for other work afterwards. */
+  public DatabaseUpgrade(Connection connection, int officeId, Consumer<String> progress) {
+    this.connection = connection;
+    this.officeId = officeId;
+    this.progress = progress;
+  }
+
+  public void run() throws SQLException, InterruptedException {
+    reportProgress("is running");
+    // The replica role turns off the DDL guard.
+    Sql.execute(connection, "SET session_replication_role = replica");
+    if (StoredFormat.readVersion(connection) < FormatVersion.CURRENT) {
+      runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::upgradeSharedObjects);
+    }
+    Catalog catalog = CatalogReader.readCatalog(connection);
+    for (Table table : catalog.getTables()) {
+      runTransaction(MAX_TABLE_LOCK_TIMEOUT, () -> upgradeTable(table));
+    }
+    runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::finishUpgrade);
+    reportProgress("is complete");
+  }
+
+  /** The version rises at once, because an agent of format 1 cannot use the result. */
+  private void upgradeSharedObjects() throws SQLException {
+    Sql.execute(connection, Sql.readScript("upgrade/baseline.sql"));
+    Sql.update(
+        connection, "UPDATE rowship.local_state SET format_version = ?", FormatVersion.CURRENT);
+    SchemaScripts.runNewScripts(connection, SchemaScripts.TABLES, officeId);
+    SchemaScripts.runNewScripts(connection, "upgrade/before", officeId);
+    SchemaScripts.replaceRoutines(connection, officeId);
+    for (UpgradeStep step : UpgradeStep.listSteps()) {
+      step.upgradeDatabase(connection);
+    }
+  }
+
+  private void upgradeTable(Table table) throws SQLException {
+    if (Sql.update(connection, "DELETE FROM rowship.pending_upgrade WHERE table_id = ?", table.id())
+        == 0) {
+      return;
+    }
+    Sql.execute(connection, "LOCK TABLE " + table.name());
+    new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(connection);
+    for (UpgradeStep step : UpgradeStep.listSteps()) {
+      step.upgradeTable(connection, table);
+    }
+    CaptureTriggers.install(connection, table, officeId);
+    DdlGuard.recordDefinition(connection, table);
+  }
+
+  private void finishUpgrade() throws SQLException {
+    SchemaScripts.runNewScripts(connection, "upgrade/after", officeId);
+    long origin = Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
+    for (String name : Installer.INTERNAL_TABLES) {
+      if (Sql.queryBoolean(
+          connection,
+          "SELECT NOT EXISTS (SELECT FROM rowship.replicated_table WHERE relation = ?::regclass)",
+          name)) {
+        // The table is empty, so no row gets this change ID.
+        TableInstaller.enableTable(
+            connection, new TableConfig(name, false, null), new ChangeId(origin, 0));
+      }
+    }
+    Sql.execute(connection, "DROP TABLE rowship.pending_upgrade");
+    if (Sql.queryBoolean(connection, "SELECT current_setting('is_superuser')::bool")) {
+      SchemaScripts.runSuperuserScripts(connection, officeId);
+    }
+  }
+
+  private void runTransaction(Duration maxLockTimeout, Transaction transaction)
+      throws SQLException, InterruptedException {
+    for (LockBackoff backoff = new LockBackoff(maxLockTimeout);
+        !tryTransaction(backoff, transaction);
+        backoff.waitForRetry(connection)) {
+      reportProgress("waits for the locks of " + backoff.describeBlockers(connection));
+    }
+  }
+
+  private boolean tryTransaction(LockBackoff backoff, Transaction transaction) throws SQLException {
+    connection.setAutoCommit(false);
+    boolean isCommitted = false;
+    try {
+      backoff.limitLockWaits(connection);
+      transaction.run();
+      connection.commit();
+      isCommitted = true;
+    } catch (SQLException e) {
+      if (!SqlStates.isLockFailure(e)) {
+        throw e;
+      }
+      connection.rollback();
+    }
+    connection.setAutoCommit(true);
+    return isCommitted;
+  }
+
+  private void reportProgress(String state) {
+    progress.accept("the upgrade of the database to format " + FormatVersion.CURRENT + " " + state);
+  }
+}
