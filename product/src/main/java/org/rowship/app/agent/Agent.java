@@ -67,6 +67,12 @@ public final class Agent {
 
   private Throwable runSession(Operations operations) throws InterruptedException {
     try (TaskGroup tasks = new TaskGroup()) {
+      OfficeUpgrade.upgradeOffice(
+          directory,
+          state -> {
+            LOG.info(state);
+            operations.getAdmin().setUnavailableCause(state);
+          });
       Session session = new Session(directory, operations.getAdmin(), continuity, tasks);
       operations.attachSession(session, session.getTokens());
       return tasks.awaitFailure();
