@@ -18,7 +18,8 @@ function renderHolders() {
 
 async function createQueueList() {
   try {
-    const { queues, total_count } = await callApi("token/queues");
+    const { queues, total_count, manager_error } = await callApi("token/queues");
+    if (manager_error) throw new Error(manager_error);
     const rows = queues.map((queue) => [queue.table, createValue(queue.row_key), queue.holder, queue.waiting.join(", ")]);
     if (rows.length === 0) return [createNote("No office is waiting for a token.")];
     const table = createTable(["Table", "Key", "Holder", "Waiting, in order"], rows);

@@ -19,4 +19,18 @@ BEGIN
   FROM jsonb_to_record($1) k (${key_declarations}), LATERAL (${token_query}) s;
 END $rowship$;
 
-REVOKE ALL ON FUNCTION rowship.is_protected_${suffix}, rowship.find_token_${suffix} FROM PUBLIC;
+-- Returns the images of a JSON array of keys, or for null those of all rows and tombstones that have a token.
+CREATE OR REPLACE FUNCTION rowship.list_token_keys_${suffix}(jsonb) RETURNS SETOF bytea
+LANGUAGE plpgsql STABLE ${key_settings} AS $rowship$
+#variable_conflict use_column
+BEGIN
+  IF $1 IS NULL THEN
+    RETURN QUERY SELECT key FROM (${holder_query}) h WHERE holder <> 0;
+  ELSE
+    RETURN QUERY SELECT ${key_image} FROM jsonb_to_recordset($1) k (${key_declarations});
+  END IF;
+END $rowship$;
+
+INSERT INTO rowship.table_token_lock VALUES (${suffix}) ON CONFLICT DO NOTHING;
+
+REVOKE ALL ON FUNCTION rowship.is_protected_${suffix}, rowship.find_token_${suffix}, rowship.list_token_keys_${suffix} FROM PUBLIC;

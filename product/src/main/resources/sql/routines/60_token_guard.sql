@@ -26,18 +26,31 @@ BEGIN
     WHERE w.local_origin = rowship.get_origin() AND w.author_origin = change_origin AND w.counter < change_counter));
 END $$;
 
--- Returns the only office that may create the token of a key. home_key is the first key column if
--- that is a bigint. A retired office stays the first holder until the manager revokes the token.
+-- Returns the office whose ID is in home_key, the first key column if that is a bigint.
 -- In a session with enable_seqscan = off, the scan's cost would start the JIT compiler for each row.
-CREATE OR REPLACE FUNCTION rowship.get_first_holder(home_key bigint) RETURNS int LANGUAGE plpgsql STABLE SET jit = off AS $$
-DECLARE
-  home_id int := home_key >> 51;
+CREATE OR REPLACE FUNCTION rowship.find_home_office(home_key bigint) RETURNS int LANGUAGE plpgsql STABLE SET jit = off AS $$
 BEGIN
-  PERFORM FROM rowship.office o WHERE o.id = home_id;
-  IF FOUND THEN
-    RETURN home_id;
+  IF home_key >> 51 > 0 THEN
+    RETURN (SELECT o.id FROM rowship.office o WHERE o.id = home_key >> 51);
   END IF;
-  RETURN (SELECT o.id FROM rowship.office o WHERE o.parent_id = 0 AND NOT o.retired);
+  RETURN NULL;
+END $$;
+
+-- Returns the only office that may create the token of a key: its home office, or else the holder of the
+-- table token. A retired office stays the first holder until the manager revokes the token.
+CREATE OR REPLACE FUNCTION rowship.get_first_holder(table_id int, home_key bigint) RETURNS int
+LANGUAGE plpgsql STABLE SET jit = off AS $$
+DECLARE
+  holder int := rowship.find_home_office(home_key);
+BEGIN
+  -- An upgrade creates the table tokens' tombstones in its last step.
+  IF holder IS NULL AND to_regclass('rowship.tombstone_${table_token_id}') IS NOT NULL THEN
+    SELECT d.token_holder INTO holder FROM rowship.tombstone_${table_token_id} d WHERE d.compact_key = int8send(table_id);
+  END IF;
+  IF holder IS NULL THEN
+    SELECT o.id INTO holder FROM rowship.office o WHERE o.parent_id = 0 AND NOT o.retired;
+  END IF;
+  RETURN holder;
 END $$;
 
 -- Returns whether no earlier incarnation can have created the token of a key that has none here.
@@ -47,6 +60,18 @@ BEGIN
       AND home_key # (${office_id}::bigint << 51)
         BETWEEN pg_sequence_last_value('rowship.key_floor') AND pg_sequence_last_value('rowship.key_counter'), false)
     OR rowship.are_tokens_resumed());
+END $$;
+
+-- Returns whether this office may create the token of a key, and keeps that so until the transaction ends.
+CREATE OR REPLACE FUNCTION rowship.may_create_token(table_id int, home_key bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  holder int := rowship.find_home_office(home_key);
+BEGIN
+  IF holder IS NULL THEN
+    PERFORM FROM rowship.table_token_lock WHERE locked_table_id = table_id FOR SHARE;
+    holder := rowship.get_first_holder(table_id, NULL);
+  END IF;
+  RETURN (holder = ${office_id} AND rowship.is_first_token_usable(home_key)) IS TRUE;
 END $$;
 
 CREATE OR REPLACE FUNCTION rowship.describe_token_suspension() RETURNS text LANGUAGE plpgsql STABLE AS $$
@@ -78,5 +103,6 @@ BEGIN
     row_key, relation, coalesce(rowship.get_office_name(holder), 'office ' || holder), relation, row_key);
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.record_key_floor, rowship.is_retired, rowship.are_tokens_resumed, rowship.is_token_usable, rowship.get_first_holder,
+REVOKE ALL ON FUNCTION rowship.record_key_floor, rowship.is_retired, rowship.are_tokens_resumed, rowship.is_token_usable, rowship.find_home_office,
+  rowship.get_first_holder(int, bigint), rowship.may_create_token,
   rowship.is_first_token_usable, rowship.describe_token_suspension, rowship.raise_token_error FROM PUBLIC;

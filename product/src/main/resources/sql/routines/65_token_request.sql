@@ -1,7 +1,8 @@
 -- How applications ask the agent for tokens.
 
 CREATE OR REPLACE VIEW rowship.token_wait WITH (security_barrier) AS
-SELECT r.pid, r.role_name, r.requested_at, cardinality(r.row_keys) AS row_count, t.relation::text AS table_name,
+SELECT r.pid, r.role_name, r.requested_at, CASE WHEN r.hold_id IS NULL THEN cardinality(r.row_keys)
+    ELSE (SELECT count(*)::int FROM rowship.token_hold_key k WHERE k.hold_id = r.hold_id) END AS row_count, t.relation::text AS table_name,
   r.row_keys[coalesce(r.waiting_index, 1)] AS row_key, r.waiting_for
 FROM rowship.token_request r JOIN rowship.replicated_table t ON t.table_id = r.table_ids[coalesce(r.waiting_index, 1)]
 WHERE NOT r.is_granted AND r.expires_at > clock_timestamp() AND pg_has_role(r.role_name, 'USAGE');
@@ -35,12 +36,20 @@ BEGIN
   END IF;
 END $$;
 
+CREATE OR REPLACE FUNCTION rowship.check_token_privilege(role_name name, relation regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT has_any_column_privilege(role_name, relation, 'INSERT, UPDATE') AND NOT has_table_privilege(role_name, relation, 'DELETE') THEN
+    RAISE insufficient_privilege USING MESSAGE = format('acquiring a token of %s needs INSERT, UPDATE or DELETE on it', relation);
+  END IF;
+END $$;
+
 -- Returns the new request's ID, or null if none of the tables has tokens.
 CREATE OR REPLACE FUNCTION rowship.create_token_request(relations regclass[], keys jsonb[]) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   request rowship.token_request;
   item record;
+  key_image bytea;
 BEGIN
   IF cardinality(keys) > 1000 THEN
     RAISE program_limit_exceeded USING MESSAGE = format('a call requests %s tokens, expected at most 1000', cardinality(keys));
@@ -50,15 +59,13 @@ BEGIN
     LEFT JOIN rowship.replicated_table t USING (relation)
   LOOP
     PERFORM rowship.get_key_condition(item.relation, item.key);
-    IF NOT has_any_column_privilege(request.role_name, item.relation, 'INSERT, UPDATE')
-      AND NOT has_table_privilege(request.role_name, item.relation, 'DELETE') THEN
-      RAISE insufficient_privilege USING MESSAGE = format('acquiring a token of %s needs INSERT, UPDATE or DELETE on it', item.relation);
-    END IF;
+    PERFORM rowship.check_token_privilege(request.role_name, item.relation);
     CONTINUE WHEN NOT item.token;
     request.table_ids := request.table_ids || item.table_id;
     request.row_keys := array_append(request.row_keys, item.key);
-    request.key_images := array_append(request.key_images, (rowship.find_token(item.table_id, item.key)).key_image);
-    IF length(request.key_images[cardinality(request.key_images)]) > 2500 THEN
+    EXECUTE format('SELECT rowship.list_token_keys_%s($1)', item.table_id) INTO key_image USING jsonb_build_array(item.key);
+    request.key_images := array_append(request.key_images, key_image);
+    IF length(key_image) > 2500 THEN
       RAISE program_limit_exceeded USING MESSAGE = format('a key of %s has more than 2500 bytes', item.relation);
     END IF;
   END LOOP;
@@ -71,6 +78,31 @@ BEGIN
   RETURN request.request_id;
 END $$;
 
+-- Reads the rows of a request, and returns the first that this office may not write. cause is null if there is none.
+CREATE OR REPLACE FUNCTION rowship.find_missing_token(request rowship.token_request, has_agent boolean,
+  OUT key_index int, OUT cause text) LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+DECLARE
+  token record;
+BEGIN
+  key_index := 1;
+  WHILE cause IS NULL AND key_index <= cardinality(request.row_keys) LOOP
+    token := rowship.find_token(request.table_ids[key_index], request.row_keys[key_index]);
+    IF token.holder = 0 OR token.is_usable THEN
+      key_index := key_index + 1;
+    ELSIF token.holder = ${office_id} OR rowship.is_retired() THEN
+      cause := rowship.describe_token_suspension();
+    ELSIF has_agent AND request.waiting_for IS NOT NULL THEN
+      key_index := request.waiting_index;
+      cause := request.waiting_for;
+    ELSE
+      cause := format('%s holds it, and the agent of this office %s', rowship.get_office_name(token.holder),
+        CASE WHEN has_agent THEN 'has not taken the request' ELSE 'is not running' END);
+    END IF;
+  END LOOP;
+EXCEPTION WHEN lock_not_available THEN
+  cause := 'another transaction has locked the table exclusively';
+END $$;
+
 -- Returns null once the rows are writable, and otherwise what the request waits for. It deletes
 -- the request on success and if is_last. A holder needs no agent, so without one it reads the rows.
 CREATE OR REPLACE FUNCTION rowship.poll_token_request(id bigint, is_last boolean) RETURNS text
@@ -78,7 +110,6 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   request rowship.token_request;
   has_agent boolean := NOT pg_try_advisory_xact_lock_shared('rowship.local_state'::regclass::int, 0);
-  token record;
   key_index int := 1;
   cause text;
 BEGIN
@@ -86,22 +117,16 @@ BEGIN
   IF NOT request.table_ids <@ ARRAY(SELECT t.table_id FROM rowship.replicated_table t) THEN
     RAISE invalid_parameter_value USING MESSAGE = 'a table of this token request is not replicated any more: "rowship table remove" has removed it';
   END IF;
-  IF NOT request.is_granted AND (is_last OR NOT has_agent
+  IF NOT request.is_granted AND request.hold_id IS NOT NULL THEN
+    cause := CASE WHEN rowship.is_retired() THEN rowship.describe_token_suspension()
+      WHEN NOT has_agent THEN 'the agent of this office is not running'
+      ELSE coalesce(request.waiting_for, 'the request is pending') END;
+  ELSIF request.hold_id IS NOT NULL THEN
+    -- Keeps the tokens while this transaction looks for more keys, however long that takes.
+    PERFORM pg_advisory_xact_lock('rowship.token_hold_key'::regclass::int, request.hold_id);
+  ELSIF NOT request.is_granted AND (is_last OR NOT has_agent
     OR (request.waiting_for IS NULL AND request.requested_at < clock_timestamp() - interval '1 second')) THEN
-    WHILE cause IS NULL AND key_index <= cardinality(request.row_keys) LOOP
-      token := rowship.find_token(request.table_ids[key_index], request.row_keys[key_index]);
-      IF token.holder = 0 OR token.is_usable THEN
-        key_index := key_index + 1;
-      ELSIF token.holder = ${office_id} OR rowship.is_retired() THEN
-        cause := rowship.describe_token_suspension();
-      ELSIF has_agent AND request.waiting_for IS NOT NULL THEN
-        key_index := request.waiting_index;
-        cause := request.waiting_for;
-      ELSE
-        cause := format('%s holds it, and the agent of this office %s', rowship.get_office_name(token.holder),
-          CASE WHEN has_agent THEN 'has not taken the request' ELSE 'is not running' END);
-      END IF;
-    END LOOP;
+    SELECT * INTO key_index, cause FROM rowship.find_missing_token(request, has_agent);
   ELSIF NOT request.is_granted THEN
     cause := 'the request is pending';
   END IF;
@@ -118,7 +143,7 @@ BEGIN
   IF cause IS NULL OR NOT is_last THEN
     RETURN cause;
   END IF;
-  RETURN 'the token of row ' || request.row_keys[key_index]::text || ' of '
+  RETURN coalesce('the token of row ' || request.row_keys[key_index]::text, 'the tokens') || ' of '
     || (SELECT t.relation::text FROM rowship.replicated_table t WHERE t.table_id = request.table_ids[key_index]) || ': ' || cause;
 END $$;
 
@@ -147,18 +172,11 @@ EXCEPTION WHEN invalid_transaction_termination THEN
   RETURN SQLERRM;
 END $$;
 
--- keys maps table names to a key or an array of keys: {"rate": [{"id": 7}, {"id": 8}]}.
-CREATE OR REPLACE PROCEDURE rowship.acquire_tokens(keys jsonb, timeout interval DEFAULT '30 seconds') LANGUAGE plpgsql AS $$
-DECLARE
-  started_at timestamptz := pg_catalog.clock_timestamp();
-  elapsed interval;
-  request_id bigint;
-  has_waited boolean := false;
-  cause text;
+-- Commits, and refuses a call in a transaction block or with an invalid timeout.
+CREATE OR REPLACE PROCEDURE rowship.begin_token_call(procedure_name text, timeout interval) LANGUAGE plpgsql AS $$
 BEGIN
-  IF timeout IS NULL OR timeout < '0' OR pg_catalog.jsonb_typeof(keys) IS DISTINCT FROM 'object' THEN
-    RAISE invalid_parameter_value USING MESSAGE = pg_catalog.format(
-      'expected a timeout that is not negative and a JSON object of tables and keys, but got %L and %L', timeout, keys);
+  IF timeout IS NULL OR timeout < '0' THEN
+    RAISE invalid_parameter_value USING MESSAGE = pg_catalog.format('expected a timeout that is not negative, but got %L', timeout);
   END IF;
   -- A COMMIT always fails under an exception handler, but with another message in a transaction block.
   BEGIN
@@ -166,15 +184,22 @@ BEGIN
   EXCEPTION WHEN invalid_transaction_termination THEN
     IF SQLERRM = rowship.get_atomic_commit_error() THEN
       RAISE invalid_transaction_termination USING
-        MESSAGE = 'rowship.acquire_token cannot run inside a transaction block, because it commits its request',
+        MESSAGE = procedure_name || ' cannot run inside a transaction block, because it commits its request',
         HINT = 'Call it in autocommit mode, as a statement of its own, before the transaction that writes.';
     END IF;
   END;
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  SELECT rowship.create_token_request(pg_catalog.array_agg(t.key::regclass), pg_catalog.array_agg(k.value)) INTO request_id
-  FROM pg_catalog.jsonb_each(keys) t, pg_catalog.jsonb_array_elements(
-    CASE pg_catalog.jsonb_typeof(t.value) WHEN 'array' THEN t.value ELSE pg_catalog.jsonb_build_array(t.value) END) k;
+END $$;
+
+-- Commits the request, and returns once it is granted. A null request_id needs no token.
+CREATE OR REPLACE PROCEDURE rowship.await_token_request(request_id bigint, started_at timestamptz, timeout interval)
+LANGUAGE plpgsql AS $$
+DECLARE
+  elapsed interval;
+  has_waited boolean := false;
+  cause text;
+BEGIN
   WHILE request_id IS NOT NULL LOOP
     COMMIT AND CHAIN;
     elapsed := pg_catalog.clock_timestamp() - started_at;
@@ -190,6 +215,22 @@ BEGIN
   END LOOP;
 END $$;
 
+-- keys maps table names to a key or an array of keys: {"rate": [{"id": 7}, {"id": 8}]}.
+CREATE OR REPLACE PROCEDURE rowship.acquire_tokens(keys jsonb, timeout interval DEFAULT '30 seconds') LANGUAGE plpgsql AS $$
+DECLARE
+  started_at timestamptz := pg_catalog.clock_timestamp();
+  request_id bigint;
+BEGIN
+  IF pg_catalog.jsonb_typeof(keys) IS DISTINCT FROM 'object' THEN
+    RAISE invalid_parameter_value USING MESSAGE = pg_catalog.format('expected a JSON object of tables and keys, but got %L', keys);
+  END IF;
+  CALL rowship.begin_token_call('rowship.acquire_token', timeout);
+  SELECT rowship.create_token_request(pg_catalog.array_agg(t.key::regclass), pg_catalog.array_agg(k.value)) INTO request_id
+  FROM pg_catalog.jsonb_each(keys) t, pg_catalog.jsonb_array_elements(
+    CASE pg_catalog.jsonb_typeof(t.value) WHEN 'array' THEN t.value ELSE pg_catalog.jsonb_build_array(t.value) END) k;
+  CALL rowship.await_token_request(request_id, started_at, timeout);
+END $$;
+
 -- key is one key such as {"id": 7}, or an array of keys.
 CREATE OR REPLACE PROCEDURE rowship.acquire_token("table" regclass, key jsonb, timeout interval DEFAULT '30 seconds')
 LANGUAGE plpgsql AS $$
@@ -203,4 +244,4 @@ BEGIN
   CALL rowship.acquire_tokens(keys, timeout);
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.find_token FROM PUBLIC;
+REVOKE ALL ON FUNCTION rowship.find_token, rowship.find_missing_token FROM PUBLIC;

@@ -41,6 +41,10 @@ CREATE UNLOGGED TABLE rowship.token_request (
   role_name name NOT NULL,
   table_ids int[] NOT NULL,
   row_keys jsonb[] NOT NULL,
-  key_images bytea[] NOT NULL
+  key_images bytea[] NOT NULL,
+  -- Set for acquire_table_tokens. The agent then writes the one key that it waits for to the arrays.
+  hold_id int,
+  -- The holder of the awaited key.
+  holder_id int
 ) WITH (fillfactor = 50, vacuum_truncate = false);
 CREATE INDEX ON rowship.token_request (expires_at);

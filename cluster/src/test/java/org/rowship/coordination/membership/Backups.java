@@ -49,6 +49,12 @@ public record Backups(TestCluster cluster, String office) {
   /** Leaves the office down. */
   public void restoreBaseBackup(Path backup) throws IOException {
     cluster.kill(office, ProcessKind.BOTH);
+    replaceDataDirectory(backup);
+  }
+
+  /** Leaves the database down, and the agent as it is. */
+  public void replaceDataDirectory(Path backup) throws IOException {
+    cluster.kill(office, ProcessKind.DATABASE);
     String dataDirectory = getServer().dataDirectory().toString();
     Commands.runCommand("chown", "-R", "--reference=" + dataDirectory, backup.toString());
     Commands.runCommand("rm", "-rf", dataDirectory);

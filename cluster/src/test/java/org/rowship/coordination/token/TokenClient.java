@@ -50,7 +50,7 @@ record TokenClient(TestCluster cluster, String office) {
     assertFailure(createCall(table, key, "1500 ms"), "RS002", expectedMessage);
   }
 
-  private void assertFailure(String script, String expectedState, String expectedMessage) {
+  void assertFailure(String script, String expectedState, String expectedMessage) {
     assertThatThrownBy(() -> execute(script), script)
         .hasMessageContaining(expectedMessage)
         .isInstanceOfSatisfying(

@@ -54,7 +54,11 @@ final class Operations implements AutoCloseable {
         "releases", ReleaseExchange.INTERVAL, () -> releases.synchronizeReleases(connection));
     StatusService status =
         new StatusService(
-            replication, session.getRpc(), tokens::getSuspendingIds, releases::getReleases);
+            replication,
+            session.getRpc(),
+            tokens::getSuspendingIds,
+            tokens::getWaitingCalls,
+            releases::getReleases);
     status.start(session.getDatabase(), tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));

@@ -7,18 +7,21 @@ import org.rowship.coordination.token.TokenService;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.routing.Rpc;
+import org.rowship.replication.apply.Applier;
 
 /** Creates and starts the services for tokens and membership. */
 final class TokenWiring {
   private final OfficeContext office;
+  private final Applier applier;
   private final TokenGate gate;
 
   TokenWiring(OfficeContext office, ApplyWiring apply) {
     this.office = office;
+    applier = apply.applier;
     gate = new TokenGate(office.log.getStore(), office.catalogs::get, office.topology);
     apply.constraints.setUrgentChannels(
         channel -> gate.isChannelAwaited(channel, office.applied.get()));
-    apply.applier.addGate(gate);
+    applier.addGate(gate);
   }
 
   TokenService start(Engine engine, Rpc rpc, AdminServer admin, ContinuityProof continuity)
@@ -36,11 +39,13 @@ final class TokenWiring {
     return new TokenService(
         new TokenContext(
             office.database,
+            office.pool,
             office.catalogs::get,
             engine,
             engine.getRouter(),
             rpc,
             office.tasks,
+            applier,
             gate,
             continuity,
             parentFinder::isRetired),

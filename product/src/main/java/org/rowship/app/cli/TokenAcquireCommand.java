@@ -1,11 +1,17 @@
 package org.rowship.app.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.token.TokenKeys;
 import org.rowship.coordination.token.TokenStatus;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.TableInstaller;
@@ -17,9 +23,18 @@ import picocli.CommandLine.Parameters;
 /** The {@code rowship token acquire} command. */
 @Command(
     name = "acquire",
-    description = "Waits until this office may write the rows.",
-    footer = "  rowship token acquire rate '{\"id\": 7}' '{\"id\": 8}' --timeout 10s")
+    description = {
+      "Waits until this office may write the rows.",
+      "Without a KEY, it acquires the whole table or the rows that match --condition."
+    },
+    footer = {
+      "  rowship token acquire rate 7 8 --timeout 10s",
+      "  rowship token acquire rate --hold 10m",
+      "  rowship token acquire rate --condition \"zone = 'north'\" --hold 10m"
+    })
 final class TokenAcquireCommand implements Callable<Integer> {
+  private static final int SESSION_CHECK_MILLIS = 200;
+
   @Mixin private OfficeOptions office;
   @Mixin private JsonOption json;
 
@@ -28,10 +43,22 @@ final class TokenAcquireCommand implements Callable<Integer> {
 
   @Parameters(
       index = "1..*",
-      arity = "1..*",
       paramLabel = "KEY",
-      description = "A primary key as a JSON object.")
-  private List<String> keys;
+      description = "A primary key: its values, separated by commas, or a JSON object.")
+  private List<String> keys = new ArrayList<>();
+
+  @Option(
+      names = {"--condition", "--where"},
+      paramLabel = "SQL",
+      description = "Acquire the rows that match this condition.")
+  private @Nullable String condition;
+
+  @Option(
+      names = "--hold",
+      paramLabel = "DURATION",
+      description =
+          "Keep running for this long, and let no other office have the tokens meanwhile.")
+  private Duration hold = Duration.ZERO;
 
   @Option(
       names = "--timeout",
@@ -40,19 +67,77 @@ final class TokenAcquireCommand implements Callable<Integer> {
       description = "Seconds, or a number with ms, s, m, h or d. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
+  record TableResult(String table, @Nullable String condition, double holdSeconds) {
+    String formatText() {
+      return "This office has the tokens of %s%s.%s"
+          .formatted(
+              table,
+              condition == null ? "" : " where " + condition,
+              holdSeconds == 0
+                  ? ""
+                  : " They stay for " + holdSeconds + " s, or until this command is interrupted.");
+    }
+  }
+
   @Override
-  public Integer call() throws IOException, SQLException {
+  public Integer call() throws IOException, SQLException, InterruptedException {
+    checkArgument(keys.isEmpty() || condition == null, "pass either KEY or --condition, not both");
     try (Connection connection = office.open().getDatabase().connect()) {
       String name = TableInstaller.resolveName(connection, table);
-      Sql.update(
-          connection,
-          "CALL rowship.acquire_token(?::regclass, to_jsonb(?::text[]::jsonb[]), ?::interval)",
-          name,
-          keys.toArray(String[]::new),
-          timeout.toMillis() + " ms");
-      List<TokenStatus> statuses = TokenStatus.readAll(connection, name, keys);
-      json.print(statuses, () -> TokenStatus.formatText(statuses));
+      if (keys.isEmpty()) {
+        // The condition names functions and tables as an application would.
+        Sql.execute(connection, "SET search_path = \"$user\", public");
+        acquireTable(connection, name, condition);
+        TableResult result = new TableResult(name, condition, hold.toMillis() / 1000.0);
+        json.print(result, result::formatText);
+      } else {
+        acquireKeys(connection, name, TokenKeys.parseKeys(connection, name, keys));
+      }
+      keepSession(connection);
     }
     return 0;
+  }
+
+  private void acquireKeys(Connection connection, String name, List<String> jsonKeys)
+      throws IOException, SQLException {
+    String[] keyArray = jsonKeys.toArray(String[]::new);
+    Sql.update(
+        connection,
+        "CALL rowship.acquire_token(?::regclass, to_jsonb(?::text[]::jsonb[]), ?::interval)",
+        name,
+        keyArray,
+        timeout.toMillis() + " ms");
+    if (!hold.isZero()) {
+      acquireTable(
+          connection,
+          name,
+          Sql.queryOne(
+              connection,
+              "SELECT string_agg(rowship.get_key_condition(?::regclass, k), ' OR ') FROM unnest(?::text[]::jsonb[]) k",
+              row -> "(SELECT %s FROM (SELECT %s.*) t)".formatted(row.getString(1), name),
+              name,
+              keyArray));
+    }
+    List<TokenStatus> statuses = TokenStatus.readAll(connection, name, jsonKeys);
+    json.print(statuses, () -> TokenStatus.formatText(statuses));
+  }
+
+  private void acquireTable(Connection connection, String name, @Nullable String rowCondition)
+      throws SQLException {
+    Sql.update(
+        connection,
+        "CALL rowship.acquire_table_tokens(?::regclass, ?::text, ?::interval)",
+        name,
+        rowCondition,
+        timeout.toMillis() + " ms");
+  }
+
+  /** Fails if the session, and with it the hold, ends early. */
+  private void keepSession(Connection connection) throws SQLException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (stopwatch.elapsed().compareTo(hold) < 0) {
+      Thread.sleep(SESSION_CHECK_MILLIS);
+      Sql.execute(connection, "SELECT");
+    }
   }
 }

@@ -6,6 +6,6 @@ import picocli.CommandLine.Command;
 @Command(
     name = "token",
     description = "Acquires and shows edit tokens.",
-    footer = "  rowship token show rate '{\"id\": 7}'",
+    footer = "  rowship token show rate 7",
     subcommands = {TokenAcquireCommand.class, TokenShowCommand.class})
 final class TokenCommand {}

@@ -9,10 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.token.TokenKeys;
 import org.rowship.coordination.token.TokenQueues;
 import org.rowship.coordination.token.TokenStatus;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.Json;
+import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.storage.catalog.TableInstaller;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,10 +24,10 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "show",
     description = {
-      "Shows the holders of rows, as this office knows them.",
-      "Without arguments, it shows the token manager's queues."
+      "Shows the holders of keys, who waits for them and why.",
+      "Without arguments, it shows the token manager's queues and this office's waiting sessions."
     },
-    footer = {"  rowship token show rate '{\"id\": 7}'", "  rowship token show"})
+    footer = {"  rowship token show rate 7", "  rowship token show"})
 final class TokenShowCommand implements Callable<Integer> {
   @Mixin private OfficeOptions office;
   @Mixin private JsonOption json;
@@ -37,7 +39,10 @@ final class TokenShowCommand implements Callable<Integer> {
       description = "The table, as in SQL.")
   private @Nullable String table;
 
-  @Parameters(index = "1..*", paramLabel = "KEY", description = "A primary key as a JSON object.")
+  @Parameters(
+      index = "1..*",
+      paramLabel = "KEY",
+      description = "A primary key: its values, separated by commas, or a JSON object.")
   private List<String> keys = new ArrayList<>();
 
   @Override
@@ -47,12 +52,27 @@ final class TokenShowCommand implements Callable<Integer> {
       json.print(queues, queues::formatText);
       return 0;
     }
-    checkArgument(!keys.isEmpty(), "TABLE needs at least one KEY, such as '{\"id\": 7}'");
+    checkArgument(!keys.isEmpty(), "TABLE needs at least one KEY, such as 7");
     try (Connection connection = office.open().getDatabase().connect()) {
+      String name = TableInstaller.resolveName(connection, table);
       List<TokenStatus> statuses =
-          TokenStatus.readAll(connection, TableInstaller.resolveName(connection, table), keys);
+          readStatuses(
+              office.open(), connection, name, TokenKeys.parseKeys(connection, name, keys));
       json.print(statuses, () -> TokenStatus.formatText(statuses));
     }
     return 0;
+  }
+
+  /** Without a running agent, the waiting offices are unknown. */
+  private static List<TokenStatus> readStatuses(
+      OfficeDirectory directory, Connection connection, String table, List<String> keys)
+      throws SQLException {
+    List<TokenStatus> statuses = TokenStatus.readAll(connection, table, keys);
+    try {
+      TokenQueues queues = new AdminClient(directory).call(TokenQueues.GET, new Json.Empty());
+      return statuses.stream().map(status -> status.withQueue(queues)).toList();
+    } catch (IOException e) {
+      return statuses;
+    }
   }
 }

@@ -5,6 +5,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.token.TokenKeys;
+import org.rowship.coordination.token.TokenStatus;
 import org.rowship.platform.admin.Access;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.database.Database;
@@ -56,6 +58,13 @@ public final class TokenEndpoints {
 
   private static List<Holder> readHolders(Connection connection, String table, @Nullable String key)
       throws SQLException {
+    if (key != null) {
+      return TokenStatus.readAll(
+              connection, table, TokenKeys.parseKeys(connection, table, List.of(key)))
+          .stream()
+          .map(status -> new Holder(status.rowKey(), status.holder(), status.epoch()))
+          .toList();
+    }
     String keyColumns =
         Sql.query(
                 connection,
@@ -65,22 +74,13 @@ public final class TokenEndpoints {
             .stream()
             .map(name -> "t." + Sql.quoteIdentifier(name))
             .collect(Collectors.joining(", "));
-    String condition =
-        key == null
-            ? "true"
-            : Sql.queryOne(
-                connection,
-                "SELECT rowship.get_key_condition(?::regclass, ?::jsonb)",
-                row -> row.getString(1),
-                table,
-                key);
     return Sql.query(
         connection,
         """
         SELECT (SELECT to_jsonb(k.*) FROM (SELECT %1$s) k), rowship.get_office_name(t._token_holder), t._token_epoch
-        FROM %2$s t WHERE %3$s ORDER BY %1$s LIMIT %4$d
+        FROM %2$s t ORDER BY %1$s LIMIT %3$s
         """
-            .formatted(keyColumns, table, condition, PAGE_SIZE),
+            .formatted(keyColumns, table, PAGE_SIZE),
         row -> new Holder(row.getString(1), row.getString(2), row.getLong(3)));
   }
 }

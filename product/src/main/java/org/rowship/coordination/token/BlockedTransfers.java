@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import com.google.common.base.Stopwatch;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ final class BlockedTransfers {
   private static final int ROUND_MILLIS = 500;
   private static final int MIN_LOCK_TIMEOUT_MILLIS = 10;
   private static final Duration RETRY_DELAY = Duration.ofMillis(5);
-  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
 
   private final Signal signal = new Signal();
   private volatile List<Transfer> transfers = List.of();
@@ -32,13 +33,28 @@ final class BlockedTransfers {
     }
   }
 
-  void run(TokenStore store, Runnable onTransfer) throws SQLException, InterruptedException {
+  /** Keeps a connection only while transfers are blocked, and for {@link #IDLE_TIMEOUT} after. */
+  void run(TokenContext context, Runnable onTransfer) throws SQLException, InterruptedException {
     while (true) {
+      signal.await(IDLE_TIMEOUT);
+      if (!transfers.isEmpty()) {
+        try (TokenStore store = new TokenStore(context)) {
+          transferUntilIdle(store, onTransfer);
+        }
+      }
+    }
+  }
+
+  private void transferUntilIdle(TokenStore store, Runnable onTransfer)
+      throws SQLException, InterruptedException {
+    Stopwatch idleTime = Stopwatch.createStarted();
+    while (idleTime.elapsed().compareTo(IDLE_TIMEOUT) < 0) {
       signal.await(transfers.isEmpty() ? IDLE_TIMEOUT : RETRY_DELAY);
       List<Transfer> round = new ArrayList<>(transfers);
       if (round.isEmpty()) {
         continue;
       }
+      idleTime.reset().start();
       store.setLockTimeout(
           Duration.ofMillis(Math.max(MIN_LOCK_TIMEOUT_MILLIS, ROUND_MILLIS / round.size())));
       for (Transfer transfer : round) {

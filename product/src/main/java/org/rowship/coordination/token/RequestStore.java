@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -10,11 +11,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Answer;
-import org.rowship.core.topology.Topology;
+import org.rowship.core.token.WaitCause;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.Table;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,8 @@ final class RequestStore {
   /** The requests whose advisory lock this connection holds. Their callers wait for it. */
   private final Set<Long> lockedIds = new HashSet<>();
 
+  private Map<Long, List<RowKey>> requests = Map.of();
+
   RequestStore(Connection connection) throws SQLException {
     this.connection = connection;
     // A plain index scan skips the many dead rows of the request table after their first visit.
@@ -38,14 +44,14 @@ final class RequestStore {
         "SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off");
   }
 
-  /** Returns the keys of each request whose caller is waiting. */
+  /** Returns the keys of each request whose caller is waiting, except those of holds. */
   Map<Long, List<RowKey>> readRequests() throws SQLException {
-    Map<Long, List<RowKey>> requests = new LinkedHashMap<>();
+    requests = new LinkedHashMap<>();
     storedWaits.clear();
     Sql.forEachRow(
         connection,
         """
-        SELECT request_id, table_ids, key_images, concat(waiting_index, waiting_for) FROM rowship.token_request
+        SELECT request_id, table_ids, key_images, concat(waiting_index, waiting_for, holder_id), hold_id IS NULL FROM rowship.token_request
         WHERE expires_at > now() AND NOT is_granted ORDER BY request_id
         """,
         row -> {
@@ -55,40 +61,69 @@ final class RequestStore {
           for (int index = 0; index < images.length; index++) {
             keys.add(new RowKey(tableIds[index], images[index]));
           }
-          requests.put(row.getLong(1), keys);
+          if (row.getBoolean(5)) {
+            requests.put(row.getLong(1), keys);
+          }
           storedWaits.put(row.getLong(1), row.getString(4));
         });
     return requests;
   }
 
   /** A request that its caller has locked is skipped, and answered again by the next step. */
-  void writeAnswers(List<Answer> answers, Topology topology) throws SQLException {
+  void writeAnswers(List<Answer> answers, Function<WaitCause, String> describer, Catalog catalog)
+      throws SQLException {
     List<Long> ids = new ArrayList<>();
     List<Integer> indexes = new ArrayList<>();
+    List<Integer> holderIds = new ArrayList<>();
     List<String> causes = new ArrayList<>();
     for (Answer answer : answers) {
-      String cause = answer.cause() == null ? "" : answer.cause().describe(topology::getName);
-      int sqlIndex = answer.keyIndex() + 1;
-      if (!(sqlIndex + cause).equals(storedWaits.get(answer.requestId()))) {
+      String cause = answer.cause() == null ? "" : describer.apply(answer.cause());
+      List<RowKey> keys = requests.get(answer.requestId());
+      int sqlIndex = keys == null || answer.key() == null ? 1 : keys.indexOf(answer.key()) + 1;
+      if (keys == null && answer.key() != null) {
+        writeAwaitedKey(answer.requestId(), answer.key(), catalog);
+      }
+      if (!(sqlIndex + cause + answer.holderId()).equals(storedWaits.get(answer.requestId()))) {
         ids.add(answer.requestId());
         indexes.add(sqlIndex);
         causes.add(cause);
+        holderIds.add(answer.holderId());
       }
     }
     if (!ids.isEmpty()) {
       Sql.update(
           connection,
           """
-          UPDATE rowship.token_request r SET is_granted = a.cause = '', waiting_index = a.index, waiting_for = a.cause
-          FROM unnest(?::int8[], ?::int4[], ?::text[]) a (id, index, cause), LATERAL (
+          UPDATE rowship.token_request r SET is_granted = a.cause = '', waiting_index = a.index, waiting_for = a.cause, holder_id = a.holder_id
+          FROM unnest(?::int8[], ?::int4[], ?::text[], ?::int4[]) a (id, index, cause, holder_id), LATERAL (
             SELECT request_id FROM rowship.token_request WHERE request_id = a.id FOR NO KEY UPDATE SKIP LOCKED) l
           WHERE r.request_id = l.request_id
           """,
           ids.toArray(Long[]::new),
           indexes.toArray(Integer[]::new),
-          causes.toArray(String[]::new));
+          causes.toArray(String[]::new),
+          holderIds.toArray(Integer[]::new));
     }
     updateLocks(answers);
+  }
+
+  private void writeAwaitedKey(long requestId, RowKey key, Catalog catalog) throws SQLException {
+    Table table =
+        Iterables.find(catalog.getTables(), candidate -> candidate.id() == key.tableId(), null);
+    if (table == null || !table.token()) {
+      return;
+    }
+    Sql.update(
+        connection,
+        """
+        UPDATE rowship.token_request SET row_keys = ARRAY[?::jsonb], key_images = ARRAY[?::bytea] WHERE request_id = (
+          SELECT request_id FROM rowship.token_request WHERE request_id = ? AND key_images[1] IS DISTINCT FROM ?
+          FOR NO KEY UPDATE SKIP LOCKED)
+        """,
+        new TokenTable(connection, table.schemaVersion()).formatKeys(List.of(key)).get(0),
+        key.image(),
+        requestId,
+        key.image());
   }
 
   /**

@@ -37,17 +37,14 @@ final class RetiredHolders {
     if (finishedIds.containsAll(retiredIds)) {
       return;
     }
-    TokenStore store = new TokenStore(context);
-    try {
+    try (TokenStore store = new TokenStore(context)) {
       boolean isFinished = true;
       for (Table table : context.getCatalog().getTables()) {
-        isFinished &= !table.token() || returnTokens(store, table, retiredIds);
+        isFinished &= !TableTokens.hasTokens(table) || returnTokens(store, table, retiredIds);
       }
       if (isFinished) {
         finishedIds.addAll(retiredIds);
       }
-    } finally {
-      store.getConnection().close();
     }
   }
 

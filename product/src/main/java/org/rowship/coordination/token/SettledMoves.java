@@ -14,13 +14,11 @@ import org.rowship.replication.progress.Replication;
 
 /** Maintains {@code rowship.settled_move}, so that a former neighbor delays no later start. */
 final class SettledMoves {
-  private final Connection connection;
   private final Replication replication;
   private final Set<Long> initialIds;
   private @Nullable Topology settledTopology;
 
   SettledMoves(Connection connection, Replication replication) throws SQLException {
-    this.connection = connection;
     this.replication = replication;
     initialIds =
         Set.copyOf(
@@ -33,7 +31,7 @@ final class SettledMoves {
   }
 
   /** Stores the known moves once the links that they ended are closed. Needs resumed tokens. */
-  void storeMoves() throws SQLException {
+  void storeMoves(Connection connection) throws SQLException {
     Topology topology = replication.getTopology();
     if (topology.equals(settledTopology)) {
       return;

@@ -17,7 +17,6 @@ import org.rowship.storage.log.LogFlusher;
 
 /** Tells the database's guard which tokens are usable after a database start. */
 final class Suspension {
-  private final Connection connection;
   private final TokenContext context;
   private final Replication replication;
   private final Set<Watermark> storedWatermarks = new HashSet<>();
@@ -30,7 +29,6 @@ final class Suspension {
   private boolean isRetirementStored;
 
   Suspension(Connection connection, TokenContext context) throws SQLException {
-    this.connection = connection;
     this.context = context;
     replication = context.replication();
     Sql.update(
@@ -42,9 +40,9 @@ final class Suspension {
         "DELETE FROM rowship.token_watermark WHERE local_origin <> ?",
         replication.getOrigin());
     settledMoves = new SettledMoves(connection, replication);
-    state = readState();
+    state = readState(connection);
     recoveryCheck = new RecoveryCheck(replication, context.rpc(), this::createReport);
-    update(List.of());
+    updateState(connection, List.of());
   }
 
   boolean isSuspended() {
@@ -70,10 +68,10 @@ final class Suspension {
   }
 
   /** Resumes the tokens once no office is pending, and notices {@code office vouch}. */
-  void update(List<Watermark> watermarks) throws SQLException {
+  void updateState(Connection connection, List<Watermark> watermarks) throws SQLException {
     context.continuity().recordState(state);
     if (isCaughtUp()) {
-      settledMoves.storeMoves();
+      settledMoves.storeMoves(connection);
       return;
     }
     for (Watermark watermark : watermarks) {
@@ -88,13 +86,13 @@ final class Suspension {
       }
     }
     if (replication.hasRows()) {
-      storeProgress();
+      storeProgress(connection);
     }
-    state = readState();
+    state = readState(connection);
     context.continuity().recordState(state);
   }
 
-  private void storeProgress() throws SQLException {
+  private void storeProgress(Connection connection) throws SQLException {
     ResumptionState proven =
         context
             .continuity()
@@ -114,7 +112,7 @@ final class Suspension {
     }
   }
 
-  private ResumptionState readState() throws SQLException {
+  private ResumptionState readState(Connection connection) throws SQLException {
     return Sql.query(
             connection,
             "SELECT is_caught_up FROM rowship.token_resumption WHERE origin = ? AND pending_ids = '{}'",
@@ -126,7 +124,7 @@ final class Suspension {
   }
 
   /** Makes the guard refuse each protected write for good, once the office is retired. */
-  void storeRetirement() throws SQLException {
+  void storeRetirement(Connection connection) throws SQLException {
     if (!isRetirementStored && context.isRetired().getAsBoolean()) {
       context.continuity().recordRetirement();
       Sql.execute(connection, "SELECT setval('rowship.retirement', 1)");

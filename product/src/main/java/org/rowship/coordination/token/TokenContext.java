@@ -5,10 +5,13 @@ import java.sql.SQLException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.rowship.core.token.ContinuityProof;
+import org.rowship.core.token.WaitCause;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.routing.Router;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
+import org.rowship.replication.apply.Applier;
 import org.rowship.replication.progress.Replication;
 import org.rowship.storage.catalog.Catalog;
 
@@ -19,11 +22,13 @@ import org.rowship.storage.catalog.Catalog;
  */
 public record TokenContext(
     Database database,
+    ConnectionPool pool,
     Supplier<Catalog> catalogs,
     Replication replication,
     Router router,
     Rpc rpc,
     TaskGroup tasks,
+    Applier applier,
     TokenGate gate,
     ContinuityProof continuity,
     BooleanSupplier isRetired) {
@@ -34,6 +39,15 @@ public record TokenContext(
 
   Catalog getCatalog() {
     return catalogs.get();
+  }
+
+  /** Names the office that a channel waits for, if a transfer has stopped that channel. */
+  String describeCause(WaitCause cause) {
+    int officeId =
+        cause.kind() == WaitCause.Kind.IN_TRANSIT
+            ? gate.getBlockingChannel(cause.officeId(), replication.getAppliedVersionVector())
+            : cause.officeId();
+    return new WaitCause(cause.kind(), officeId).describe(replication.getTopology()::getName);
   }
 
   int getManagerId() {

@@ -79,6 +79,10 @@ public final class TokenGate implements SegmentGate {
     return gate.getAwaitedBases(applied);
   }
 
+  synchronized int getBlockingChannel(int channel, VersionVector applied) {
+    return gate.getBlockingChannel(channel, applied);
+  }
+
   synchronized void recordDestroyed(VersionVector changes) {
     gate.recordDestroyed(changes);
   }

@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -9,6 +10,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Token;
 import org.rowship.core.token.Transfer;
@@ -24,11 +29,12 @@ import org.slf4j.LoggerFactory;
  * Reads and transfers tokens on one connection. A table that is locked, or that a migration has
  * changed, yields no result and delays no other table.
  */
-final class TokenStore {
+final class TokenStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TokenStore.class);
 
   private final TokenContext context;
   private final Connection connection;
+  private Future<Void> restoration = CompletableFuture.completedFuture(null);
   private String lastFailure = "";
 
   @FunctionalInterface
@@ -42,6 +48,11 @@ final class TokenStore {
     Sql.execute(
         connection,
         "SET session_replication_role = replica; SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off");
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
   }
 
   Connection getConnection() {
@@ -58,15 +69,50 @@ final class TokenStore {
         Multimaps.asMap(Multimaps.index(keys, RowKey::tableId));
     for (Table table : context.getCatalog().getTables()) {
       List<RowKey> tableKeys = keysByTable.get(table.id());
-      if (tableKeys != null && table.token()) {
+      if (tableKeys != null && TableTokens.hasTokens(table)) {
         try {
-          tokens.putAll(new TokenTable(connection, table.schemaVersion()).readTokens(tableKeys));
+          Map<RowKey, Token> read =
+              new TokenTable(connection, table.schemaVersion()).readTokens(tableKeys);
+          Set<RowKey> arrivedKeys =
+              Maps.filterValues(
+                      read, token -> token.isUsable() && token.authorId() != token.holderId())
+                  .keySet();
+          if (!arrivedKeys.isEmpty()) {
+            // Such a token is neither granted nor passed on before its row is restored.
+            restoreHiddenEdits(table, arrivedKeys)
+                .forEach(entry -> read.remove(entry.edit().key()));
+          }
+          tokens.putAll(read);
         } catch (SQLException e) {
           tolerateFailure(table, e);
         }
       }
     }
     return tokens;
+  }
+
+  /** Starts to restore the edits that stale transfers hide, in all tables. */
+  void restoreHiddenEdits() throws SQLException {
+    for (Table table : context.getCatalog().getTables()) {
+      try {
+        if (table.token()) {
+          restoreHiddenEdits(table, null);
+        }
+      } catch (SQLException e) {
+        tolerateFailure(table, e);
+      }
+    }
+  }
+
+  /** A failed job is started again by the next call. */
+  private List<HiddenEdits.Entry> restoreHiddenEdits(Table table, @Nullable Set<RowKey> keys)
+      throws SQLException {
+    List<HiddenEdits.Entry> entries =
+        HiddenEdits.findEntries(connection, table.schemaVersion(), keys);
+    if (!entries.isEmpty() && restoration.isDone()) {
+      restoration = context.applier().runExclusively(new HiddenEdits(entries), 0);
+    }
+    return entries;
   }
 
   /** Returns the transfers that were committed. */

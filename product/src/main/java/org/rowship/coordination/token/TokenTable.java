@@ -119,21 +119,12 @@ final class TokenTable {
 
   /** Scans the table and its tombstones for at most {@code limit} keys that these offices hold. */
   List<RowKey> findKeysHeldBy(int[] officeIds, int limit) throws SQLException {
-    TombstoneTable tombstones = new TombstoneTable(schemaVersion);
     return Sql.query(
         connection,
-        """
-        SELECT %s FROM %s t WHERE t._token_holder = ANY (?) UNION ALL
-        SELECT %s FROM %s d WHERE d.token_holder = ANY (?)
-        LIMIT ?
-        """
-            .formatted(
-                schemaVersion.getKeyImage("t"),
-                schemaVersion.tableName(),
-                tombstones.getKeyImage("d"),
-                tombstones.getName()),
+        "SELECT key FROM ("
+            + TokenSql.getHolderQuery(schemaVersion)
+            + ") h WHERE holder = ANY (?) LIMIT ?",
         row -> new RowKey(schemaVersion.tableId(), row.getBytes(1)),
-        officeIds,
         officeIds,
         limit);
   }
@@ -164,6 +155,7 @@ final class TokenTable {
       // The applier may be inserting the retired office's row, which locks no tombstone entry.
       Sql.execute(connection, "LOCK TABLE " + schemaVersion.tableName() + " IN SHARE MODE");
     }
+    lockTableTokens(transfers);
     new TombstoneStore(connection, schemaVersion)
         .lockKeys(toChanges(transfers.stream().map(Transfer::key).toList()));
     ChangeRelation relation =
@@ -182,6 +174,22 @@ final class TokenTable {
             tombstones.getUpsert("written u"));
     return Sql.query(
         connection, sql, row -> transfers.get(row.getInt(1)), relation.getParameters());
+  }
+
+  /** Orders the creation of a first token and the transfer of its table token. */
+  private void lockTableTokens(List<Transfer> transfers) throws SQLException {
+    int[] tableIds =
+        transfers.stream()
+            .mapToInt(transfer -> TableTokens.getProtectedTableId(transfer.key()))
+            .distinct()
+            .toArray();
+    Sql.forEachRow(
+        connection,
+        schemaVersion.tableId() == TokenSql.TABLE_TOKEN_ID
+            ? "UPDATE rowship.table_token_lock SET locked_table_id = locked_table_id WHERE locked_table_id = ANY (?) RETURNING 1"
+            : "SELECT FROM rowship.table_token_lock WHERE locked_table_id = ANY (?) FOR SHARE",
+        row -> {},
+        (Object) tableIds);
   }
 
   private int readOutboxIndex() throws SQLException {

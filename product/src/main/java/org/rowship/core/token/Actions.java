@@ -13,7 +13,7 @@ public final class Actions {
   private final List<Transfer> transfers = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
   private final Set<Integer> awaitedChannels = new HashSet<>();
-  private boolean awaitsLocalWrite;
+  private boolean needsPolling;
 
   /** Returns the messages for each office ID. */
   public Map<Integer, List<TokenMessage>> getMessages() {
@@ -29,9 +29,12 @@ public final class Actions {
     return answers;
   }
 
-  /** Returns whether a recall waits for an application's commit, which only polling shows. */
-  public boolean awaitsLocalWrite() {
-    return awaitsLocalWrite;
+  /**
+   * Returns whether the next step is due soon: a recall waits for an application's commit, which
+   * only polling shows, or a hold needs its next keys.
+   */
+  public boolean needsPolling() {
+    return needsPolling;
   }
 
   /** Returns the channels in which requested tokens are in transit. */
@@ -45,8 +48,8 @@ public final class Actions {
     }
   }
 
-  void setAwaitsLocalWrite() {
-    awaitsLocalWrite = true;
+  void setNeedsPolling() {
+    needsPolling = true;
   }
 
   void send(int officeId, TokenMessage message) {

@@ -25,6 +25,9 @@ final class KeyState {
 
   boolean isPinned;
 
+  /** Set in each step if a {@link Hold} keeps the token. */
+  boolean isHeld;
+
   boolean isRequested;
   long repeatAtMillis;
   @Nullable WaitCause cause;
@@ -51,6 +54,7 @@ final class KeyState {
     token = observed;
     isNeeded = false;
     isPinned = false;
+    isHeld = false;
     admitsRequests = false;
     if (observed != null && observed.epoch() != epoch) {
       epoch = observed.epoch();

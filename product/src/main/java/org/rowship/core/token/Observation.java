@@ -10,12 +10,15 @@ import org.rowship.core.change.RowKey;
  *
  * @param nowMillis by a monotonic clock, which only paces retries and turns
  * @param requests the keys of each waiting local request, by its ID
+ * @param tableTokens the table tokens that may rest here, and return to the manager when unused
  * @param tokens omits the keys that could not be read
  * @param changeCounter the last value drawn from this office's change counter
  */
 public record Observation(
     long nowMillis,
     Map<Long, List<RowKey>> requests,
+    List<Hold> holds,
+    Set<RowKey> tableTokens,
     Map<RowKey, Token> tokens,
     boolean isSuspended,
     long changeCounter,

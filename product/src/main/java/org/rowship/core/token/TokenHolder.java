@@ -20,6 +20,7 @@ final class TokenHolder {
   private final int managerId;
   private final Map<RowKey, KeyState> states = new LinkedHashMap<>();
   private final Map<Long, LocalRequest> requests = new HashMap<>();
+  private final Map<Long, HoldRequest> holdRequests = new HashMap<>();
 
   TokenHolder(int officeId, int managerId) {
     this.officeId = officeId;
@@ -28,6 +29,18 @@ final class TokenHolder {
 
   Set<RowKey> getKeys() {
     return states.keySet();
+  }
+
+  List<RowKey> getRecalledKeys() {
+    return states.values().stream()
+        .filter(state -> state.recall != null)
+        .map(state -> state.key)
+        .toList();
+  }
+
+  byte[] getCursor(long requestId) {
+    HoldRequest request = holdRequests.get(requestId);
+    return request == null ? HoldRequest.FIRST_CURSOR : request.getCursor();
   }
 
   void receive(TokenMessage message, long nowMillis) {
@@ -50,10 +63,14 @@ final class TokenHolder {
     long nowMillis = observation.nowMillis();
     requests.keySet().retainAll(observation.requests().keySet());
     observation.requests().values().forEach(keys -> keys.forEach(this::getState));
+    holdRequests.keySet().retainAll(observation.holds().stream().map(Hold::requestId).toList());
+    observation.holds().forEach(hold -> hold.getObservedKeys().forEach(this::getState));
     states.values().forEach(state -> state.observe(observation.tokens().get(state.key), nowMillis));
     observation
         .requests()
         .forEach((id, keys) -> actions.getAnswers().add(answerRequest(id, keys, nowMillis)));
+    observation.holds().forEach(hold -> serveHold(hold, observation, actions));
+    returnTableTokens(observation, actions);
     int neededCount = (int) states.values().stream().filter(state -> state.isNeeded).count();
     for (KeyState state : states.values()) {
       updateRequest(state, neededCount, nowMillis, actions);
@@ -71,10 +88,55 @@ final class TokenHolder {
     List<KeyState> keyStates = request.getKeys().stream().map(this::getState).toList();
     KeyState missing = request.step(keyStates, nowMillis);
     if (missing != null) {
-      return new Answer(requestId, keys.indexOf(missing.key), getCause(missing, nowMillis));
+      return Answer.forKey(requestId, missing, getCause(missing, nowMillis));
     }
     keyStates.forEach(state -> state.reserve(nowMillis));
-    return new Answer(requestId, 0, null);
+    return Answer.withoutKey(requestId, null);
+  }
+
+  private void serveHold(Hold hold, Observation observation, Actions actions) {
+    Long requestId = hold.requestId();
+    HoldRequest request = null;
+    if (requestId != null && hold.tableToken() != null && observation.isSuspended()) {
+      // A suspended office creates no first token, so an insert would still be refused.
+      actions
+          .getAnswers()
+          .add(Answer.withoutKey(requestId, new WaitCause(Kind.SUSPENDED, officeId)));
+      return;
+    } else if (requestId != null) {
+      long nowMillis = observation.nowMillis();
+      request = holdRequests.computeIfAbsent(requestId, id -> new HoldRequest(nowMillis));
+      KeyState tableToken = hold.tableToken() == null ? null : getState(hold.tableToken());
+      KeyState missing =
+          request.step(
+              tableToken, hold.nextKeys().stream().map(this::getState).toList(), nowMillis);
+      if (missing != null) {
+        actions.getAnswers().add(Answer.forKey(requestId, missing, getCause(missing, nowMillis)));
+      } else if (hold.nextKeys().isEmpty()) {
+        actions.getAnswers().add(Answer.withoutKey(requestId, null));
+      } else {
+        actions.setNeedsPolling();
+        actions
+            .getAnswers()
+            .add(Answer.withoutKey(requestId, new WaitCause(Kind.PENDING, officeId)));
+      }
+    }
+    for (KeyState state : states.values()) {
+      state.isHeld |=
+          state.recall != null
+              && hold.covers(state.key)
+              && (request == null || request.isPinned(hold, state.key));
+    }
+  }
+
+  /** The head office inserts without a call, so a table token rests nowhere else. */
+  private void returnTableTokens(Observation observation, Actions actions) {
+    for (RowKey key : observation.tableTokens()) {
+      Token token = observation.tokens().get(key);
+      if (officeId != managerId && token != null && token.isUsable() && !states.containsKey(key)) {
+        actions.getTransfers().add(new Transfer(key, token, managerId, false));
+      }
+    }
   }
 
   private WaitCause getCause(KeyState state, long nowMillis) {
@@ -90,6 +152,11 @@ final class TokenHolder {
   }
 
   private void updateRequest(KeyState state, int neededCount, long nowMillis, Actions actions) {
+    // The deadlines shrink with the number of keys, as when a hold stalls.
+    state.repeatAtMillis =
+        Math.min(state.repeatAtMillis, nowMillis + Retries.getIntervalMillis(neededCount));
+    state.causeExpiresAtMillis =
+        Math.min(state.causeExpiresAtMillis, nowMillis + Retries.getLeaseMillis(states.size()));
     if (!state.isNeeded) {
       if (state.isRequested && !state.admitsRequests) {
         actions.send(managerId, new CancelRequest(state.key));
@@ -120,8 +187,10 @@ final class TokenHolder {
       cause = new WaitCause(Kind.IN_TRANSIT, awaitsGrant ? managerId : officeId);
     } else if (!token.isUsable()) {
       cause = new WaitCause(Kind.SUSPENDED, officeId);
+    } else if (state.isHeld) {
+      cause = new WaitCause(Kind.HELD, officeId);
     } else if (state.isPinned || state.isReserved(nowMillis)) {
-      actions.setAwaitsLocalWrite();
+      actions.setNeedsPolling();
       cause = new WaitCause(Kind.RESERVED, officeId);
     } else {
       actions.getTransfers().add(new Transfer(state.key, token, recall.newHolderId(), false));

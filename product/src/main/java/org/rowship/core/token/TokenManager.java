@@ -41,6 +41,8 @@ final class TokenManager {
     long repeatAtMillis;
     @Nullable WaitCause cause;
     long causeExpiresAtMillis;
+    @Nullable WaitCause lastWaitCause;
+    int holderId;
   }
 
   TokenManager(int officeId) {
@@ -51,10 +53,17 @@ final class TokenManager {
     return queues.keySet();
   }
 
-  Map<RowKey, List<Integer>> getQueues() {
-    Map<RowKey, List<Integer>> officeIds = new LinkedHashMap<>();
-    queues.forEach((key, queue) -> officeIds.put(key, new ArrayList<>(queue.waiters.keySet())));
-    return officeIds;
+  List<WaitQueue> getQueues() {
+    List<WaitQueue> result = new ArrayList<>();
+    queues.forEach(
+        (key, queue) ->
+            result.add(
+                new WaitQueue(
+                    key,
+                    queue.holderId,
+                    List.copyOf(queue.waiters.keySet()),
+                    queue.lastWaitCause)));
+    return result;
   }
 
   void receive(int senderId, TokenMessage message, long nowMillis) {
@@ -93,6 +102,8 @@ final class TokenManager {
         removeServedWaiter(entry.getKey(), queue, token, actions);
         int keyCount = keyCounts.count(token.holderId());
         WaitCause cause = moveToken(entry.getKey(), queue, token, keyCount, observation, actions);
+        queue.lastWaitCause = cause;
+        queue.holderId = token.holderId();
         sendStatuses(entry.getKey(), queue, cause, actions);
         if (!queue.waiters.isEmpty()) {
           actions.recordWait(cause);
@@ -160,6 +171,11 @@ final class TokenManager {
             !isGrant || queue.headTurnEpoch == token.epoch(),
             Retries.getLeaseMillis(keyCount));
     long nowMillis = observation.nowMillis();
+    // The deadlines shrink with the number of keys, as when a hold stalls.
+    queue.repeatAtMillis =
+        Math.min(queue.repeatAtMillis, nowMillis + Retries.getIntervalMillis(keyCount));
+    queue.causeExpiresAtMillis =
+        Math.min(queue.causeExpiresAtMillis, nowMillis + recall.leaseMillis());
     boolean isNew = queue.recalledId != holderId || !isSameTransfer(queue.recall, recall);
     if (isNew || nowMillis >= queue.repeatAtMillis) {
       actions.send(holderId, recall);

@@ -64,8 +64,21 @@ public final class TokenNode {
     return keys;
   }
 
+  /** Returns the keys that the manager has asked this office to pass on. */
+  public List<RowKey> getRecalledKeys() {
+    Set<RowKey> keys = new LinkedHashSet<>(holder.getRecalledKeys());
+    // The manager's recalls for its own office arise within a step.
+    keys.addAll(manager.getKeys());
+    return List.copyOf(keys);
+  }
+
+  /** Returns the key image up to which the request of a {@link Hold} has its tokens. */
+  public byte[] getCursor(long requestId) {
+    return holder.getCursor(requestId);
+  }
+
   /** Returns the waiting offices of each key, in order. Only the head office has any. */
-  public Map<RowKey, List<Integer>> getQueues() {
+  public List<WaitQueue> getQueues() {
     return manager.getQueues();
   }
 

@@ -47,6 +47,12 @@ public final class TransferGate {
     return awaited.build().subtract(applied).subtract(destroyed);
   }
 
+  /** Returns a channel that {@code channel} waits for, or {@code channel} if there is none. */
+  public int getBlockingChannel(int channel, VersionVector applied) {
+    VersionVector awaited = awaitedByChannel.getOrDefault(channel, VersionVector.EMPTY);
+    return awaited.subtract(applied).countByOffice().keySet().stream().findFirst().orElse(channel);
+  }
+
   /** Ends the waits for changes that no office has any more. */
   public void recordDestroyed(VersionVector changes) {
     destroyed = destroyed.union(changes);

@@ -3,18 +3,21 @@ package org.rowship.operations.status;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.token.TokenCall;
 
 /**
  * What one office measured about itself. It holds durations and no points in time, so clocks need
  * not agree.
  *
  * @param suspendingIds the offices that this one must catch up with before it uses its tokens
+ * @param tokenCalls the oldest waiting calls; null from an office of format version 1
  * @param apply the changes that are received but not yet visible
  */
 record OfficeReport(
     int officeId,
     boolean hasRows,
     List<Integer> suspendingIds,
+    @Nullable List<TokenCall> tokenCalls,
     Backlog apply,
     @JsonProperty("blocked_lanes") List<BlockedChannel> blockedChannels,
     List<Link> links) {

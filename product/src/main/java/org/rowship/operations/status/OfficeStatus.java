@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.token.TokenCall;
 
 /**
  * One office and the link to its parent.
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param secondsToConverge at the present rates; null if the backlog is not shrinking
  * @param tokensSuspendedBy the offices that this one has not caught up with since its database
  *     started
+ * @param tokenCalls the oldest calls that have waited for a token for at least a second
  * @param release the last known one, or null
  */
 public record OfficeStatus(
@@ -38,6 +40,7 @@ public record OfficeStatus(
     @JsonProperty("state_transfers") List<SnapshotTransfer> snapshotTransfers,
     @JsonProperty("blocked_lanes") List<BlockedChannel> blockedChannels,
     List<String> tokensSuspendedBy,
+    List<TokenCall> tokenCalls,
     @Nullable String release) {
 
   /** {@code UNKNOWN} if neither end of the link is reachable. */

@@ -15,6 +15,8 @@ import org.rowship.operations.status.OfficeStatus.LinkState;
 
 /** Decides what needs attention at an office, and says why. */
 public final class ProblemFinder {
+  private static final int STUCK_TOKEN_CALL_SECONDS = 5;
+
   private ProblemFinder() {}
 
   /** What is only last known of an unreachable office is no problem of its own. */
@@ -38,6 +40,12 @@ public final class ProblemFinder {
     if (office.reachable() && !office.tokensSuspendedBy().isEmpty()) {
       problems.add(new Problem(Severity.WARNING, office.name(), describeSuspension(office)));
     }
+    office.tokenCalls().stream()
+        .filter(call -> office.reachable() && call.seconds() >= STUCK_TOKEN_CALL_SECONDS)
+        .findFirst()
+        .ifPresent(
+            call ->
+                problems.add(new Problem(Severity.WARNING, office.name(), call.describeWait())));
     return problems;
   }
 

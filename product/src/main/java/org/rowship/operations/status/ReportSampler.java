@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.token.TokenCall;
 import org.rowship.core.shipping.TransferProgress;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.status.OfficeReport.Backlog;
@@ -26,6 +27,7 @@ final class ReportSampler {
 
   private final Replication replication;
   private final Supplier<List<Integer>> suspendingIds;
+  private final Supplier<List<TokenCall>> tokenCalls;
   private final LongSupplier monotonicMillis;
   private final Deque<Sample> recentSamples = new ArrayDeque<>();
 
@@ -38,9 +40,11 @@ final class ReportSampler {
   ReportSampler(
       Replication replication,
       Supplier<List<Integer>> suspendingIds,
+      Supplier<List<TokenCall>> tokenCalls,
       LongSupplier monotonicMillis) {
     this.replication = replication;
     this.suspendingIds = suspendingIds;
+    this.tokenCalls = tokenCalls;
     this.monotonicMillis = monotonicMillis;
   }
 
@@ -75,6 +79,7 @@ final class ReportSampler {
         replication.getOfficeId(),
         replication.hasRows(),
         suspendingIds.get(),
+        tokenCalls.get(),
         new Backlog(current.applyRows(), 0, applyLagMillis, applyDrainRate),
         replication.getBlockedChannels().stream()
             .map(

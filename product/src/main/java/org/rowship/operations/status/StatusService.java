@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.token.TokenCall;
 import org.rowship.core.topology.OfficeRelease;
 import org.rowship.core.topology.Topology;
 import org.rowship.operations.status.NetworkStatus.Problem;
@@ -44,10 +45,13 @@ public final class StatusService {
       Replication replication,
       Rpc rpc,
       Supplier<List<Integer>> suspendingIds,
+      Supplier<List<TokenCall>> tokenCalls,
       Supplier<Map<Integer, OfficeRelease>> releases) {
     this.releases = releases;
     this.replication = replication;
-    sampler = new ReportSampler(replication, suspendingIds, StatusService::getMonotonicMillis);
+    sampler =
+        new ReportSampler(
+            replication, suspendingIds, tokenCalls, StatusService::getMonotonicMillis);
     exchange =
         new ReportExchange(
             replication, rpc, sampler::createReport, StatusService::getMonotonicMillis);

@@ -81,7 +81,8 @@ final class TreeAnalyzer {
     OfficeReport report =
         aged != null
             ? aged.report()
-            : new OfficeReport(office.id(), false, List.of(), Backlog.EMPTY, List.of(), List.of());
+            : new OfficeReport(
+                office.id(), false, List.of(), List.of(), Backlog.EMPTY, List.of(), List.of());
     OfficeStatus.Link link = office.parentId() == Office.NONE ? null : analyzeLink(office);
     double linkLag =
         link == null ? 0 : Math.max(link.fromParent().lagSeconds(), link.toParent().lagSeconds());
@@ -116,6 +117,7 @@ final class TreeAnalyzer {
         transfers,
         blockedChannels,
         report.suspendingIds().stream().map(topology::getName).toList(),
+        Objects.requireNonNullElse(report.tokenCalls(), List.of()),
         release == null ? null : release.release());
   }
 

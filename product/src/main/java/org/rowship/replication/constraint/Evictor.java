@@ -3,12 +3,14 @@ package org.rowship.replication.constraint;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.constraint.CollisionRule;
@@ -17,6 +19,7 @@ import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
 import org.rowship.replication.constraint.ViolationStore.Entry;
+import org.rowship.storage.catalog.OfficeReleases;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.TombstoneStore;
@@ -37,6 +40,7 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
   private final PendingChecks checks;
   private final Set<RowKey> evictedDuplicates = new HashSet<>();
   private boolean hasReinstated;
+  private @Nullable Comparator<Change> rank;
 
   /**
    * The evictions that it makes are reported once the office has applied {@code dependencyVector}.
@@ -49,6 +53,20 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
     tombstones = new TombstoneStore(connection, table.schemaVersion());
     violations = new ViolationStore(connection, table.schemaVersion(), ViolationStore.EVICTION);
     checks = new PendingChecks(connection);
+  }
+
+  @Override
+  public Comparator<Change> getRank() throws SQLException {
+    if (rank == null) {
+      rank = readRank(connection);
+    }
+    return rank;
+  }
+
+  static Comparator<Change> readRank(Connection connection) throws SQLException {
+    return OfficeReleases.findOutdatedOffices(connection).isEmpty()
+        ? CollisionRule.RANK
+        : CollisionRule.FORMAT_1_RANK;
   }
 
   @Override
@@ -148,7 +166,7 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
     Map<Change, Colliders> blocked = new HashMap<>();
     List<Change> unblocked = new ArrayList<>();
     for (int index = 0; index < evicted.size(); index++) {
-      if (CollisionRule.isBlocked(evicted.get(index), colliders.get(index).getRows())) {
+      if (CollisionRule.isBlocked(getRank(), evicted.get(index), colliders.get(index).getRows())) {
         blocked.put(evicted.get(index), colliders.get(index));
       } else {
         unblocked.add(evicted.get(index));

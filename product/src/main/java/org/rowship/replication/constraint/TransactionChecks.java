@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -165,12 +166,13 @@ public final class TransactionChecks {
       TableConstraints table = getTable(group.get(0));
       List<Colliders> colliders = Colliders.find(connection, table, table.getIndexes(false), group);
       Map<RowKey, Change> evicted = new HashMap<>();
+      Comparator<Change> rank = Evictor.readRank(connection);
       for (int index = 0; index < group.size(); index++) {
         Change winner = group.get(index);
         List<Change> rows = colliders.get(index).getRows();
         if (rows.stream().anyMatch(row -> evictingKeys.contains(row.key()))) {
           throw new SQLException("the changes collide with each other's rows", UNIQUE_VIOLATION);
-        } else if (CollisionRule.isBlocked(winner, rows)) {
+        } else if (CollisionRule.isBlocked(rank, winner, rows)) {
           evicted.put(winner.key(), hasRows ? winner : winner.withBase(ChangeId.NONE));
         } else {
           rows.forEach(row -> evicted.put(row.key(), row.withBase(row.id())));

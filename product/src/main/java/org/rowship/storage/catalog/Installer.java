@@ -29,7 +29,8 @@ public final class Installer {
           "rowship.resolution",
           "rowship.schema_version",
           "rowship.discarded_entry",
-          "rowship.office_move");
+          "rowship.office_move",
+          TokenSql.TABLE_TOKEN_NAME);
 
   /** Moves the key generator aside, or CASCADE would drop the column defaults that name it. */
   private static final String REMOVAL_SCRIPT =

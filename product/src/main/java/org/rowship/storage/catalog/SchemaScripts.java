@@ -125,6 +125,7 @@ public final class SchemaScripts {
   private static Map<String, Object> getVariables(int officeId) {
     Map<String, Object> variables = new HashMap<>(CaptureTriggers.getSupportVariables());
     variables.put("office_id", officeId);
+    variables.put("table_token_id", TokenSql.TABLE_TOKEN_ID);
     variables.put("format_version", FormatVersion.CURRENT);
     variables.put("stamp_column_names", "'{" + String.join(",", StampColumns.NAMES) + "}'");
     return variables;

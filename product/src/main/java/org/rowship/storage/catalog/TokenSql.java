@@ -11,6 +11,11 @@ import org.rowship.platform.database.SqlTemplate;
 
 /** Generates the token guard of a table's triggers, and the query that reads a key's token. */
 public final class TokenSql {
+  /** The internal table whose keys are the table tokens. */
+  public static final String TABLE_TOKEN_NAME = "rowship.table_token";
+
+  public static final int TABLE_TOKEN_ID = SchemaVersion.computeId(TABLE_TOKEN_NAME + " 0");
+
   private static final String WRITE_GUARD =
       """
       IF OLD._token_holder <> 0 AND NOT (OLD._token_holder = %1$s
@@ -24,7 +29,7 @@ public final class TokenSql {
             IF base.token_holder <> %1$s OR NOT rowship.is_token_usable(base.origin, base.counter) THEN
               PERFORM rowship.raise_token_error(%2$s, %3$s, base.token_holder);
             END IF;
-          ELSIF %4$s AND (rowship.get_first_holder(%5$s) = %1$s AND rowship.is_first_token_usable(%5$s)) IS NOT TRUE THEN
+          ELSIF %4$s AND NOT rowship.may_create_token(%5$s) THEN
             PERFORM rowship.raise_token_error(%2$s, %3$s, rowship.get_first_holder(%5$s));
           END IF;
       """;
@@ -45,7 +50,7 @@ public final class TokenSql {
         CASE WHEN s.holder <> rowship.get_office_id() THEN false WHEN s.is_first THEN rowship.is_first_token_usable(%1$s)
           ELSE rowship.is_token_usable(s.origin, s.counter) END AS is_usable
       FROM (
-        SELECT coalesce(t._token_holder, nullif(d.token_holder, 0), rowship.get_first_holder(%1$s), -1) AS holder,
+        SELECT coalesce(t._token_holder, nullif(d.token_holder, 0), rowship.get_first_holder(%6$s, %1$s), -1) AS holder,
           coalesce(t._token_epoch, d.token_epoch, 0)::int8 AS epoch, coalesce(t._version, d.version, 0) AS version,
           coalesce(t._origin, d.origin, 0) AS origin, coalesce(t._origin_counter, d.counter, 0) AS counter,
           t._version IS NOT NULL AS is_live, t._version IS NULL AND coalesce(d.token_holder, 0) = 0 AS is_first
@@ -66,7 +71,17 @@ public final class TokenSql {
         schemaVersion.tableName(),
         getKeyMatch(schemaVersion),
         tombstones.getName(),
-        tombstones.getCompactKey("k"));
+        tombstones.getCompactKey("k"),
+        schemaVersion.tableId());
+  }
+
+  /** Returns a query for the key image and the holder of each row and tombstone. */
+  public static String getHolderQuery(SchemaVersion schemaVersion) {
+    return "SELECT %s AS key, t._token_holder AS holder FROM %s t UNION ALL SELECT key, token_holder FROM %s d"
+        .formatted(
+            schemaVersion.getKeyImage("t"),
+            schemaVersion.tableName(),
+            new TombstoneTable(schemaVersion).getSubquery());
   }
 
   /** Returns the condition that the aliases {@code t} and {@code k} have the same key. */
@@ -105,6 +120,7 @@ public final class TokenSql {
     variables.put("condition", table.tokenCondition() == null ? "true" : table.tokenCondition());
     variables.put("row_columns", readRowColumns(connection, table));
     variables.put("key_image", schemaVersion.getKeyImage("k"));
+    variables.put("holder_query", getHolderQuery(schemaVersion));
     variables.put("token_query", getTokenQuery(schemaVersion));
     variables.put(
         "key_declarations",
@@ -124,7 +140,7 @@ public final class TokenSql {
                 relation,
                 getKeyJson(schemaVersion, "NEW"),
                 isProtected,
-                getHomeKey(schemaVersion, "NEW"))
+                table.id() + ", " + getHomeKey(schemaVersion, "NEW"))
             + INSERT_ASSIGNMENT.formatted(officeId, isProtected, "base."),
         "token_insert_stamp",
         INSERT_ASSIGNMENT.formatted(officeId, isProtected, "NEW._"));

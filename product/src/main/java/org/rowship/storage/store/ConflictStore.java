@@ -28,7 +28,9 @@ import org.rowship.storage.catalog.SchemaVersion;
  */
 public final class ConflictStore {
   private static final String ID_MATCH = " AND t.origin = u.origin AND t.counter = u.counter";
-  private static final String STAMP_RECORD =
+
+  /** Selects {@code rowship.conflict_entry t} without its values. */
+  public static final String STAMP_RECORD =
       StoredChanges.LOSER_RECORD.replace(
           "t.row_values", "CASE WHEN t.row_values IS NOT NULL THEN ''::bytea END");
 

@@ -11,6 +11,7 @@ import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.TokenMessage.Watermark;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
 
 /** What an office's database stores. A copy of it is a backup. */
 final class SimulatedDisk {
@@ -20,11 +21,13 @@ final class SimulatedDisk {
   final Set<ChangeId> knownIds = new HashSet<>();
   final Map<RowKey, Change> winners = new HashMap<>();
   final Set<Watermark> watermarks = new HashSet<>();
+  VersionVector applied = VersionVector.EMPTY;
   long changeCounter;
   long resumedOrigin;
 
   void applyChange(Change change) {
     if (knownIds.add(change.id())) {
+      applied = applied.union(VersionVector.of(change.id()));
       channels.computeIfAbsent(change.id().getOfficeId(), id -> new ArrayList<>()).add(change);
       winners.merge(
           change.key(),

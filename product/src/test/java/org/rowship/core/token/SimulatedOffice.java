@@ -1,15 +1,18 @@
 package org.rowship.core.token;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
 
 /** A real {@link TokenNode} over a model of the database's guard and of the applications. */
 final class SimulatedOffice {
@@ -17,12 +20,14 @@ final class SimulatedOffice {
   final Map<Long, Call> calls = new LinkedHashMap<>();
 
   /** What each neighbor had when this agent first reached it. */
-  final Map<Integer, Set<ChangeId>> firstVersionVector = new HashMap<>();
+  final Map<Integer, VersionVector> firstVersionVector = new HashMap<>();
 
   final Map<RowKey, Long> lockedUntilMillis = new HashMap<>();
   final List<Long> waitMillis = new ArrayList<>();
   SimulatedDisk disk = new SimulatedDisk();
   TokenNode node;
+  TransferGate gate;
+  ContinuityProof continuity;
   long origin;
   long pausedUntilMillis;
   int refusedAfterGrantCount;
@@ -33,10 +38,15 @@ final class SimulatedOffice {
   static final class Call {
     static final int WRITE_DELAY_MILLIS = 30;
 
+    static final int HOLD_MILLIS = 1500;
+
     final List<RowKey> keys;
     final long startMillis;
     final long deadlineMillis;
     long writeAtMillis = Long.MAX_VALUE;
+
+    /** A hold writes after {@link #HOLD_MILLIS}. With all keys, it is for the whole table. */
+    boolean isHold;
 
     Call(List<RowKey> keys, long startMillis, long timeoutMillis) {
       this.keys = keys;
@@ -58,15 +68,33 @@ final class SimulatedOffice {
   }
 
   void restartAgent() {
-    node = new TokenNode(origin, TokenSimulation.HEAD_ID);
-    firstVersionVector.clear();
+    continuity = new ContinuityProof();
+    startSession();
   }
 
+  /** Restarts the agent too. */
   void restartDatabase() {
+    continuity = new ContinuityProof();
+    restartDatabaseUnderAgent();
+  }
+
+  void restartDatabaseUnderAgent() {
     origin++;
     calls.clear();
     lockedUntilMillis.clear();
-    restartAgent();
+    startSession();
+  }
+
+  private void startSession() {
+    node = new TokenNode(origin, TokenSimulation.HEAD_ID);
+    gate = new TransferGate(TokenSimulation.HEAD_ID);
+    firstVersionVector.clear();
+    SimulatedDisk sessionDisk = disk;
+    continuity.startSession(
+        () ->
+            simulation.defect == Defect.AGENT_TRUSTS_EVERY_DISK
+                ? VersionVector.EMPTY
+                : sessionDisk.applied);
   }
 
   boolean isSuspended() {
@@ -81,7 +109,7 @@ final class SimulatedOffice {
       int holderId =
           simulation.defect == Defect.ANY_OFFICE_CREATES_A_TOKEN
               ? id
-              : homeId == 0 ? TokenSimulation.HEAD_ID : homeId;
+              : homeId == 0 ? getTableTokenHolder() : homeId;
       return new Token(holderId, 0, 0, 0, false, holderId == id && !isSuspended());
     }
     Stamp stamp = winner.stamp();
@@ -92,6 +120,11 @@ final class SimulatedOffice {
         winner.id().getOfficeId(),
         true,
         stamp.tokenHolder() == id && (!isSuspended() || isFresh(winner.id())));
+  }
+
+  private int getTableTokenHolder() {
+    Change transfer = disk.winners.get(TokenSimulation.TABLE_TOKEN);
+    return transfer == null ? TokenSimulation.HEAD_ID : transfer.stamp().tokenHolder();
   }
 
   private boolean isFresh(ChangeId changeId) {
@@ -118,6 +151,9 @@ final class SimulatedOffice {
     calls.values().removeIf(call -> !call.isGranted() && call.deadlineMillis <= nowMillis);
     for (Call call : calls.values()) {
       if (call.writeAtMillis <= nowMillis && !call.keys.stream().allMatch(this::writeRow)) {
+        if (call.isHold) {
+          throw new AssertionError("office " + id + " lost a held token");
+        }
         refusedAfterGrantCount++;
       }
     }
@@ -129,9 +165,12 @@ final class SimulatedOffice {
     disk.watermarks.addAll(node.takeWatermarks());
     Map<Long, List<RowKey>> requests = new LinkedHashMap<>();
     calls.forEach((callId, call) -> requests.put(callId, call.keys));
-    requests.keySet().removeIf(callId -> calls.get(callId).isGranted());
+    requests.keySet().removeIf(callId -> calls.get(callId).isGranted() || calls.get(callId).isHold);
+    List<Hold> holds = readHolds();
     Set<RowKey> keys = node.getKeys();
     requests.values().forEach(keys::addAll);
+    holds.forEach(hold -> keys.addAll(hold.getObservedKeys()));
+    keys.add(TokenSimulation.TABLE_TOKEN);
     Map<RowKey, Token> tokens = new HashMap<>();
     keys.forEach(key -> tokens.put(key, readToken(key)));
     Actions actions =
@@ -139,6 +178,8 @@ final class SimulatedOffice {
             new Observation(
                 nowMillis,
                 requests,
+                holds,
+                Set.of(TokenSimulation.TABLE_TOKEN),
                 tokens,
                 isSuspended(),
                 disk.changeCounter,
@@ -154,10 +195,40 @@ final class SimulatedOffice {
     }
   }
 
+  /** The model of HoldStore, with a window of two keys. */
+  private List<Hold> readHolds() {
+    List<Hold> holds = new ArrayList<>();
+    calls.forEach(
+        (callId, call) -> {
+          if (call.isHold
+              && !(call.isGranted() && simulation.defect == Defect.HOLDS_ARE_FORGOTTEN)) {
+            holds.add(
+                new Hold(
+                    call.isGranted() ? null : callId,
+                    call.keys.get(0).tableId(),
+                    call.keys.containsAll(TokenSimulation.KEYS)
+                        ? TokenSimulation.TABLE_TOKEN
+                        : null,
+                    TokenSimulation.KEYS.stream()
+                        .filter(
+                            key ->
+                                call.keys.contains(key)
+                                    && Arrays.compareUnsigned(key.image(), node.getCursor(callId))
+                                        > 0)
+                        .limit(call.isGranted() ? 0 : 2)
+                        .toList(),
+                    node.getRecalledKeys().stream()
+                        .filter(call.keys::contains)
+                        .collect(Collectors.toSet())));
+          }
+        });
+    return holds;
+  }
+
   private void recordAnswer(Answer answer, long nowMillis) {
     if (answer.cause() == null) {
       Call call = calls.get(answer.requestId());
-      call.writeAtMillis = nowMillis + Call.WRITE_DELAY_MILLIS;
+      call.writeAtMillis = nowMillis + (call.isHold ? Call.HOLD_MILLIS : Call.WRITE_DELAY_MILLIS);
       waitMillis.add(nowMillis - call.startMillis);
     }
   }

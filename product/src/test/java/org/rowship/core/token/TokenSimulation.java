@@ -15,6 +15,7 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
 
 /**
  * A seeded network of six offices. Each tick runs every office and link once, and checks safety.
@@ -26,6 +27,8 @@ final class TokenSimulation {
 
   /** One key of the manager and two with a home office. None has a row at first. */
   static final List<RowKey> KEYS = List.of(createKey(0), createKey(4), createKey(6));
+
+  static final RowKey TABLE_TOKEN = new RowKey(2, new byte[] {0});
 
   /** The hubs are 2 and 3; the depots are 4 and 5 below 2, and 6 below 3. */
   private static final int[] PARENT_IDS = {0, 0, 1, 1, 2, 2, 3};
@@ -160,24 +163,52 @@ final class TokenSimulation {
     if (!isPathOpen(sender.id, receiver.id)) {
       return;
     }
-    receiver.firstVersionVector.computeIfAbsent(sender.id, id -> Set.copyOf(sender.disk.knownIds));
+    receiver.firstVersionVector.computeIfAbsent(sender.id, id -> sender.disk.applied);
     for (List<Change> channel : sender.disk.channels.values()) {
       if (random.nextInt(2 + messageDelayMillis / TICK_MILLIS) == 0) {
-        channel.forEach(receiver.disk::applyChange);
+        applyChannel(channel, receiver);
       }
+    }
+  }
+
+  private void applyChannel(List<Change> channel, SimulatedOffice receiver) {
+    for (Change change : channel) {
+      if (receiver.disk.knownIds.contains(change.id())) {
+        continue;
+      }
+      int authorId = change.id().getOfficeId();
+      VersionVector missing =
+          receiver.gate.findMissingBases(
+              authorId,
+              VersionVector.of(change.id()),
+              Change.findTransferBases(List.of(change)),
+              receiver.disk.applied);
+      if (!missing.isEmpty() && defect != Defect.TRANSFER_OVERTAKES_ITS_BASE) {
+        return;
+      } else if (change.stamp().tokenHolder() != authorId
+          && !change.base().equals(ChangeId.NONE)
+          && !receiver.disk.knownIds.contains(change.base())) {
+        throw new AssertionError("split transaction at office " + receiver.id);
+      }
+      receiver.disk.applyChange(change);
     }
   }
 
   private void resumeTokens(SimulatedOffice office) {
     if (!office.isSuspended()) {
+      office.continuity.recordState(ResumptionState.RESUMED);
       return;
     }
     List<Integer> neighborIds = new ArrayList<>(topology.getNeighborIds(office.id));
     neighborIds.removeAll(retiredIds);
     if (neighborIds.stream()
-        .limit(defect == Defect.RESUMES_AFTER_ONE_NEIGHBOR ? 1 : neighborIds.size())
-        .map(office.firstVersionVector::get)
-        .allMatch(first -> first != null && office.disk.knownIds.containsAll(first))) {
+            .limit(defect == Defect.RESUMES_AFTER_ONE_NEIGHBOR ? 1 : neighborIds.size())
+            .map(office.firstVersionVector::get)
+            .allMatch(
+                first ->
+                    first != null && office.disk.applied.containsAll(first.filterOffice(office.id)))
+        || office.continuity.getProvenState(office.id, office.disk.applied)
+            != ResumptionState.SUSPENDED) {
       office.disk.resumedOrigin = office.origin;
     }
   }

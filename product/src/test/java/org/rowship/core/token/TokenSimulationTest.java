@@ -20,7 +20,7 @@ import org.rowship.core.change.RowKey;
 
 /** The property rowship.tokenSeeds sets the number of random schedules. */
 class TokenSimulationTest {
-  private static final int SEED_COUNT = Integer.getInteger("rowship.tokenSeeds", 300);
+  private static final int SEED_COUNT = Integer.getInteger("rowship.tokenSeeds", 600);
   private static final int TICK_COUNT = 600;
   private static final int HANDOFF_TICK_COUNT = 24;
   private static final int NO_TIMEOUT = Integer.MAX_VALUE;
@@ -31,7 +31,9 @@ class TokenSimulationTest {
     DATABASE_RESTART,
     PAUSE,
     CUT,
-    OLD_DISK
+    OLD_DISK,
+    DATABASE_RESTART_UNDER_AGENT,
+    OLD_DISK_UNDER_AGENT
   }
 
   @Test
@@ -46,6 +48,9 @@ class TokenSimulationTest {
     "TRUSTS_EVERY_GRANT, two writers",
     "ANY_OFFICE_CREATES_A_TOKEN, two writers",
     "RELEASE_IGNORES_THE_LAST_WRITE, forked row",
+    "TRANSFER_OVERTAKES_ITS_BASE, split transaction",
+    "AGENT_TRUSTS_EVERY_DISK, two writers|forked row",
+    "HOLDS_ARE_FORGOTTEN, lost a held token",
     "RECALLS_ARE_LOST, stuck"
   })
   void checksNoticeAMissingRule(Defect defect, String expectedMessage) {
@@ -113,11 +118,36 @@ class TokenSimulationTest {
     }
   }
 
-  @Test
-  void callThatAwaitsAnOfflineHolderKeepsNoOtherToken() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 1500})
+  void overlappingHoldsFinishAmongSingleCalls(int delayMillis) {
+    for (int seed = 0; seed < 5; seed++) {
+      TokenSimulation simulation = new TokenSimulation(seed, Defect.NONE);
+      simulation.messageDelayMillis = delayMillis;
+      for (SimulatedOffice office : simulation.offices) {
+        simulation.startCall(office, pickKeys(simulation.random, 2 + office.id % 2), NO_TIMEOUT)
+                .isHold =
+            true;
+        simulation.startCall(office, pickKeys(simulation.random, 2), NO_TIMEOUT);
+      }
+      simulation.runUntil(
+          "holds wait for each other",
+          60_000 + 1000L * delayMillis,
+          () -> simulation.offices.stream().allMatch(office -> office.calls.isEmpty()));
+      simulation.runUntil(
+          "the table token does not return",
+          60_000,
+          () -> simulation.getOffice(HEAD_ID).readToken(TokenSimulation.TABLE_TOKEN).isUsable());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callThatAwaitsAnOfflineHolderKeepsNoOtherToken(boolean isHold) {
     TokenSimulation simulation = new TokenSimulation(1, Defect.NONE);
     simulation.cutIds.add(6);
     SimulatedOffice.Call stalled = simulation.startCall(simulation.getOffice(5), KEYS, NO_TIMEOUT);
+    stalled.isHold = isHold;
     runTicks(simulation, 50);
     acquireKeys(simulation, 3, KEYS.subList(0, 2));
     assertThat(stalled.isGranted()).isFalse();
@@ -195,7 +225,10 @@ class TokenSimulationTest {
           simulation.cutIds.remove(office.id);
         } else if (draw < 114) {
           Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
-          injectFault(simulation, fault == Fault.OLD_DISK ? restored : office, fault, backup);
+          boolean isRestore = fault == Fault.OLD_DISK || fault == Fault.OLD_DISK_UNDER_AGENT;
+          injectFault(simulation, isRestore ? restored : office, fault, backup);
+        } else if (draw < 116 && seed % 2 == 0) {
+          simulation.startCall(office, pickKeys(random, 1 + random.nextInt(3)), 5000).isHold = true;
         }
         simulation.runTick();
       }
@@ -212,6 +245,11 @@ class TokenSimulationTest {
           victim.runAgent(
               simulation.nowMillis, simulation.random.nextInt(TokenSimulation.ALL_PHASES));
       case DATABASE_RESTART -> victim.restartDatabase();
+      case DATABASE_RESTART_UNDER_AGENT -> victim.restartDatabaseUnderAgent();
+      case OLD_DISK_UNDER_AGENT -> {
+        victim.disk = backup.createCopy();
+        victim.restartDatabaseUnderAgent();
+      }
       case PAUSE ->
           victim.pausedUntilMillis = simulation.nowMillis + simulation.random.nextInt(2500);
       case CUT -> simulation.cutIds.add(Math.max(victim.id, HEAD_ID + 1));

@@ -47,7 +47,16 @@ class WaitCauseTest {
         Actions actions =
             nodes
                 .get(officeId)
-                .step(new Observation(nowMillis, requests, Map.of(KEY, token), false, 0, Set.of()));
+                .step(
+                    new Observation(
+                        nowMillis,
+                        requests,
+                        List.of(),
+                        Set.of(),
+                        Map.of(KEY, token),
+                        false,
+                        0,
+                        Set.of()));
         for (var entry : actions.getMessages().entrySet()) {
           nodes.get(entry.getKey()).receive(officeId, entry.getValue(), nowMillis);
         }

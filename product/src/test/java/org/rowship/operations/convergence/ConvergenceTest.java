@@ -51,7 +51,8 @@ class ConvergenceTest {
       offices.put(office.id(), replication);
       Rpc rpc = new Rpc(network.createRouter(office.id()), tasks);
       StatusService status =
-          new StatusService(replication, rpc, replication::getUnmergedNeighborIds, Map::of);
+          new StatusService(
+              replication, rpc, replication::getUnmergedNeighborIds, List::of, Map::of);
       ProbeService probes =
           new ProbeService(replication, rpc, () -> CompletableFuture.completedFuture(true), tasks);
       if (office.id() == 4) {

@@ -43,7 +43,10 @@ class TreeAnalyzerTest {
       FakeReplication replication = new FakeReplication(id, topology, network);
       ReportSampler sampler =
           new ReportSampler(
-              replication, replication::getUnmergedNeighborIds, () -> millis.get() + offset);
+              replication,
+              replication::getUnmergedNeighborIds,
+              List::of,
+              () -> millis.get() + offset);
       Rpc rpc = new Rpc(network.createRouter(id), tasks);
       offices.put(id, replication);
       samplers.put(id, sampler);

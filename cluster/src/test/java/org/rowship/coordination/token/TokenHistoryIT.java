@@ -1,0 +1,149 @@
+package org.rowship.coordination.token;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rowship.coordination.token.TokenClient.createCall;
+import static org.rowship.coordination.token.TokenClient.formatKeys;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.cluster.proxy.LinkConditions.Direction;
+import org.rowship.coordination.membership.Backups;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
+
+/** What an office must have applied before it shows or uses a token. */
+class TokenHistoryIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              TestCluster.CHAIN,
+              "truck: {token: true}\nbooking: {}\nnote: {}",
+              """
+              CREATE TABLE truck (id bigint PRIMARY KEY, weight int NOT NULL DEFAULT 0);
+              CREATE TABLE booking (id bigint PRIMARY KEY DEFAULT rowship.next_key(), weight int);
+              CREATE TABLE note (id bigint PRIMARY KEY, edit_count int)
+              """)
+          .withSeed(
+              "INSERT INTO truck SELECT generate_series(1, 9); INSERT INTO note VALUES (1, 0)");
+
+  private final TokenClient head = new TokenClient(cluster, "head");
+  private final TokenClient hub = new TokenClient(cluster, "hub-1");
+  private final TokenClient depot = new TokenClient(cluster, "depot-1");
+
+  @AfterEach
+  void healLink() throws Exception {
+    cluster.healLink("depot-1");
+    cluster.waitUntilConverged();
+  }
+
+  /** Returns a session whose row lock keeps the later changes of hub-1 from depot-1. */
+  private Connection blockHubChannelAtDepot() throws Exception {
+    Connection locker = cluster.connect("depot-1");
+    Sql.execute(locker, "BEGIN; SELECT FROM note FOR UPDATE");
+    hub.execute("UPDATE note SET edit_count = edit_count + 1");
+    return locker;
+  }
+
+  @Test
+  void grantWaitsForTheLastHoldersWholeTransaction() throws Exception {
+    String weights = "SELECT (weight, (SELECT count(*) FROM booking)) FROM truck WHERE id = 1";
+    hub.acquire("truck", formatKeys(1));
+    try (Connection unused = blockHubChannelAtDepot()) {
+      hub.execute(
+          "UPDATE truck SET weight = 80 WHERE id = 1; INSERT INTO booking (weight) VALUES (80)");
+      depot.assertFailure(createCall("truck", formatKeys(1), "3 s"), "RS002", "timed out");
+      cluster.waitUntilValue("head", "SELECT _token_holder FROM truck WHERE id = 1", 3);
+      Waits.waitUntilAsserted(
+          () -> depot.assertTimesOut("truck", formatKeys(1), "behind other changes of hub-1"));
+      assertThat(cluster.queryString("depot-1", weights)).isEqualTo("(0,0)");
+    }
+    depot.acquire("truck", formatKeys(1));
+    assertThat(cluster.queryString("depot-1", weights)).isEqualTo("(80,1)");
+  }
+
+  @Test
+  void suspensionDoesNotWaitForAnotherOfficesChanges() throws Exception {
+    depot.acquire("truck", formatKeys(2));
+    cluster.kill("depot-1", ProcessKind.BOTH);
+    cluster.start("depot-1", ProcessKind.DATABASE);
+    depot.assertRefused("UPDATE truck SET weight = 1 WHERE id = 2", "suspended");
+    try (Connection unused = blockHubChannelAtDepot()) {
+      cluster.start("depot-1", ProcessKind.AGENT);
+      Waits.waitUntilAsserted(() -> depot.execute("UPDATE truck SET weight = 1 WHERE id = 2"));
+    }
+  }
+
+  @Test
+  void runningAgentResumesTheSameDiskOfflineButNotAnOlderOne() throws Exception {
+    String increment = "UPDATE truck SET weight = weight + 1 WHERE id = 3";
+    Backups backups = new Backups(cluster, "depot-1");
+    depot.acquire("truck", formatKeys(3));
+    Path backup = backups.createBaseBackup();
+    cluster.cutLink("depot-1");
+    cluster.getOffice("depot-1").getServer().process().stop("INT", TestCluster.TIMEOUT);
+    cluster.start("depot-1", ProcessKind.DATABASE);
+    Waits.waitUntilAsserted(() -> depot.execute(increment));
+
+    cluster.healLink("depot-1");
+    head.acquire("truck", formatKeys(3));
+    cluster.cutLink("depot-1");
+    backups.replaceDataDirectory(backup);
+    cluster.start("depot-1", ProcessKind.DATABASE);
+    Waits.waitUntilAsserted(
+        () -> depot.assertTimesOut("truck", formatKeys(3), "caught up with hub-1"));
+    depot.assertRefused(increment, "suspended");
+  }
+
+  @Test
+  void releaseFromANewerBackupDoesNotUndoLaterEdits() throws Exception {
+    String keys = formatKeys(4, 5, 104);
+    depot.acquire("truck", keys);
+    Path older = cluster.copyDisk("depot-1");
+    cluster.start("depot-1", ProcessKind.BOTH);
+    depot.acquire("truck", keys);
+    cluster.getCluster().cutLink("depot-1", Direction.UP);
+    Waits.waitUntilAsserted(
+        () -> {
+          head.assertFailure(createCall("truck", keys, "1 s"), "RS002", "timed out");
+          assertThat(
+                  cluster.queryStrings(
+                      "depot-1",
+                      "SELECT holder FROM jsonb_array_elements(?::jsonb) k, rowship.get_token_status('truck', k)",
+                      keys))
+              .containsOnly("head");
+        });
+    Path newer = cluster.copyDisk("depot-1");
+    // The restart closes the link, which would otherwise deliver the release when it is healed.
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.restoreDisk("depot-1", older);
+    cluster.healLink("depot-1");
+    cluster.start("hub-1", ProcessKind.AGENT);
+    cluster.start("depot-1", ProcessKind.BOTH);
+    depot.acquire("truck", keys);
+    depot.execute(
+        "UPDATE truck SET weight = 2 WHERE id = 4; DELETE FROM truck WHERE id = 5; INSERT INTO truck VALUES (104, 3)");
+    cluster.waitUntilConverged();
+
+    cluster.restoreDisk("depot-1", newer);
+    cluster.start("depot-1", ProcessKind.BOTH);
+    cluster.waitUntilValue("head", "SELECT _token_holder FROM truck WHERE id = 4", 1);
+    hub.acquire("truck", keys);
+    String rows = "SELECT (id, weight) FROM truck WHERE id IN (4, 5, 104) ORDER BY id";
+    assertThat(cluster.queryStrings("hub-1", rows)).containsExactly("(4,2)", "(104,3)");
+  }
+
+  @Test
+  void timeoutCoversAnExclusiveTableLock() throws Exception {
+    try (Connection locker = cluster.connect("hub-1")) {
+      Sql.execute(locker, "BEGIN; LOCK truck");
+      hub.assertTimesOut("truck", formatKeys(6), "locked the table");
+      hub.assertFailure(
+          "CALL rowship.acquire_table_tokens('truck', 'true', '1 s')", "RS002", "locked the table");
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package org.rowship.coordination.token;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.conflict.Loser;
+import org.rowship.core.token.StaleTransfer;
+import org.rowship.core.token.Token;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.apply.ApplyJob;
+import org.rowship.replication.apply.ApplyTransaction;
+import org.rowship.replication.apply.SlowPath;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.store.Arrival;
+import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.OutboxStore;
+import org.rowship.storage.store.RowStore;
+import org.rowship.storage.store.StoredChanges;
+import org.rowship.storage.store.TombstoneStore;
+
+/** Restores the edits that a {@link StaleTransfer} to this office has put in the conflict log. */
+record HiddenEdits(List<Entry> entries) implements ApplyJob {
+  private static final int BATCH_KEY_COUNT = 100;
+
+  /** {@code edit} is without its values. */
+  record Entry(Stamp transfer, Change edit) {}
+
+  /** Finds the entries of one table whose tokens are usable here, for {@code keys} or all keys. */
+  static List<Entry> findEntries(
+      Connection connection, SchemaVersion table, @Nullable Collection<RowKey> keys)
+      throws SQLException {
+    List<Change> losers =
+        Sql.query(
+            connection,
+            """
+            SELECT %s FROM rowship.conflict_entry t
+            WHERE t.table_id = ? AND t.is_head AND t.is_reported AND t.token_holder = t.origin >> 48 AND %s
+              AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = t.conflict_id)
+            """
+                .formatted(
+                    ConflictStore.STAMP_RECORD,
+                    keys == null ? "?::bytea[] IS NULL" : "t.key = ANY (?)"),
+            StoredChanges::readChange,
+            table.tableId(),
+            keys == null ? null : keys.stream().map(RowKey::image).toArray(byte[][]::new));
+    List<Entry> entries = new ArrayList<>();
+    Multimap<RowKey, Change> losersByKey = Multimaps.index(losers, Change::key);
+    for (List<RowKey> batch : Iterables.partition(losersByKey.keySet(), BATCH_KEY_COUNT)) {
+      Map<RowKey, Token> tokens = new TokenTable(connection, table).readTokens(batch);
+      tokens.values().removeIf(token -> !token.isUsable() || token.authorId() == token.holderId());
+      List<Change> candidates =
+          tokens.keySet().stream().map(key -> Iterables.get(losersByKey.get(key), 0)).toList();
+      for (Change winner :
+          Iterables.concat(
+              new RowStore(connection, table).readRows(candidates, false),
+              new TombstoneStore(connection, table).readTombstones(candidates))) {
+        losersByKey.get(winner.key()).stream()
+            .filter(loser -> StaleTransfer.hidesEdit(winner.stamp(), loser.stamp()))
+            .max(Comparator.comparing(Change::stamp))
+            .ifPresent(loser -> entries.add(new Entry(winner.stamp(), loser)));
+      }
+    }
+    return entries;
+  }
+
+  @Override
+  public VersionVector getVersionVector() {
+    return VersionVector.EMPTY;
+  }
+
+  @Override
+  public Arrival getArrival(Change change) {
+    return new Arrival(change.id().getOfficeId(), change.id().counter());
+  }
+
+  @Override
+  public void apply(ApplyTransaction transaction) throws SQLException {
+    Connection connection = transaction.getConnection();
+    for (Entry entry : Iterables.limit(entries, BATCH_KEY_COUNT)) {
+      for (Loser loser : new ConflictStore(connection).findHeads(List.of(entry.edit()))) {
+        Change edit = transaction.getCatalog().upgradeChanges(List.of(loser.change())).get(0);
+        Change change =
+            StaleTransfer.repeatTransfer(
+                entry.transfer(), edit, OutboxStore.drawChangeId(connection));
+        AtomicBoolean isApplied = new AtomicBoolean();
+        SlowPath.Merger merger =
+            (key, heads, isKnown) -> {
+              isApplied.set(heads.getWinner().id().equals(entry.transfer().id()));
+              if (isApplied.get()) {
+                heads.applyChange(change, isKnown);
+              }
+            };
+        transaction
+            .getChecks()
+            .applyBisecting(
+                List.of(change),
+                Change::key,
+                part -> SlowPath.mergeRows(transaction, part, merger));
+        if (isApplied.get()) {
+          OutboxStore.appendChanges(connection, List.of(change));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,1 @@
+DROP FUNCTION rowship.get_first_holder(bigint);
