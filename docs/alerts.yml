@@ -36,3 +36,7 @@ groups:
         for: 1d
         labels: {severity: info}
         annotations: {summary: "{{ $value }} conflicts are open"}
+      - alert: RowshipCopiesDiffer
+        expr: max by (office) (rowship_anti_entropy_differences) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The rows or the schema of {{ $labels.office }} differ from a neighbor's. Run 'rowship verify'."}

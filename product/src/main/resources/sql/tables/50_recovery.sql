@@ -17,21 +17,3 @@ CREATE TABLE rowship.halt (
   forked_office_id int NOT NULL,
   common bytea NOT NULL
 );
-
--- The neighbors to which a discarded copy may have shipped changes of office_id with reused IDs.
-CREATE TABLE rowship.suspect_peer (
-  peer_id int,
-  office_id int,
-  common bytea NOT NULL,
-  -- The changes that discarded_witness does not describe. NULL at other offices than office_id.
-  unwitnessed bytea,
-  is_confirmed boolean NOT NULL DEFAULT false,
-  PRIMARY KEY (peer_id, office_id)
-);
-
--- One witness for each of this office's own segments in a discarded log, while a neighbor is suspect.
-CREATE TABLE rowship.discarded_witness (
-  origin bigint NOT NULL,
-  counter bigint NOT NULL,
-  edited_at_micros bigint NOT NULL
-);

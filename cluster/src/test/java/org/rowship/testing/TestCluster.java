@@ -23,6 +23,7 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.function.ThrowingSupplier;
+import org.rowship.cluster.AntiEntropyFindings;
 import org.rowship.cluster.ClusterOptions;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.LocalOffice;
@@ -81,6 +82,7 @@ public final class TestCluster
   private final Map<String, Path> officePostgresBins = new ConcurrentHashMap<>();
   private final List<String> agentJavaOptions = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1"));
   private String seed = "";
+  private boolean expectsDamage;
   private Path directory;
   private LocalCluster cluster;
   private ExitCleanup cleanup;
@@ -114,6 +116,12 @@ public final class TestCluster
 
   public TestCluster withAgentJavaOption(String option) {
     agentJavaOptions.add(option);
+    return this;
+  }
+
+  /** Without this, each test fails if anti-entropy has repaired a row or found one that differs. */
+  public TestCluster withExpectedDamage() {
+    expectsDamage = true;
     return this;
   }
 
@@ -309,6 +317,14 @@ public final class TestCluster
       throw new AssertionError(e.getMessage(), e);
     }
     Waits.waitUntilAsserted(this::assertCopiesEqual);
+    assertNothingFound();
+  }
+
+  /** A repair would hide a fault of the code that the test is about. */
+  private void assertNothingFound() {
+    if (!expectsDamage) {
+      assertThat(AntiEntropyFindings.listFindings(cluster)).isEmpty();
+    }
   }
 
   /** Compares the values and stamps of the configured tables at all offices. */
@@ -356,6 +372,7 @@ public final class TestCluster
       printLogs();
     }
     assertTimeoutPreemptively(START_TIMEOUT, cluster::startAll);
+    assertNothingFound();
   }
 
   @Override

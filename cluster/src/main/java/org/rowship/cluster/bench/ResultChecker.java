@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.rowship.cluster.AntiEntropyFindings;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.TableDigests;
 import org.rowship.cluster.process.Parallel;
@@ -54,6 +55,7 @@ final class ResultChecker {
             }
           }
         });
+    problems.addAll(AntiEntropyFindings.listFindings(cluster));
     return problems.stream().sorted().toList();
   }
 }

@@ -3,7 +3,6 @@ package org.rowship.coordination.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
@@ -25,11 +24,12 @@ class HubRollbackIT {
               """,
               "item: {}",
               "CREATE TABLE item (id bigint PRIMARY KEY, name text)")
-          .withSeed("INSERT INTO item VALUES (1, 'seed')");
+          .withSeed("INSERT INTO item VALUES (1, 'seed')")
+          .withExpectedDamage();
 
   /** The head office and the sibling get the first history; the region and its depot the second. */
   @Test
-  void recoversEachOfficeWithTheSecondHistoryAndKeepsAllEdits() throws Exception {
+  void mergesBothHistoriesWithoutHaltingAnotherOffice() throws Exception {
     String definition = HaltIT.pinOrigin(cluster, HUB);
     cluster.execute(HUB, "INSERT INTO item VALUES (2, 'shared')");
     cluster.waitUntilConverged();
@@ -62,12 +62,8 @@ class HubRollbackIT {
     cluster.executeAsAdmin(HUB, definition);
     recoverOffice(HUB);
     cluster.healLink("sibling");
-    for (String office : List.of("region", "depot")) {
-      waitUntilHalted(office);
-      assertThat(cluster.queryString(office, "SELECT message FROM rowship.halt"))
-          .contains("office 2 made after a rollback");
-      recoverOffice(office);
-    }
+    cluster.runCommand("wait").assertSuccess();
+    cluster.runCommand("office", "adopt", "--office", HUB).assertSuccess();
 
     waitUntilRowCount("head", "depot", 1);
     cluster.waitUntilConverged();
@@ -79,7 +75,7 @@ class HubRollbackIT {
           .containsExactlyInAnyOrder(
               "sibling 1", "shared 1", "first 10", "second 19", "depot 1", "region 1");
       assertThat(cluster.queryLong(office, "SELECT count(*) FROM rowship.conflict")).isZero();
-      assertThat(cluster.queryLong(office, "SELECT count(*) FROM rowship.suspect_peer")).isZero();
+      assertThat(cluster.queryLong(office, "SELECT count(*) FROM rowship.adopted_row")).isZero();
     }
   }
 
@@ -99,6 +95,5 @@ class HubRollbackIT {
     cluster.runCommand("office", "recover", "--office", office).assertSuccess();
     cluster.start(office, ProcessKind.AGENT);
     cluster.waitUntilValue(office, "SELECT has_rows FROM rowship.local_state", "t");
-    cluster.runCommand("office", "adopt", "--office", office).assertSuccess();
   }
 }

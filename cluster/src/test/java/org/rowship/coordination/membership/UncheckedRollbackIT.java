@@ -3,11 +3,11 @@ package org.rowship.coordination.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.testing.TestCluster;
-import org.rowship.testing.Waits;
 
 /** A rollback to a point whose segments the neighbor has deleted looks like a restored backup. */
 class UncheckedRollbackIT {
@@ -19,25 +19,91 @@ class UncheckedRollbackIT {
               "head: {id: 1}\ndepot-1: {id: 3, parent: head}",
               LiveTraffic.TABLES,
               LiveTraffic.SCHEMA)
-          .withSeed("INSERT INTO item SELECT i, 'seed' FROM generate_series(1, 10) i");
+          .withSeed("INSERT INTO item SELECT i, 'seed' FROM generate_series(1, 10) i")
+          .withExpectedDamage();
+
+  /** The migration leaves rows in Rowship's own tables, which a recovery must discard too. */
+  @BeforeAll
+  static void prepareNetwork() throws Exception {
+    cluster.executeAsAdmin("head", "UPDATE rowship.retention SET recent_log_bytes = 0");
+    cluster.applyMigration("ALTER TABLE item ADD priority int").assertSuccess();
+  }
 
   @Test
-  void neighborWarnsAndVerifyFindsTheEditWithAReusedId() throws Exception {
+  void haltsIfTheNeighborHasAnotherRowUnderAReusedId() throws Exception {
+    rollBack(
+        "UPDATE item SET name = 'first' WHERE id = 1",
+        "",
+        "UPDATE item SET name = 'second' WHERE id = 2");
+    cluster.waitUntilValue(DEPOT, "SELECT max(kind) FROM rowship.halt", "ROLLBACK");
+    cluster.kill(DEPOT, ProcessKind.BOTH);
+    cluster.start(DEPOT, ProcessKind.DATABASE);
+    cluster.runCommand("office", "recover", "--office", DEPOT).assertSuccess();
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    cluster.runCommand("office", "adopt", "--office", DEPOT).assertSuccess();
+    cluster.waitUntilConverged();
+    assertValues(1, "first");
+    assertValues(2, "seed", "second");
+  }
+
+  /** No row has the reused ID at the neighbor, and its snapshot claims that ID. */
+  @Test
+  void keepsAnEditThatTheOtherHistoryOverwrites() throws Exception {
+    rollBack(
+        "UPDATE item SET name = 'first' WHERE id = 4",
+        "UPDATE item SET name = 'later' WHERE id = 4",
+        "UPDATE item SET name = 'second' WHERE id = 4");
+    cluster.waitUntilConverged();
+    assertValues(4, "later", "second");
+  }
+
+  @Test
+  void deliversAnInsertWhoseIdNoRowOfTheNeighborHas() throws Exception {
+    rollBack(
+        "UPDATE item SET name = 'first' WHERE id = 5",
+        "UPDATE item SET name = 'later' WHERE id = 5",
+        "INSERT INTO item VALUES (11, 'second')");
+    cluster.waitUntilConverged();
+    assertValues(5, "later");
+    assertValues(11, "second");
+  }
+
+  /** Asserts the row's name and those of its conflicts, at both offices. */
+  private static void assertValues(int id, String... expected) throws Exception {
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(
+              cluster.queryStrings(
+                  office,
+                  "SELECT name FROM item WHERE id = ? UNION ALL SELECT losing_row ->> 'name' FROM rowship.conflict WHERE (row_key -> 'id')::int8 = ?",
+                  id,
+                  id))
+          .as(office)
+          .containsExactly(expected);
+    }
+  }
+
+  /**
+   * Runs {@code secondEdit} under the change ID of {@code firstEdit}, whose segment the neighbor
+   * has deleted.
+   */
+  private static void rollBack(String firstEdit, String laterEdit, String secondEdit)
+      throws Exception {
+    cluster.waitUntilConverged();
     String definition = HaltIT.pinOrigin(cluster, DEPOT);
     Path snapshot = cluster.copyDisk(DEPOT);
     cluster.start(DEPOT, ProcessKind.BOTH);
-    cluster.executeAsAdmin("head", "UPDATE rowship.retention SET recent_log_bytes = 0");
-    cluster.execute(DEPOT, "UPDATE item SET name = 'first' WHERE id = 1");
-    long counter = cluster.queryLong(DEPOT, "SELECT _origin_counter FROM item WHERE id = 1");
-    cluster.waitUntilValue("head", "SELECT name FROM item WHERE id = 1", "first");
+    long counter = cluster.queryLong(DEPOT, firstEdit + " RETURNING _origin_counter");
+    cluster.execute(DEPOT, laterEdit);
+    cluster.waitUntilConverged();
     long position =
         cluster.queryLong("head", "SELECT max(position) FROM rowship.segment WHERE lane = 3");
     // Retention deletes at least 4 MB at a time.
     cluster.execute(
         DEPOT,
-        "INSERT INTO item SELECT i, (SELECT string_agg(md5(i || '-' || j), '') FROM generate_series(1, 100) j) FROM generate_series(100, 4000) i");
+        "INSERT INTO item SELECT rowship.next_key(), (SELECT string_agg(md5(i || '-' || j), '') FROM generate_series(1, 100) j) FROM generate_series(100, 4000) i");
     cluster.waitUntilConverged();
-    cluster.execute(DEPOT, "UPDATE item SET name = 'last' WHERE id = 3");
+    cluster.execute(DEPOT, "UPDATE item SET name = random() WHERE id = 3");
     cluster.waitUntilValue(
         "head",
         "SELECT count(*) FROM rowship.segment WHERE lane = 3 AND position <= " + position,
@@ -47,15 +113,8 @@ class UncheckedRollbackIT {
     cluster.start(DEPOT, ProcessKind.DATABASE);
     cluster.executeAsAdmin(
         DEPOT, "SELECT setval('rowship.change_counter', " + counter + ", false)");
-    cluster.execute(DEPOT, "UPDATE item SET name = 'reused' WHERE id = 2");
+    cluster.execute(DEPOT, secondEdit);
     cluster.executeAsAdmin(DEPOT, definition);
     cluster.start(DEPOT, ProcessKind.AGENT);
-    Waits.waitUntilAsserted(
-        () ->
-            assertThat(cluster.readAgentLog("head"))
-                .contains("office 3 went back in time, beyond the segments"));
-    cluster.waitUntilValue(DEPOT, "SELECT name FROM item WHERE id = 3", "last");
-    assertThat(cluster.runCommand("verify", "--office", "head").stdout())
-        .contains("{\"id\":1}", "{\"id\":2}");
   }
 }

@@ -11,22 +11,36 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
 class VerifyIT {
+  private static final String LOCKING_SNAPSHOTS =
+      "SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE relation = 'rowship.migration_column'::regclass AND application_name = 'rowship'";
+
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
               TestCluster.CHAIN,
               "item: {}",
               "CREATE TABLE item (id int PRIMARY KEY, name text UNIQUE, price numeric)")
-          .withSeed(
-              "INSERT INTO item SELECT n, 'item ' || n, 1.0 FROM generate_series(1, 20000) n");
+          .withSeed("INSERT INTO item SELECT n, 'item ' || n, 1.0 FROM generate_series(1, 20000) n")
+          .withExpectedDamage();
+
+  /** It would repair some of the damage before the command sees it. */
+  @BeforeAll
+  static void disableAntiEntropy() throws Exception {
+    AntiEntropyIT.waitUntilCompared(cluster);
+    for (String office : cluster.getOfficeNames()) {
+      cluster.executeAsAdmin(office, "UPDATE rowship.anti_entropy SET run_interval = NULL");
+    }
+  }
 
   private static VerifyReport verify() throws Exception {
     return Verifier.verify(
@@ -138,6 +152,26 @@ class VerifyIT {
       cluster.execute("head", "UPDATE item SET price = 9 WHERE id = 3001");
       cluster.runCommand("verify", "--timeout", "3s").assertFailure("depot-1");
     }
+  }
+
+  @Test
+  void reportsAnOfficeWhoseTableIsLockedAndLeavesNoSnapshot() throws Exception {
+    try (Connection connection = cluster.connect("depot-1")) {
+      connection.setAutoCommit(false);
+      Sql.execute(connection, "LOCK TABLE item");
+      cluster.runCommand("verify", "--timeout", "5s").assertFailure("depot-1");
+      cluster.waitUntilValue("depot-1", LOCKING_SNAPSHOTS, 0);
+    }
+  }
+
+  @Test
+  void closesTheSnapshotOfAKilledCommand() throws Exception {
+    new AdminClient(OfficeDirectory.open(cluster.getOffice("head").getDirectory()))
+        .call(
+            VerifyProtocol.OPEN,
+            new VerifyProtocol.Target(1, 1, 60_000, VerifyProtocol.Mode.FOREGROUND));
+    assertThat(cluster.queryLong("head", LOCKING_SNAPSHOTS)).isOne();
+    cluster.waitUntilValue("head", LOCKING_SNAPSHOTS, 0);
   }
 
   @Test

@@ -1,7 +1,7 @@
 package org.rowship.app.agent;
 
-import java.sql.SQLException;
 import org.rowship.coordination.recovery.HistoryGuard;
+import org.rowship.operations.verify.AntiEntropy;
 import org.rowship.operations.verify.VerifyService;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.routing.Rpc;
@@ -12,18 +12,25 @@ final class EntropyWiring {
 
   private EntropyWiring() {}
 
-  static HistoryGuard createHistoryGuard(OfficeContext office, Replication replication)
-      throws SQLException {
-    return new HistoryGuard(
-        office.origin,
-        office.log,
-        office.database.connect(office.tasks),
-        replication::captureCommitted);
+  static HistoryGuard createHistoryGuard(OfficeContext office, Replication replication) {
+    return new HistoryGuard(office.origin, office.log, office.pool, replication::captureCommitted);
   }
 
-  static void start(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin)
-      throws SQLException {
-    new VerifyService(office.database, engine, engine.getApplier(), rpc, admin, office.tasks)
+  static AntiEntropy startAntiEntropy(OfficeContext office, Replication replication, Rpc rpc) {
+    AntiEntropy antiEntropy = new AntiEntropy(replication, office.catalogs::get, office.pool, rpc);
+    office.tasks.start("anti-entropy", antiEntropy::run);
+    return antiEntropy;
+  }
+
+  static void start(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin) {
+    new VerifyService(
+            office.database,
+            engine,
+            office.catalogs::get,
+            engine.getApplier(),
+            rpc,
+            admin,
+            office.tasks)
         .start();
   }
 }

@@ -14,6 +14,7 @@ import org.rowship.operations.convergence.LossDetector;
 import org.rowship.operations.convergence.ProbeService;
 import org.rowship.operations.status.MonitoringEndpoints;
 import org.rowship.operations.status.StatusService;
+import org.rowship.operations.verify.AntiEntropy;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
@@ -52,20 +53,28 @@ final class Operations implements AutoCloseable {
     Connection connection = session.getDatabase().connect(tasks);
     tasks.startPeriodic(
         "releases", ReleaseExchange.INTERVAL, () -> releases.synchronizeReleases(connection));
+    AntiEntropy antiEntropy =
+        EntropyWiring.startAntiEntropy(session.getContext(), replication, session.getRpc());
     StatusService status =
         new StatusService(
             replication,
             session.getRpc(),
             tokens::getSuspendingIds,
             tokens::getWaitingCalls,
-            releases::getReleases);
+            releases::getReleases,
+            antiEntropy::getStatus);
     status.start(session.getDatabase(), tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
     tasks.register(monitoring.attachSession(status, replication));
     LossDetector lossDetector = new LossDetector(replication);
     ProbeService probes =
-        new ProbeService(replication, session.getRpc(), lossDetector::requestCheck, tasks);
+        new ProbeService(
+            replication,
+            session.getRpc(),
+            lossDetector::requestCheck,
+            antiEntropy::expediteUrgentWork,
+            tasks);
     tasks.start(
         "loss-detector", () -> lossDetector.run(session.getDatabase().connect(tasks), probes));
     tasks.register(probes.registerEndpoint(admin));

@@ -1,6 +1,6 @@
 package org.rowship.app.agent;
 
-import java.sql.SQLException;
+import java.sql.Connection;
 import java.time.Duration;
 import org.rowship.coordination.adoption.AdoptionPublisher;
 import org.rowship.coordination.adoption.DemotedChanges;
@@ -20,16 +20,17 @@ final class SetupWiring {
         EnrolmentService.startService(office.directory, engine, rpc, admin, office.tasks));
   }
 
-  static void startAdoption(OfficeContext office) throws SQLException {
-    AdoptionPublisher adoption =
-        new AdoptionPublisher(
-            office.database.connect(office.tasks),
-            new DemotedChanges(office.officeId, office.writer));
-    office.tasks.startPeriodic(
+  static void startAdoption(OfficeContext office) {
+    office.scheduler.schedule(
         "adoption",
         ADOPTION_INTERVAL,
-        () ->
-            adoption.publishApprovedRows(
-                office.catalogs.get(), office.topology.get().getHead().id()));
+        borrowed -> {
+          if (AdoptionPublisher.preparePublication(borrowed)) {
+            try (Connection connection = office.database.connect(office.tasks)) {
+              new AdoptionPublisher(connection, new DemotedChanges(office.officeId, office.writer))
+                  .publishApprovedRows(office.catalogs.get(), office.topology.get().getHead().id());
+            }
+          }
+        });
   }
 }

@@ -33,33 +33,56 @@ public final class AdoptionPublisher {
         "INSERT INTO rowship.approved_adoption SELECT DISTINCT origin FROM rowship.adopted_row ON CONFLICT DO NOTHING");
   }
 
+  /**
+   * Publishes the values that migrations have dropped, and returns whether any rows are approved.
+   */
+  public static boolean preparePublication(Connection connection) throws SQLException {
+    DroppedValues.publishValues(connection);
+    return Sql.queryBoolean(
+        connection,
+        "SELECT has_rows AND EXISTS (TABLE rowship.approved_adoption) FROM rowship.local_state");
+  }
+
   /** {@code headId} is the first holder of each protected row that the network lacks. */
   public void publishApprovedRows(Catalog catalog, int headId)
       throws SQLException, InterruptedException, ExecutionException {
-    DroppedValues.publishValues(connection);
+
     List<Long> origins =
         Sql.query(
             connection,
             "SELECT origin FROM rowship.approved_adoption, rowship.local_state WHERE has_rows",
             row -> row.getLong(1));
-    if (origins.isEmpty()) {
-      return;
+    for (long origin : origins) {
+      publishOrigin(catalog, headId, origin);
     }
-    List<Change> page = rows.readPage(0);
-    while (!page.isEmpty() && origins.contains(page.get(0).id().origin())) {
+  }
+
+  private void publishOrigin(Catalog catalog, int headId, long origin)
+      throws SQLException, InterruptedException, ExecutionException {
+    for (List<Change> page = readPage(origin, 0); !page.isEmpty(); ) {
       publishPage(catalog, headId, page);
       long lastCounter = page.get(page.size() - 1).id().counter();
       Sql.update(
           connection,
-          "DELETE FROM rowship.adopted_row WHERE counter BETWEEN ? AND ?",
+          "DELETE FROM rowship.adopted_row WHERE origin = ? AND counter BETWEEN ? AND ?",
+          origin,
           page.get(0).id().counter(),
           lastCounter);
-      page = rows.readPage(lastCounter);
+      page = readPage(origin, lastCounter);
     }
-    Sql.update(
-        connection,
-        "DELETE FROM rowship.approved_adoption WHERE origin = ANY (?)",
-        (Object) origins.stream().mapToLong(Long::longValue).toArray());
+    Sql.update(connection, "DELETE FROM rowship.approved_adoption WHERE origin = ?", origin);
+  }
+
+  /** Skips the rows of other origins, which may not be approved. */
+  private List<Change> readPage(long origin, long afterCounter) throws SQLException {
+    List<Long> counters =
+        Sql.query(
+            connection,
+            "SELECT counter FROM rowship.adopted_row WHERE origin = ? AND counter > ? ORDER BY counter LIMIT 1",
+            row -> row.getLong(1),
+            origin,
+            afterCounter);
+    return counters.isEmpty() ? List.of() : rows.readPage(counters.get(0) - 1);
   }
 
   private void publishPage(Catalog catalog, int headId, List<Change> page)

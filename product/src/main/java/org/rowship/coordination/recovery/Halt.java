@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.util.Optional;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.shipping.History.Fork;
-import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.FatalAgentException;
@@ -65,10 +64,6 @@ public record Halt(
         peerId,
         fork.officeId(),
         VersionVectorStore.encode(fork.common()));
-  }
-
-  boolean isOwnFork() {
-    return fork.officeId() == ChangeId.getOfficeId(origin);
   }
 
   FatalAgentException toException() {

@@ -9,14 +9,13 @@ import org.rowship.replication.snapshot.FirstCopyGuard;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
+import org.rowship.storage.store.VisibleVersionVector;
 
 /** Ends a halt without losing the edits that only the halted office has. */
 public final class HaltRecovery {
   /** What describes the discarded copy. */
   private static final List<String> DISCARDED_TABLES =
       List.of(
-          "office",
-          "resolution",
           "missing_base",
           "violation",
           "pending_check",
@@ -72,11 +71,19 @@ public final class HaltRecovery {
     long stagedRowCount = RowStaging.copyUndeliveredRows(connection, halt.delivered());
     RowStaging.deleteRows(connection);
     FirstCopyGuard.installPolicies(connection);
-    SuspectPeers.recordPeers(connection, halt);
+    UnprovenHistory.recordDiscardedChanges(
+        connection,
+        halt,
+        VisibleVersionVector.readVersionVector(connection)
+            .filterOffice(halt.fork().officeId())
+            .subtract(halt.fork().common()));
     for (String table : DISCARDED_TABLES) {
       Sql.execute(connection, "DELETE FROM rowship." + table);
     }
     for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+      if (table.isInternal()) {
+        Sql.execute(connection, "DELETE FROM " + table.name());
+      }
       Sql.execute(connection, "DELETE FROM " + new TombstoneTable(table.schemaVersion()).getName());
     }
     // Without its name, the slot is replaced, and with it the discarded changes that it holds.

@@ -3,10 +3,11 @@ package org.rowship.coordination.recovery;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.rowship.core.codec.Decoder;
@@ -17,19 +18,17 @@ import org.rowship.core.shipping.Message;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.storage.log.SegmentLog;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Compares histories when a link opens, before anything is shipped. It halts an office that went
- * back in time without a new incarnation, one that has received its changes since, and the older of
- * two live copies of one office.
+ * back in time without a new incarnation, and the older of two live copies of one office. What it
+ * cannot prove to be the same becomes an {@link UnprovenHistory}.
  */
 public final class HistoryGuard {
-  private static final Logger LOG = LoggerFactory.getLogger(HistoryGuard.class);
 
   private static final int WITNESS_COUNT = 8;
   private static final int MAX_ORIGIN_COUNT = 16;
@@ -41,21 +40,20 @@ public final class HistoryGuard {
     static final OlderWitnesses NONE = new OlderWitnesses(0, List.of());
   }
 
-  private final Map<Integer, OlderWitnesses> olderWitnesses = new HashMap<>();
+  private final Map<Integer, OlderWitnesses> olderWitnesses = new ConcurrentHashMap<>();
   private final long origin;
   private final SegmentLog log;
-  private final Connection connection;
+  private final ConnectionPool pool;
   private final Supplier<CompletableFuture<?>> captureCommitted;
 
-  /** Takes over the auto-commit {@code connection}. */
   public HistoryGuard(
       long origin,
       SegmentLog log,
-      Connection connection,
+      ConnectionPool pool,
       Supplier<CompletableFuture<?>> captureCommitted) {
     this.origin = origin;
     this.log = log;
-    this.connection = connection;
+    this.pool = pool;
     this.captureCommitted = captureCommitted;
   }
 
@@ -67,16 +65,13 @@ public final class HistoryGuard {
   }
 
   /** Returns what this office remembers of {@code peerId}. */
-  public synchronized History readHistory(int peerId) throws SQLException {
+  public History readHistory(int peerId) throws SQLException {
     List<History.Witness> witnesses = new ArrayList<>();
     for (Map.Entry<Long, Segment> entry : readSegments(peerId, Long.MAX_VALUE, WITNESS_COUNT)) {
       witnesses.add(Witnesses.createWitness(log.getStore(), entry.getValue()));
     }
     witnesses.addAll(olderWitnesses.getOrDefault(peerId, OlderWitnesses.NONE).witnesses());
-    return new History(
-        witnesses,
-        readSupersededOrigins(peerId),
-        SuspectPeers.readConfirmedForks(connection, peerId));
+    return new History(witnesses, readSupersededOrigins(peerId), List.of());
   }
 
   /**
@@ -96,15 +91,18 @@ public final class HistoryGuard {
           peerId,
           mark);
     }
-    checkForks(peerId, hello);
+    checkFormat1Forks(peerId, hello);
     CounterSet stated = hello.logged().getCounters(origin);
     if (!log.getLogged().getCounters(origin).containsAll(stated)) {
       // A snapshot transfer includes rows that are not captured yet.
       captureCommitted.get().get();
     }
-    if (!log.getLogged().getCounters(origin).containsAll(stated)
-        || Witnesses.isContradicted(
-            log, ChangeId.getOfficeId(origin), mark, hello.history().witnesses())) {
+    Map<ChangeId, Boolean> matches =
+        Witnesses.checkWitnesses(
+            log, ChangeId.getOfficeId(origin), mark, hello.history().witnesses());
+    pool.run(
+        connection -> new UnprovenHistory(connection, peerId).withdrawRequests(matches.keySet()));
+    if (!log.getLogged().getCounters(origin).containsAll(stated) || matches.containsValue(false)) {
       halt(
           Halt.Kind.ROLLBACK,
           "office "
@@ -113,16 +111,54 @@ public final class HistoryGuard {
           peerId,
           mark);
     }
-    recordOrigin(peerId, hello.origin());
+    if (readSupersededOrigins(peerId).contains(hello.origin())) {
+      throw new LinkException(
+          "two copies of office " + peerId + " are running; the older one is refused");
+    }
+    pool.run(connection -> recordOrigin(connection, peerId, hello.origin()));
     prepareOlderWitnesses(peerId, hello);
+    pool.run(
+        connection ->
+            recordUnprovenChanges(
+                new UnprovenHistory(connection, peerId), hello.logged(), mark, matches.keySet()));
+  }
+
+  /**
+   * A history is a sequence, so a matching witness proves the changes before it. If this office has
+   * lost none of its changes, the witness is the peer's newest and proves all.
+   */
+  private void recordUnprovenChanges(
+      UnprovenHistory history, VersionVector claimed, Mark mark, Set<ChangeId> provenIds)
+      throws SQLException {
+    int officeId = ChangeId.getOfficeId(origin);
+    VersionVector own = log.getLogged().filterOffice(officeId);
+    boolean hasLostChanges = !own.containsAll(claimed.filterOffice(officeId));
+    if (hasLostChanges || provenIds.isEmpty()) {
+      VersionVector unproven =
+          own.subtract(own.subtract(claimed))
+              .subtract(mark.versionVector())
+              .subtract(log.getLogStart());
+      for (ChangeId id : provenIds) {
+        unproven =
+            unproven.subtract(VersionVector.of(id.origin(), CounterSet.ofRange(1, id.counter())));
+      }
+      // Only the incarnation that went back in time can have two histories.
+      history.recordChanges(
+          hasLostChanges
+              ? unproven.filterOrigins(
+                  earlier -> !own.getCounters(earlier).containsAll(claimed.getCounters(earlier)))
+              : unproven,
+          hasLostChanges);
+    }
+    history.stageRows(
+        claimed, own.union(VersionVector.of(origin, CounterSet.ofRange(1, Long.MAX_VALUE - 1))));
   }
 
   /**
    * A peer that lacks changes of an earlier incarnation was restored, or rolled back and then
    * restarted. It cannot check the newest witnesses, so the link is reopened with ones that it can.
    */
-  private synchronized void prepareOlderWitnesses(int peerId, Message.Hello hello)
-      throws SQLException {
+  private void prepareOlderWitnesses(int peerId, Message.Hello hello) throws SQLException {
     if (olderWitnesses.getOrDefault(peerId, OlderWitnesses.NONE).peerOrigin() == hello.origin()) {
       return;
     }
@@ -134,14 +170,25 @@ public final class HistoryGuard {
             .filterOrigins(
                 earlier -> superseded.contains(earlier) && !lost.getCounters(earlier).isEmpty());
     List<History.Witness> witnesses = findWitnesses(peerId, candidates);
+    VersionVector unwitnessed =
+        candidates.filterOrigins(
+            earlier ->
+                witnesses.stream()
+                    .noneMatch(
+                        witness ->
+                            witness
+                                .id()
+                                .equals(
+                                    new ChangeId(
+                                        earlier, candidates.getCounters(earlier).getMax()))));
+    if (!unwitnessed.isEmpty()) {
+      witnesses.addAll(
+          pool.call(connection -> Witnesses.findStoredWitnesses(connection, unwitnessed)));
+    }
     olderWitnesses.put(peerId, new OlderWitnesses(hello.origin(), witnesses));
     if (!witnesses.isEmpty()) {
       throw new LinkException(
           "office " + peerId + " went back in time; reconnecting to compare its earlier changes");
-    } else if (!candidates.isEmpty()) {
-      LOG.warn(
-          "office {} went back in time, beyond the segments that this office retains; unless it was restored from a backup, run 'rowship verify'",
-          peerId);
     }
   }
 
@@ -169,17 +216,22 @@ public final class HistoryGuard {
   /** Returns the segments before {@code endPosition} with their positions, newest first. */
   private List<Map.Entry<Long, Segment>> readSegments(int channel, long endPosition, int maxCount)
       throws SQLException {
-    return Sql.query(
-        connection,
-        "SELECT position, encoded FROM rowship.segment WHERE lane = ? AND position < ? ORDER BY position DESC LIMIT ?",
-        row -> Map.entry(row.getLong(1), Segment.decode(new Decoder(row.getBytes(2)))),
-        channel,
-        endPosition,
-        maxCount);
+    return pool.call(
+        connection ->
+            Sql.query(
+                connection,
+                "SELECT position, encoded FROM rowship.segment WHERE lane = ? AND position < ? ORDER BY position DESC LIMIT ?",
+                row -> Map.entry(row.getLong(1), Segment.decode(new Decoder(row.getBytes(2)))),
+                channel,
+                endPosition,
+                maxCount));
   }
 
-  /** Precedes the check of witnesses, which a discarded history would contradict. */
-  private synchronized void checkForks(int peerId, Message.Hello hello) throws SQLException {
+  /**
+   * A recovered office of format 1 refuses the neighbors that have its discarded history until they
+   * halt.
+   */
+  private void checkFormat1Forks(int peerId, Message.Hello hello) throws SQLException {
     for (History.Fork fork : hello.history().forks()) {
       if (!fork.isExceededBy(log.getLogged())) {
         continue;
@@ -199,14 +251,11 @@ public final class HistoryGuard {
               peerId,
               fork));
     }
-    SuspectPeers.checkPeer(connection, peerId, hello);
   }
 
-  private synchronized void recordOrigin(int peerId, long peerOrigin) throws SQLException {
-    if (readSupersededOrigins(peerId).contains(peerOrigin)) {
-      throw new LinkException(
-          "two copies of office " + peerId + " are running; the older one is refused");
-    }
+  private void recordOrigin(Connection connection, int peerId, long peerOrigin)
+      throws SQLException {
+
     if (Sql.update(
             connection,
             "INSERT INTO rowship.peer_origin (origin, peer_id) VALUES (?, ?) ON CONFLICT DO NOTHING",
@@ -222,11 +271,13 @@ public final class HistoryGuard {
   }
 
   private List<Long> readSupersededOrigins(int peerId) throws SQLException {
-    return Sql.query(
-        connection,
-        "SELECT origin FROM rowship.peer_origin WHERE peer_id = ? ORDER BY arrival_number DESC OFFSET 1",
-        row -> row.getLong(1),
-        peerId);
+    return pool.call(
+        connection ->
+            Sql.query(
+                connection,
+                "SELECT origin FROM rowship.peer_origin WHERE peer_id = ? ORDER BY arrival_number DESC OFFSET 1",
+                row -> row.getLong(1),
+                peerId));
   }
 
   private void halt(Halt.Kind kind, String message, int peerId, Mark mark) throws SQLException {
@@ -235,8 +286,8 @@ public final class HistoryGuard {
     halt(new Halt(kind, message, origin, mark.versionVector(), peerId, fork));
   }
 
-  private synchronized void halt(Halt halt) throws SQLException {
-    halt.write(connection);
+  private void halt(Halt halt) throws SQLException {
+    pool.run(halt::write);
     throw halt.toException();
   }
 }

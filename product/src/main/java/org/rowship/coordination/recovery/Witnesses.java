@@ -1,23 +1,36 @@
 package org.rowship.coordination.recovery;
 
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History.Witness;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.log.ChannelCursor;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.log.SegmentStore;
 
-/** Takes witnesses from a neighbor's segments, and checks a neighbor's against this office's. */
+/**
+ * Takes witnesses from a neighbor's segments and rows, and checks a neighbor's against this
+ * office's.
+ */
 final class Witnesses {
   private Witnesses() {}
 
@@ -44,6 +57,44 @@ final class Witnesses {
     return Optional.of(new Witness(id, findEditTime(store, segment, id)));
   }
 
+  /**
+   * Returns, for each origin, the last of {@code candidates} that is still a row, a tombstone or a
+   * loser. It scans all tables, so it is for changes whose segments are deleted.
+   */
+  static List<Witness> findStoredWitnesses(Connection connection, VersionVector candidates)
+      throws SQLException {
+    List<String> relations = new ArrayList<>(List.of("rowship.conflict_entry"));
+    for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+      relations.add(new TombstoneTable(table.schemaVersion()).getName());
+      relations.add(
+          "(SELECT _origin AS origin, _origin_counter AS counter, _edited_at AS edited_at FROM "
+              + table.name()
+              + ")");
+    }
+    String isCandidate =
+        candidates.asMap().entrySet().stream()
+            .map(
+                entry ->
+                    "origin = %s AND counter <@ '%s'::int8multirange"
+                        .formatted(entry.getKey(), entry.getValue()))
+            .collect(Collectors.joining(" OR "));
+    Map<Long, Witness> witnesses = new HashMap<>();
+    for (String relation : relations) {
+      Sql.forEachRow(
+          connection,
+          "SELECT origin, max(ARRAY[counter, (extract(epoch FROM edited_at - '2000-01-01 UTC') * 1e6)::int8]) FROM %s t WHERE %s GROUP BY origin"
+              .formatted(relation, isCandidate),
+          row -> {
+            Long[] last = (Long[]) row.getArray(2).getArray();
+            witnesses.merge(
+                row.getLong(1),
+                new Witness(new ChangeId(row.getLong(1), last[0]), last[1]),
+                BinaryOperator.maxBy(Comparator.comparing(Witness::id)));
+          });
+    }
+    return List.copyOf(witnesses.values());
+  }
+
   private static List<Change> readFirstBlock(SegmentStore store, Segment segment)
       throws SQLException {
     return segment.chunkedPayload() == null
@@ -52,17 +103,19 @@ final class Witnesses {
   }
 
   /**
-   * Returns whether the log has another change under the ID of a witness. What {@code mark} covers
-   * was shipped from this history or checked before, so only the entries beyond it are read.
+   * Returns, for each witness that the log has, whether it has the same change under that ID. What
+   * {@code mark} covers was shipped from this history or checked before, so only the entries beyond
+   * it are read.
    */
-  static boolean isContradicted(SegmentLog log, int channel, Mark mark, List<Witness> witnesses)
-      throws SQLException {
+  static Map<ChangeId, Boolean> checkWitnesses(
+      SegmentLog log, int channel, Mark mark, List<Witness> witnesses) throws SQLException {
     List<Witness> unchecked = new ArrayList<>(witnesses);
     unchecked.removeIf(
         witness ->
             mark.versionVector().contains(witness.id())
                 || !log.getLogged().contains(witness.id())
                 || log.getLogStart().contains(witness.id()));
+    Map<ChangeId, Boolean> matches = new HashMap<>();
     ChannelCursor cursor = new ChannelCursor(log, channel, mark.getPosition(channel));
     for (LogEntry entry;
         !unchecked.isEmpty() && (entry = cursor.peek()) != null;
@@ -71,14 +124,15 @@ final class Witnesses {
       for (Witness witness : List.copyOf(unchecked)) {
         if (segment.origin() == witness.id().origin()
             && segment.counters().contains(witness.id().counter())) {
-          if (findEditTime(log.getStore(), segment, witness.id()) != witness.editedAtMicros()) {
-            return true;
-          }
+          matches.merge(
+              witness.id(),
+              findEditTime(log.getStore(), segment, witness.id()) == witness.editedAtMicros(),
+              Boolean::logicalAnd);
           unchecked.remove(witness);
         }
       }
     }
-    return false;
+    return matches;
   }
 
   private static long findEditTime(SegmentStore store, Segment segment, ChangeId id)

@@ -2,7 +2,10 @@ package org.rowship.core.verify;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 
@@ -30,6 +33,23 @@ public record RowCopy(
     return isComparableWith(source) && source.getHeads().size() == source.digests.size();
   }
 
+  /**
+   * Returns whether {@code source} has a saved change that this copy lacks and that no channel will
+   * deliver. A row that was inserted without capture is no saved change, and is never replaced by
+   * one.
+   */
+  public boolean lacksChangeOf(RowCopy source) {
+    return isComparableWith(source)
+        && Stream.concat(digests.stream(), source.digests.stream())
+            .allMatch(head -> head.detail() == null || head.detail().captured())
+        && source.getHeads().stream()
+            .anyMatch(head -> digests.stream().noneMatch(head::namesSameChange));
+  }
+
+  public RowCopy withoutDetails() {
+    return new RowCopy(digests.stream().map(HeadDigest::withoutDetail).toList(), versionVector);
+  }
+
   /** Returns whether both offices have applied the same changes of this row. */
   private boolean isComparableWith(RowCopy other) {
     return isCoveredBy(other.versionVector) && other.isCoveredBy(versionVector);
@@ -37,13 +57,10 @@ public record RowCopy(
 
   /** Returns whether both offices hold one change ID with different stamps or values. */
   private boolean hasOtherValues(RowCopy other) {
-    List<HeadDigest> otherHeads = other.getHeads();
+    Map<ChangeId, Long> hashes = new HashMap<>();
+    other.getHeads().forEach(head -> hashes.put(head.toId(), head.hash()));
     return getHeads().stream()
-        .anyMatch(
-            head ->
-                otherHeads.stream()
-                    .anyMatch(
-                        peer -> peer.toId().equals(head.toId()) && peer.hash() != head.hash()));
+        .anyMatch(head -> hashes.getOrDefault(head.toId(), head.hash()) != head.hash());
   }
 
   /** A head that its own office does not know was written without capture and will never arrive. */

@@ -43,6 +43,7 @@ public final class Convergence {
   private final Stopwatch stopwatch = Stopwatch.createStarted();
   private final Set<Integer> capturedIds = new HashSet<>();
   private final Set<Integer> appliedIds = new HashSet<>();
+  private final Set<Integer> repairingIds = new HashSet<>();
   private Set<Integer> activeIds = Set.of();
   private VersionVector target = VersionVector.EMPTY;
   private MigrationProgress capturedVersions = MigrationProgress.EMPTY;
@@ -105,14 +106,15 @@ public final class Convergence {
       double elapsedSeconds = stopwatch.elapsed().toMillis() / 1000.0;
       if (isCaptured() && appliedIds.containsAll(activeIds)) {
         requiredVersion = Math.min(requiredVersion, capturedVersions.maxReceived());
-        if (capturedVersions.minApplied() >= requiredVersion) {
+        if (capturedVersions.minApplied() >= requiredVersion && repairingIds.isEmpty()) {
           return new Result(true, elapsedSeconds, List.of());
         }
         // An office captured before it ran a migration, so target lacks the changes of that
-        // migration.
+        // migration, or a repair can still reach an office that has answered.
         capturedIds.clear();
         capturedVersions = MigrationProgress.EMPTY;
         if (stopwatch.elapsed().compareTo(timeout) < 0) {
+          repairingIds.clear();
           Thread.sleep(RETRY_DELAY_MILLIS);
           continue;
         }
@@ -146,6 +148,7 @@ public final class Convergence {
       Probe.Result result = client.call(Probe.ENDPOINT, probe, timeout.plus(RESPONSE_MARGIN));
       unavailability = null;
       activeIds = result.activeIds();
+      repairingIds.addAll(result.listRepairingIds());
       if (captured) {
         appliedIds.addAll(result.doneIds());
       } else {
@@ -175,6 +178,10 @@ public final class Convergence {
       if (office.bottleneck() != OfficeStatus.Bottleneck.NONE
           || Boolean.FALSE.equals(office.hasRows())) {
         delays.add(new Delay(office.name(), ProblemFinder.describeDelay(office)));
+      } else if (repairingIds.contains(office.id())) {
+        delays.add(
+            new Delay(
+                office.name(), "it is comparing its rows with a neighbor's, which may differ"));
       } else if (pendingIds.contains(office.id())) {
         String cause =
             isCaptured()

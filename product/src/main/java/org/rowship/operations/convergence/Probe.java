@@ -24,10 +24,16 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
    * @param versions the migrations that the offices had before capturing
    * @param activeIds the offices that any of the offices counts as a neighbor
    * @param doneIds the offices that have done the step
+   * @param repairingIds those of them with an urgent comparison pending; null from format 1
    */
   record Result(
       @JsonProperty("sealed") VersionVector captured,
       MigrationProgress versions,
       Set<Integer> activeIds,
-      Set<Integer> doneIds) {}
+      Set<Integer> doneIds,
+      @Nullable Set<Integer> repairingIds) {
+    Set<Integer> listRepairingIds() {
+      return repairingIds == null ? Set.of() : repairingIds;
+    }
+  }
 }

@@ -1,6 +1,7 @@
 package org.rowship.operations.convergence;
 
 import com.google.common.collect.ImmutableSet;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,14 +29,23 @@ public final class ProbeService {
   private final Replication replication;
   private final Rpc rpc;
   private final Supplier<CompletableFuture<Boolean>> lossChecks;
+  private final RepairCheck repairCheck;
   private volatile boolean closed;
+
+  /** Tells whether anti-entropy is likely to change this office's rows or a neighbor's. */
+  @FunctionalInterface
+  public interface RepairCheck {
+    boolean isRepairPending() throws SQLException;
+  }
 
   /** {@code lossChecks} is {@link LossDetector#requestCheck}. */
   public ProbeService(
       Replication replication,
       Rpc rpc,
       Supplier<CompletableFuture<Boolean>> lossChecks,
+      RepairCheck repairCheck,
       TaskGroup tasks) {
+    this.repairCheck = repairCheck;
     this.lossChecks = lossChecks;
     this.replication = replication;
     this.rpc = rpc;
@@ -73,6 +83,7 @@ public final class ProbeService {
     private final VersionVector.Builder captured = new VersionVector.Builder();
     private final Set<Integer> activeIds = new HashSet<>();
     private final Set<Integer> doneIds = new HashSet<>();
+    private final Set<Integer> repairingIds = new HashSet<>();
     private MigrationProgress versions = MigrationProgress.EMPTY;
     private @Nullable CompletableFuture<Boolean> lossCheck;
     private @Nullable CompletableFuture<Void> flush;
@@ -92,7 +103,7 @@ public final class ProbeService {
       return probe.timeoutMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
-    boolean pollOwnStep() {
+    boolean pollOwnStep() throws AdminException {
       VersionVector target = probe.target();
       if (doneIds.contains(replication.getOfficeId())) {
         return true;
@@ -101,14 +112,24 @@ public final class ProbeService {
           || !replication.hasRows()) {
         return false;
       } else if (target == null) {
-        // All of it: this office may hold the only copy of a retired or restored office's changes.
-        captured.add(replication.getLoggedVersionVector());
+
         versions = versions.merge(capture.join());
       } else if (!replication.getCheckedVersionVector().containsAll(target)
           || !replication.getUnmergedNeighborIds().isEmpty()
           || !pollLossCheck()
           || !pollFlush()) {
         return false;
+      }
+      try {
+        if (repairCheck.isRepairPending()) {
+          repairingIds.add(replication.getOfficeId());
+        }
+      } catch (SQLException e) {
+        throw AdminException.createUnavailable(String.valueOf(e.getMessage()));
+      }
+      if (target == null) {
+        // All of it: this office may hold the only copy of a retired or restored office's changes.
+        captured.add(replication.getLoggedVersionVector());
       }
       doneIds.add(replication.getOfficeId());
       return true;
@@ -148,6 +169,7 @@ public final class ProbeService {
         versions = versions.merge(result.versions());
         activeIds.addAll(result.activeIds());
         doneIds.addAll(result.doneIds());
+        repairingIds.addAll(result.listRepairingIds());
         answeredIds.add(peer.peerId());
       } else if (!peer.connected()) {
         calls.remove(peer.peerId());
@@ -178,7 +200,7 @@ public final class ProbeService {
       if (probe.visitedIds().isEmpty()) {
         replication.getTopology().getActiveOffices().forEach(office -> activeIds.add(office.id()));
       }
-      return new Probe.Result(captured.build(), versions, activeIds, doneIds);
+      return new Probe.Result(captured.build(), versions, activeIds, doneIds, repairingIds);
     }
 
     private List<Integer> getNeighborIds() {

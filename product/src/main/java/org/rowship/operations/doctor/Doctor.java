@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -17,6 +19,7 @@ import org.rowship.operations.status.OfficeStatus;
 import org.rowship.operations.status.ProblemFinder;
 import org.rowship.operations.status.StatusRequest;
 import org.rowship.operations.status.StatusService;
+import org.rowship.operations.verify.Verifier;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.config.OfficeDirectory;
@@ -105,7 +108,27 @@ public final class Doctor {
     return FileChecks.checkFreeSpace(name, directories.get(0));
   }
 
-  private static List<Check> checkAgent(OfficeDirectory directory) throws IOException {
+  /** Compares the schema with that of the reachable office that is nearest to the head office. */
+  private static Check checkSharedSchema(OfficeDirectory directory, NetworkStatus status)
+      throws IOException, InterruptedException {
+    Set<Integer> otherIds =
+        status.offices().stream()
+            .filter(office -> office.reachable() && !office.name().equals(status.office()))
+            .limit(1)
+            .map(OfficeStatus::id)
+            .collect(Collectors.toSet());
+    List<String> differences =
+        Verifier.compareSchemas(directory, otherIds, Duration.ofSeconds(DATABASE_TIMEOUT_SECONDS));
+    return Check.require(
+        "shared schema",
+        differences.isEmpty(),
+        "the same at all offices",
+        differences.isEmpty() ? "no difference found" : String.join("; ", differences),
+        "correct the office that differs; add a missing constraint as NOT VALID if rows violate it");
+  }
+
+  private static List<Check> checkAgent(OfficeDirectory directory)
+      throws IOException, InterruptedException {
     NetworkStatus status;
     try {
       status = new AdminClient(directory).call(StatusService.GET, StatusRequest.ONCE);
@@ -120,6 +143,7 @@ public final class Doctor {
     }
     List<Check> checks =
         new ArrayList<>(List.of(Check.recommend("agent", true, "running", "running", "")));
+    checks.add(checkSharedSchema(directory, status));
     for (OfficeStatus office : status.offices()) {
       boolean isOwn = office.name().equals(status.office());
       OfficeStatus.Link link = office.link();

@@ -91,6 +91,9 @@ final class Metrics {
             .mapToDouble(OfficeStatus.BlockedChannel::blockedSeconds)
             .max()
             .orElse(0));
+    if (office.antiEntropy() != null) {
+      addAntiEntropy(labels, office.antiEntropy());
+    }
     OfficeStatus.Link link = office.link();
     if (link != null) {
       if (link.state() != LinkState.UNKNOWN) {
@@ -107,6 +110,32 @@ final class Metrics {
           link.lastContactSeconds());
       addDirection(labels.add("direction", "from_parent"), link.fromParent());
       addDirection(labels.add("direction", "to_parent"), link.toParent());
+    }
+  }
+
+  private void addAntiEntropy(Labels labels, AntiEntropyStatus status) {
+    addCounter(
+        "anti_entropy_repaired_rows",
+        "Rows that anti-entropy has changed at the office.",
+        labels,
+        status.repairedRows());
+    for (AntiEntropyStatus.Neighbor neighbor : status.neighbors()) {
+      Labels peerLabels = labels.add("peer", neighbor.name());
+      addGauge(
+          "anti_entropy_age_seconds",
+          "Time since the last complete comparison.",
+          peerLabels,
+          neighbor.ageSeconds());
+      addGauge(
+          "anti_entropy_differing_rows",
+          "Rows that the last comparison could not repair.",
+          peerLabels,
+          neighbor.differingRows());
+      addGauge(
+          "anti_entropy_differences",
+          "Tables and schema objects that differed in the last comparison.",
+          peerLabels,
+          neighbor.differences().size());
     }
   }
 

@@ -20,7 +20,8 @@ record OfficeReport(
     @Nullable List<TokenCall> tokenCalls,
     Backlog apply,
     @JsonProperty("blocked_lanes") List<BlockedChannel> blockedChannels,
-    List<Link> links) {
+    List<Link> links,
+    @Nullable AntiEntropyStatus antiEntropy) {
 
   /**
    * @param bytes their stored size; 0 for the apply backlog

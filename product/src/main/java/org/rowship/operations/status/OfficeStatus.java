@@ -22,6 +22,7 @@ import org.rowship.coordination.token.TokenCall;
  *     started
  * @param tokenCalls the oldest calls that have waited for a token for at least a second
  * @param release the last known one, or null
+ * @param antiEntropy null if it is unknown
  */
 public record OfficeStatus(
     int id,
@@ -41,7 +42,8 @@ public record OfficeStatus(
     @JsonProperty("blocked_lanes") List<BlockedChannel> blockedChannels,
     List<String> tokensSuspendedBy,
     List<TokenCall> tokenCalls,
-    @Nullable String release) {
+    @Nullable String release,
+    @Nullable AntiEntropyStatus antiEntropy) {
 
   /** {@code UNKNOWN} if neither end of the link is reachable. */
   public enum LinkState {

@@ -46,6 +46,13 @@ public final class ProblemFinder {
         .ifPresent(
             call ->
                 problems.add(new Problem(Severity.WARNING, office.name(), call.describeWait())));
+    AntiEntropyStatus antiEntropy = office.antiEntropy();
+    if (office.reachable() && antiEntropy != null) {
+      antiEntropy.neighbors().stream()
+          .flatMap(neighbor -> neighbor.differences().stream())
+          .forEach(
+              difference -> problems.add(new Problem(Severity.WARNING, office.name(), difference)));
+    }
     return problems;
   }
 

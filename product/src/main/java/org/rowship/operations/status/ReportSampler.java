@@ -62,7 +62,7 @@ final class ReportSampler {
     }
   }
 
-  synchronized OfficeReport createReport() {
+  synchronized OfficeReport createReport(@Nullable AntiEntropyStatus antiEntropy) {
     Sample current = takeSample();
     Sample earlier = recentSamples.isEmpty() ? current : recentSamples.getFirst();
     long elapsedMillis = Math.max(INTERVAL.toMillis(), current.millis() - earlier.millis());
@@ -89,7 +89,8 @@ final class ReportSampler {
                         getAgeMillis(channel.blockedAt()),
                         truncateError(channel.cause())))
             .toList(),
-        links);
+        links,
+        antiEntropy);
   }
 
   private Sample takeSample() {

@@ -46,7 +46,8 @@ public final class StatusService {
       Rpc rpc,
       Supplier<List<Integer>> suspendingIds,
       Supplier<List<TokenCall>> tokenCalls,
-      Supplier<Map<Integer, OfficeRelease>> releases) {
+      Supplier<Map<Integer, OfficeRelease>> releases,
+      Supplier<@Nullable AntiEntropyStatus> antiEntropy) {
     this.releases = releases;
     this.replication = replication;
     sampler =
@@ -54,7 +55,10 @@ public final class StatusService {
             replication, suspendingIds, tokenCalls, StatusService::getMonotonicMillis);
     exchange =
         new ReportExchange(
-            replication, rpc, sampler::createReport, StatusService::getMonotonicMillis);
+            replication,
+            rpc,
+            () -> sampler.createReport(antiEntropy.get()),
+            StatusService::getMonotonicMillis);
   }
 
   public void start(Database database, TaskGroup tasks) {

@@ -82,7 +82,14 @@ final class TreeAnalyzer {
         aged != null
             ? aged.report()
             : new OfficeReport(
-                office.id(), false, List.of(), List.of(), Backlog.EMPTY, List.of(), List.of());
+                office.id(),
+                false,
+                List.of(),
+                List.of(),
+                Backlog.EMPTY,
+                List.of(),
+                List.of(),
+                null);
     OfficeStatus.Link link = office.parentId() == Office.NONE ? null : analyzeLink(office);
     double linkLag =
         link == null ? 0 : Math.max(link.fromParent().lagSeconds(), link.toParent().lagSeconds());
@@ -118,7 +125,8 @@ final class TreeAnalyzer {
         blockedChannels,
         report.suspendingIds().stream().map(topology::getName).toList(),
         Objects.requireNonNullElse(report.tokenCalls(), List.of()),
-        release == null ? null : release.release());
+        release == null ? null : release.release(),
+        report.antiEntropy());
   }
 
   private OfficeStatus.Link analyzeLink(Office office) {

@@ -1,5 +1,6 @@
 package org.rowship.operations.verify;
 
+import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.verify.HeadDigest;
@@ -17,6 +19,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.StampColumns;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.ConflictStore;
@@ -34,22 +37,77 @@ final class HeadQueries {
    * A record's hash is linear in its columns, so it is mixed once more, as a seed. Otherwise two
    * rows could exchange a value without changing their sum. Images make the comparison bit-exact.
    */
-  static final String HASH =
+  private static final String HASH =
       "hashint4extended(0, hash_record_extended(ROW(h.key, h.origin, h.counter, h.version, h.edited_at, h.token_epoch, h.token_holder, h.row_values), 0))";
 
-  static final String DIGEST_COLUMNS = "h.key, h.origin, h.counter, " + HASH + ", h.role";
+  static final String DIGEST_COLUMNS =
+      "h.key, h.origin, h.counter, "
+          + HASH
+          + ", h.role, h.visible_hash, timestamptz_send(h.edited_at), h.is_captured, "
+          + BUCKET
+          + " AS bucket";
+
+  private static final String GENERATED_COLUMNS =
+      "SELECT format(', t.%I::text COLLATE \"C\"', attname) FROM pg_attribute WHERE attrelid = ?::regclass AND attgenerated <> '' AND NOT attisdropped ORDER BY attname";
 
   private final SchemaVersion schemaVersion;
   private final VersionVector inTransit;
+  private final @Nullable KeyRange range;
 
-  HeadQueries(SchemaVersion schemaVersion, VersionVector inTransit) {
-    this.inTransit = inTransit;
-    this.schemaVersion = schemaVersion;
+  /** SQL for a row's {@link HeadDigest.Detail#visibleHash}, or null if digests have no details. */
+  private final @Nullable String visibleHash;
+
+  /** Covers the whole table, without details. */
+  HeadQueries(SchemaVersion schemaVersion) {
+    this(schemaVersion, VersionVector.EMPTY, null, null);
   }
 
-  /** Returns the relation {@code h} of all heads. */
+  private HeadQueries(
+      SchemaVersion schemaVersion,
+      VersionVector inTransit,
+      @Nullable KeyRange range,
+      @Nullable String visibleHash) {
+    this.schemaVersion = schemaVersion;
+    this.inTransit = inTransit;
+    this.range = range;
+    this.visibleHash = visibleHash;
+  }
+
+  static HeadQueries createForScan(
+      Connection connection, SchemaVersion table, VerifyProtocol.Scan scan) throws SQLException {
+    String visibleHash = null;
+    if (scan.detailed()) {
+      String columns =
+          String.join(
+              "",
+              Sql.query(connection, GENERATED_COLUMNS, row -> row.getString(1), table.tableName()));
+      visibleHash =
+          "hashint4extended(1, hash_record_extended(ROW(%s%s), 0)) | 1"
+              .formatted(new TombstoneTable(table).getCompactKey("t"), columns);
+    }
+    return new HeadQueries(table, scan.inTransit(), scan.range(), visibleHash);
+  }
+
+  HeadQueries withoutRange() {
+    return new HeadQueries(schemaVersion, inTransit, null, visibleHash);
+  }
+
+  SchemaVersion getSchemaVersion() {
+    return schemaVersion;
+  }
+
+  /** Returns SQL for {@link HeadDigest#computeSummand}. */
+  String getSummand() {
+    return visibleHash == null ? HASH : HASH + " # h.visible_hash";
+  }
+
+  /** Returns the relation {@code h} of the heads in the range. */
   String getRelation() {
     return getRelation("true", "true", "true");
+  }
+
+  private String isInRange(KeyRange.Index index) {
+    return range == null ? "true" : range.getCondition(schemaVersion, index);
   }
 
   /** Returns the condition that some snapshots lack the change with this ID. */
@@ -73,31 +131,36 @@ final class HeadQueries {
   private String getRelation(String rowCondition, String sideCondition, String tombstoneCondition) {
     return """
         (SELECT %1$s AS key, t._origin AS origin, t._origin_counter AS counter, t._version AS version, t._edited_at AS edited_at,
-          t._token_epoch::int8 AS token_epoch, t._token_holder::int4 AS token_holder, %2$s AS row_values, 'ROW'::text AS role
+          t._token_epoch::int8 AS token_epoch, t._token_holder::int4 AS token_holder, %2$s AS row_values, 'ROW'::text AS role,
+          (%12$s)::int8 AS visible_hash, t._counter <> %13$s AS is_captured
         FROM %3$s t WHERE %4$s
-        UNION ALL SELECT t.key, %7$s, e.row_values, CASE WHEN e.key IS NULL THEN 'TOMBSTONE' ELSE 'ROW' END
+        UNION ALL SELECT t.key, %7$s, e.row_values, CASE WHEN e.key IS NULL THEN 'TOMBSTONE' ELSE 'ROW' END, %14$s
           FROM %10$s t LEFT JOIN rowship.violation e ON %8$s WHERE %11$s
-        UNION ALL SELECT t.key, %6$s, t.row_values, 'LOSER' FROM rowship.conflict_entry t WHERE %5$s AND t.is_head
+        UNION ALL SELECT t.key, %6$s, t.row_values, 'LOSER', %14$s FROM rowship.conflict_entry t WHERE %5$s AND t.is_head AND %15$s
           AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = t.conflict_id AND (%9$s) IS NOT TRUE)
-        UNION ALL SELECT t.key, t.origin, t.counter, 0, 'epoch', 0, 0, NULL, 'MISSING_BASE' FROM rowship.missing_base t WHERE %5$s) h
+        UNION ALL SELECT t.key, t.origin, t.counter, 0, 'epoch', 0, 0, NULL, 'MISSING_BASE', %14$s
+          FROM rowship.missing_base t WHERE %5$s AND %16$s) h
         """
         .formatted(
             schemaVersion.getKeyImage("t"),
             schemaVersion.getValuesImage("t"),
             schemaVersion.tableName(),
-            rowCondition,
+            rowCondition + " AND " + isInRange(KeyRange.Index.ROWS),
             "t.table_id = " + schemaVersion.tableId() + " AND " + sideCondition,
             ChangeRelation.STAMP,
             "t." + ChangeRelation.STAMP.replace(", ", ", t."),
             StoredChanges.IS_EVICTION,
             isInTransit("r._origin", "r._origin_counter"),
             new TombstoneTable(schemaVersion).getSubquery(),
-            tombstoneCondition);
+            tombstoneCondition + " AND " + isInRange(KeyRange.Index.TOMBSTONES),
+            visibleHash == null ? "NULL" : visibleHash,
+            StampColumns.UNSET_COUNTER,
+            visibleHash == null ? "NULL::int8, true" : "0::int8, true",
+            isInRange(KeyRange.Index.LOSERS),
+            range == null);
   }
 
-  /**
-   * Looks {@code keys} up by index. The columns after the digest's are available to the consumer.
-   */
+  /** Looks {@code keys} up by index, and passes {@link #DIGEST_COLUMNS} to {@code consumer}. */
   void forEachDigest(Connection connection, List<String> keys, Sql.RowConsumer consumer)
       throws SQLException {
     ChangeRelation relation =
@@ -109,11 +172,10 @@ final class HeadQueries {
     }
     Sql.forEachRow(
         connection,
-        "SELECT x.* FROM %s, LATERAL (SELECT %s, %s FROM %s WHERE h.key = u.key OFFSET 0) x"
+        "SELECT x.* FROM %s, LATERAL (SELECT %s FROM %s WHERE h.key = u.key OFFSET 0) x"
             .formatted(
                 relation.toSql(),
                 DIGEST_COLUMNS,
-                BUCKET,
                 getRelation(
                     String.join(" AND ", comparisons),
                     "t.key = u.key",
@@ -157,14 +219,25 @@ final class HeadQueries {
   }
 
   /** Reads {@link #DIGEST_COLUMNS}. */
-  static void addDigest(Map<String, List<HeadDigest>> digests, ResultSet row) throws SQLException {
-    digests
-        .computeIfAbsent(encodeKey(row.getBytes(1)), key -> new ArrayList<>(1))
-        .add(
-            new HeadDigest(
-                row.getLong(2),
-                row.getLong(3),
-                row.getLong(4),
-                HeadDigest.Role.valueOf(row.getString(5))));
+  static HeadDigest addDigest(Map<String, List<HeadDigest>> digests, ResultSet row)
+      throws SQLException {
+    HeadDigest.Detail detail = null;
+    if (row.getObject(6) != null) {
+      byte[] editedAt = row.getBytes(7);
+      detail =
+          new HeadDigest.Detail(
+              editedAt == null ? 0 : Longs.fromByteArray(editedAt),
+              row.getLong(6),
+              row.getBoolean(8));
+    }
+    HeadDigest digest =
+        new HeadDigest(
+            row.getLong(2),
+            row.getLong(3),
+            row.getLong(4),
+            HeadDigest.Role.valueOf(row.getString(5)),
+            detail);
+    digests.computeIfAbsent(encodeKey(row.getBytes(1)), key -> new ArrayList<>(1)).add(digest);
+    return digest;
   }
 }

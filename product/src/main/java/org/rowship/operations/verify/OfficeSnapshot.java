@@ -4,6 +4,7 @@ import static org.rowship.operations.verify.VerifyProtocol.BUCKETS_PER_GROUP;
 import static org.rowship.operations.verify.VerifyProtocol.BUCKET_COUNT;
 import static org.rowship.operations.verify.VerifyProtocol.GROUP_COUNT;
 
+import com.google.common.base.Stopwatch;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -27,14 +28,25 @@ import org.rowship.operations.verify.VerifyProtocol.TableVersion;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.SchemaDescription;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TombstoneTable;
+import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.VisibleVersionVector;
 
 /** One office's open snapshot, and the bucket sums of the table that was scanned last. */
 final class OfficeSnapshot {
   private static final int MAX_KEYS_IN_TRANSIT = 100_000;
   private static final String SETTINGS =
-      "SET work_mem = '64MB'; SET max_parallel_workers_per_gather = 8; SET parallel_tuple_cost = 0.001; SET enable_sort = off";
+      "SET work_mem = '64MB'; SET max_parallel_workers_per_gather = %s; SET parallel_tuple_cost = 0.001; SET enable_sort = off; SET lock_timeout = %s; SET client_connection_check_interval = '1s'; SET default_transaction_isolation = 'repeatable read'";
+
+  /** The snapshot shows the old pg_class row, and pg_relation_filenode reads the current one. */
+  private static final String IS_REWRITTEN =
+      """
+      SELECT EXISTS (SELECT FROM pg_class WHERE relfilenode <> coalesce(pg_relation_filenode(oid), 0)
+        AND oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)) || ?::text[]::regclass[]::oid[]))
+      """;
 
   private final Connection connection;
   private final VersionVector versionVector;
@@ -45,42 +57,92 @@ final class OfficeSnapshot {
   /** The digests that the cursor returns although {@link #extract} has removed them from counts. */
   private final int[] extractedCounts = new int[BUCKET_COUNT];
 
-  private @Nullable SchemaVersion scannedSchemaVersion;
-  private VersionVector inTransit = VersionVector.EMPTY;
+  private final boolean isBackground;
+  private final VersionVector unproven;
+  private @Nullable HeadQueries queries;
+  private boolean hasCursor;
 
-  OfficeSnapshot(Connection connection) throws SQLException {
+  /** {@code cachedCatalog} is used if it is the snapshot's. */
+  OfficeSnapshot(Connection connection, VerifyProtocol.Target target, Catalog cachedCatalog)
+      throws SQLException {
     this.connection = connection;
-    Sql.execute(connection, SETTINGS);
+    isBackground = target.belongsToAntiEntropy();
+    // The lock timeout expires before the request, so that the caller learns the cause.
+    Sql.execute(
+        connection,
+        SETTINGS.formatted(isBackground ? 0 : 8, Math.max(1, target.timeoutMillis() * 3 / 4)));
+    connection.setAutoCommit(false);
+    Sql.execute(connection, "SAVEPOINT unlocked");
     versionVector = VisibleVersionVector.beginSnapshot(connection);
-    catalog = CatalogReader.readCatalog(connection);
+    catalog =
+        CatalogReader.readVersion(connection) == cachedCatalog.getVersion()
+            ? cachedCatalog
+            : CatalogReader.readCatalog(connection);
+    unproven = ComparisonRequests.readUnproven(connection);
+    releaseLocks();
+  }
+
+  /**
+   * Releases the locks of a background snapshot, so that it delays no DDL while it waits for the
+   * network. A table that was rewritten meanwhile looks empty, which fails the request.
+   */
+  void releaseLocks() throws SQLException {
+    if (!isBackground) {
+      return;
+    }
+    if (queries != null) {
+      SchemaVersion table = queries.getSchemaVersion();
+      String[] relations = {
+        table.tableName(), new TombstoneTable(table).getName(), "rowship.conflict_entry"
+      };
+      if (Sql.queryBoolean(connection, IS_REWRITTEN, table.tableName(), relations)) {
+        throw new IllegalStateException(table.tableName() + " was rewritten during the comparison");
+      }
+    }
+    if (!hasCursor) {
+      Sql.execute(connection, "ROLLBACK TO unlocked");
+    }
+  }
+
+  SchemaDescription describeSchema() throws SQLException {
+    return SchemaDescription.read(
+        connection,
+        catalog.getTables().stream()
+            .filter(table -> !table.isInternal())
+            .map(Table::name)
+            .toList());
   }
 
   Connection getConnection() {
     return connection;
   }
 
-  Snapshot getSummary() {
+  Snapshot getSummary(VersionVector checked) {
     return new Snapshot(
         versionVector,
         catalog.getTables().stream()
             .map(table -> new TableVersion(table.id(), table.name(), table.schemaVersion().id()))
-            .toList());
+            .toList(),
+        new VerifyProtocol.Extension(checked.containsAll(versionVector), unproven));
   }
 
   SchemaVersion getScannedSchemaVersion() {
-    if (scannedSchemaVersion == null) {
-      throw new IllegalStateException("no table has been scanned in this snapshot");
-    }
-    return scannedSchemaVersion;
+    return getQueries().getSchemaVersion();
   }
 
   HeadQueries getQueries() {
-    return new HeadQueries(getScannedSchemaVersion(), inTransit);
+    if (queries == null) {
+      throw new IllegalStateException("no table has been scanned in this snapshot");
+    }
+    return queries;
   }
 
-  ScanResult scan(int tableId, VersionVector inTransit) throws SQLException {
-    this.inTransit = inTransit;
-    scannedSchemaVersion = catalog.getTable(tableId).schemaVersion();
+  ScanResult scanTable(VerifyProtocol.Scan scan) throws SQLException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    queries =
+        HeadQueries.createForScan(
+            connection, catalog.getTable(scan.tableId()).schemaVersion(), scan);
+    hasCursor = false;
     Arrays.fill(hashes, 0);
     Arrays.fill(counts, 0);
     Arrays.fill(extractedCounts, 0);
@@ -94,7 +156,7 @@ final class OfficeSnapshot {
             .formatted(
                 HeadQueries.BUCKET,
                 getQueries().isInTransit("h.origin", "h.counter"),
-                HeadQueries.HASH,
+                getQueries().getSummand(),
                 getQueries().getRelation(),
                 BUCKET_COUNT + MAX_KEYS_IN_TRANSIT + 1);
     // A query with a fetch size would not run in parallel. A result that reaches the LIMIT has too
@@ -115,7 +177,7 @@ final class OfficeSnapshot {
         }
       }
     }
-    return new ScanResult(rowCount, List.copyOf(keys));
+    return new ScanResult(rowCount, List.copyOf(keys), stopwatch.elapsed().toMillis());
   }
 
   Digests extract(List<String> keys) throws SQLException {
@@ -125,9 +187,8 @@ final class OfficeSnapshot {
             connection,
             keys,
             row -> {
-              HeadQueries.addDigest(digests, row);
-              int bucket = row.getInt(6);
-              hashes[bucket] ^= row.getLong(4);
+              int bucket = row.getInt("bucket");
+              hashes[bucket] ^= HeadQueries.addDigest(digests, row).computeSummand();
               counts[bucket]--;
               extractedCounts[bucket]++;
             });
@@ -160,6 +221,7 @@ final class OfficeSnapshot {
   }
 
   void selectBuckets(List<Integer> buckets) throws SQLException {
+    hasCursor = true;
     Sql.execute(
         connection,
         "CLOSE ALL; DECLARE digests NO SCROLL CURSOR FOR SELECT %1$s FROM %2$s WHERE %3$s = ANY ('{%4$s}'::int[]) ORDER BY %3$s"

@@ -2,19 +2,23 @@ package org.rowship.operations.verify;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.conflict.RowHeads;
 import org.rowship.core.verify.HeadDigest;
+import org.rowship.core.verify.HeadUnion;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -24,40 +28,79 @@ import org.rowship.replication.apply.SlowPath;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.RowPartitioner;
 import org.rowship.storage.store.RowStore;
+import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.TombstoneStore;
 
 /**
- * Replaces the heads of some keys by another office's, and logs the replaced values. It skips a key
- * that has changed since the comparison.
+ * Replaces the heads of some keys by another office's, or merges the two, and logs the replaced
+ * values. It skips a key that has changed since the comparison.
  */
 final class RepairJob implements ApplyJob {
+  private static final String LOSERS =
+      "SELECT %s FROM %s, LATERAL (SELECT * FROM rowship.conflict_entry t WHERE t.table_id = u.table_id AND t.key = u.key AND t.is_head OFFSET 0) t";
+  private static final int MAX_LOSER_BYTES = Change.MAX_IMAGE_BYTES;
+
   private final SchemaVersion schemaVersion;
   private final Map<String, List<HeadDigest>> expected;
   private final Map<RowKey, List<Change>> sourceHeads;
   private final int sourceId;
-  private List<String> repairedKeys = List.of();
+  private final @Nullable VersionVector unproven;
+  private final Map<RowKey, List<Change>> newHeads = new HashMap<>();
+  private final List<String> repairedKeys = new ArrayList<>();
 
+  /** Merges by {@link HeadUnion} if {@code unproven} is set, and replaces otherwise. */
   RepairJob(
       SchemaVersion schemaVersion,
       Map<String, List<HeadDigest>> expected,
       List<Change> sourceHeads,
-      int sourceId) {
+      int sourceId,
+      @Nullable VersionVector unproven) {
+    this.unproven = unproven;
     this.schemaVersion = schemaVersion;
     this.expected = expected;
     this.sourceHeads = sourceHeads.stream().collect(Collectors.groupingBy(Change::key));
     this.sourceId = sourceId;
   }
 
-  /** Returns the winner and the open losers of each key. */
+  /** Returns the winner and the losers that are heads, for each key. */
   static List<Change> readHeads(
       Connection connection, SchemaVersion schemaVersion, List<Change> keys) throws SQLException {
     List<Change> heads =
         new ArrayList<>(new RowStore(connection, schemaVersion).readRows(keys, false));
     heads.addAll(new TombstoneStore(connection, schemaVersion).readTombstones(keys));
-    new ConflictStore(connection).readHeads(keys).forEach(loser -> heads.add(loser.change()));
+    ChangeRelation relation = new ChangeRelation(keys).withRowKey();
+    heads.addAll(
+        Sql.query(
+            connection,
+            LOSERS.formatted(StoredChanges.LOSER_RECORD, relation.toSql()),
+            StoredChanges::readChange,
+            relation.getParameters()));
     return heads;
+  }
+
+  /** Splits {@code keys} into groups whose heads fit in memory, and keeps their order. */
+  static List<List<Change>> partitionKeys(
+      Connection connection, SchemaVersion table, List<Change> keys) throws SQLException {
+    ChangeRelation relation = new ChangeRelation(keys).withRowKey();
+    if (!Sql.queryBoolean(
+        connection,
+        LOSERS.formatted("sum(length(t.row_values)) > " + MAX_LOSER_BYTES, relation.toSql()),
+        relation.getParameters())) {
+      return RowPartitioner.partitionByRowSize(connection, table, keys);
+    } else if (keys.size() == 1) {
+      throw new SQLException(
+          "the conflicts of one row of %s have more than %s bytes; rebuild the office instead"
+              .formatted(table.tableName(), MAX_LOSER_BYTES));
+    }
+    List<List<Change>> groups = new ArrayList<>();
+    for (List<Change> half : Lists.partition(keys, (keys.size() + 1) / 2)) {
+      groups.addAll(partitionKeys(connection, table, half));
+    }
+    return groups;
   }
 
   List<String> getRepairedKeys() {
@@ -77,47 +120,83 @@ final class RepairJob implements ApplyJob {
   @Override
   public void apply(ApplyTransaction transaction) throws SQLException {
     Connection connection = transaction.getConnection();
-    HeadQueries queries = new HeadQueries(schemaVersion, VersionVector.EMPTY);
-    List<String> candidates = List.copyOf(expected.keySet());
-    new TombstoneStore(connection, schemaVersion).lockKeys(queries.toChanges(candidates));
-    new RowStore(connection, schemaVersion).readRows(queries.toChanges(candidates), true);
-    Map<String, List<HeadDigest>> actual = queries.readDigests(connection, candidates);
-    repairedKeys =
-        candidates.stream()
-            .filter(
-                key ->
-                    Set.copyOf(actual.getOrDefault(key, List.of()))
-                        .equals(Set.copyOf(requireNonNull(expected.get(key)))))
-            .toList();
-    List<Change> keys = queries.toChanges(repairedKeys);
-    logReplacedHeads(transaction, keys);
+    repairedKeys.clear();
+    List<Change> keys = new HeadQueries(schemaVersion).toChanges(List.copyOf(expected.keySet()));
+    for (List<Change> group : partitionKeys(connection, schemaVersion, keys)) {
+      repairKeys(transaction, group);
+    }
+    if (unproven != null && !repairedKeys.isEmpty()) {
+      ComparisonRequests.recordRepair(connection, sourceId, repairedKeys.size());
+    }
+    // The log cannot replay this transaction, so its commit is flushed.
+    Sql.execute(connection, "SET LOCAL synchronous_commit = on");
+  }
+
+  private void repairKeys(ApplyTransaction transaction, List<Change> candidates)
+      throws SQLException {
+    Connection connection = transaction.getConnection();
+    new TombstoneStore(connection, schemaVersion).lockKeys(candidates);
+    new RowStore(connection, schemaVersion).readRows(candidates, true);
+    List<Change> keys = filterKeys(connection, candidates, true);
+    List<Change> heads = readHeads(connection, schemaVersion, keys);
+    newHeads.clear();
+    newHeads.putAll(sourceHeads);
+    if (unproven != null) {
+      for (var row : heads.stream().collect(Collectors.groupingBy(Change::key)).entrySet()) {
+        newHeads.put(
+            row.getKey(),
+            HeadUnion.mergeHeads(
+                row.getValue(), sourceHeads.getOrDefault(row.getKey(), List.of()), unproven));
+      }
+    }
+    logReplacedHeads(transaction, heads);
     clearKeys(transaction, keys);
     transaction
         .getChecks()
         .applyBisecting(
-            keys.stream().filter(key -> sourceHeads.containsKey(key.key())).toList(),
+            keys.stream().filter(key -> newHeads.containsKey(key.key())).toList(),
             Change::key,
             part ->
                 SlowPath.mergeRows(
                     transaction,
                     part,
-                    (key, heads, isKnown) ->
-                        heads.mergeSnapshot(
-                            new RowHeads(requireNonNull(sourceHeads.get(key)), Map.of()),
+                    (key, stored, isKnown) ->
+                        stored.mergeSnapshot(
+                            new RowHeads(requireNonNull(newHeads.get(key)), Map.of()),
                             id -> true,
                             id -> false)));
-    // The log cannot replay this transaction, so its commit is flushed.
-    Sql.execute(connection, "SET LOCAL synchronous_commit = on");
+    filterKeys(connection, keys, false).forEach(key -> repairedKeys.add(encodeKey(key)));
+  }
+
+  /** Returns the keys whose heads are, or are not, those that the comparison saw. */
+  private List<Change> filterKeys(Connection connection, List<Change> keys, boolean isExpected)
+      throws SQLException {
+    Map<String, List<HeadDigest>> actual =
+        new HeadQueries(schemaVersion)
+            .readDigests(connection, keys.stream().map(RepairJob::encodeKey).toList());
+    return keys.stream()
+        .filter(key -> getDigests(actual, key).equals(getDigests(expected, key)) == isExpected)
+        .toList();
+  }
+
+  private static Set<HeadDigest> getDigests(Map<String, List<HeadDigest>> digests, Change key) {
+    return digests.getOrDefault(encodeKey(key), List.of()).stream()
+        .map(HeadDigest::withoutDetail)
+        .collect(Collectors.toSet());
+  }
+
+  private static String encodeKey(Change key) {
+    return HeadQueries.encodeKey(key.key().image());
   }
 
   /** A replaced row's change ID belongs to the source's row, so its entry gets a new one. */
-  private void logReplacedHeads(ApplyTransaction transaction, List<Change> keys)
+  private void logReplacedHeads(ApplyTransaction transaction, List<Change> heads)
       throws SQLException {
     Connection connection = transaction.getConnection();
     List<Change> replaced = new ArrayList<>();
-    for (Change head : readHeads(connection, schemaVersion, keys)) {
+    for (Change head : heads) {
       boolean isKept =
-          sourceHeads.getOrDefault(head.key(), List.of()).stream()
+          newHeads.getOrDefault(head.key(), List.of()).stream()
               .anyMatch(other -> Arrays.equals(other.values(), head.values()));
       if (!head.isDelete() && !isKept) {
         replaced.add(withNewId(connection, head));
@@ -144,7 +223,7 @@ final class RepairJob implements ApplyJob {
     List<Change> updates = new ArrayList<>();
     List<Change> deletes = new ArrayList<>();
     for (Change row : rows.readRows(keys, false)) {
-      if (sourceHeads.containsKey(row.key())) {
+      if (newHeads.containsKey(row.key())) {
         updates.add(withNewId(connection, row));
       } else {
         deletes.add(new Change(row.key(), row.schemaVersionId(), null, row.stamp(), row.id()));

@@ -38,25 +38,16 @@ final class RepairService {
    * Encodes one block of heads for the first keys. The snapshot makes each call's block the same.
    */
   static HeadSlice readHeads(OfficeSnapshot snapshot, ReadHeads request) throws SQLException {
-    List<Change> heads = new ArrayList<>();
-    long byteCount = 0;
-    int keyCount = 0;
-    for (Change key : snapshot.getQueries().toChanges(request.keys())) {
-      if (byteCount > BlockCodec.TARGET_BYTES) {
-        break;
-      }
-      for (Change head :
-          RepairJob.readHeads(
-              snapshot.getConnection(), snapshot.getScannedSchemaVersion(), List.of(key))) {
-        heads.add(head);
-        byteCount += head.getByteCount();
-      }
-      keyCount++;
-    }
+    SchemaVersion table = snapshot.getScannedSchemaVersion();
+    List<Change> keys =
+        RepairJob.partitionKeys(
+                snapshot.getConnection(), table, snapshot.getQueries().toChanges(request.keys()))
+            .get(0);
+    List<Change> heads = RepairJob.readHeads(snapshot.getConnection(), table, keys);
     byte[] block = heads.isEmpty() ? new byte[0] : BlockCodec.encode(heads);
     int end = Math.min(block.length, request.offset() + SLICE_BYTES);
     return new HeadSlice(
-        keyCount, Arrays.copyOfRange(block, request.offset(), end), end == block.length);
+        keys.size(), Arrays.copyOfRange(block, request.offset(), end), end == block.length);
   }
 
   /** Returns the keys that were repaired. */
@@ -87,7 +78,8 @@ final class RepairService {
               schemaVersion,
               Maps.toMap(blockKeys, key -> Objects.requireNonNull(request.expected().get(key))),
               block.size() == 0 ? List.of() : BlockCodec.decode(block.toByteArray()),
-              request.source().officeId());
+              request.source().officeId(),
+              request.unproven());
       runJob(job);
       repairedKeys.addAll(job.getRepairedKeys());
       keys = keys.subList(slice.keyCount(), keys.size());

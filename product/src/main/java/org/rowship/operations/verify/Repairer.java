@@ -32,7 +32,8 @@ final class Repairer {
   }
 
   /** Returns what was done, by key. */
-  Map<String, String> repairRows(List<RowDifference> differences) throws IOException {
+  Map<String, String> repairRows(List<RowDifference> differences)
+      throws IOException, InterruptedException {
     Map<String, String> outcomes = new HashMap<>();
     Map<Route, Map<String, List<HeadDigest>>> repairs = new LinkedHashMap<>();
     for (RowDifference difference : differences) {
@@ -78,13 +79,14 @@ final class Repairer {
   }
 
   private List<String> callRepair(Route route, Map<String, List<HeadDigest>> expected)
-      throws IOException {
+      throws IOException, InterruptedException {
     return snapshots
         .call(
             route.receiver(),
             VerifyProtocol.REPAIR,
             target ->
-                new VerifyProtocol.Repair(target, target.withOffice(route.source().id()), expected))
+                new VerifyProtocol.Repair(
+                    target, target.withOffice(route.source().id()), expected, null))
         .texts();
   }
 }

@@ -64,11 +64,11 @@ record RowDifference(String key, Map<Office, RowCopy> copies, List<Variant> vari
             .map(
                 head ->
                     switch (head.role()) {
-                          case ROW -> "row";
+                          case ROW -> head.wasEvicted() ? "evicted row" : "row";
                           case TOMBSTONE -> "deleted row";
                           case LOSER, MISSING_BASE -> "conflict";
                         }
-                        + " with hash %016x".formatted(head.hash()))
+                        + " with hash %016x".formatted(head.computeSummand()))
             .collect(Collectors.joining(", "));
   }
 }

@@ -2,6 +2,7 @@ package org.rowship.operations.verify;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,49 +12,96 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.verify.VerifyProtocol.Request;
 import org.rowship.operations.verify.VerifyProtocol.Snapshot;
 import org.rowship.operations.verify.VerifyProtocol.Target;
-import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.routing.Endpoint;
+import org.rowship.platform.task.ThreadPools;
 
 /** One snapshot at each office. An office that fails a request leaves the set with a problem. */
 final class SnapshotSet implements AutoCloseable {
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(9);
-  private static final Duration FORWARDING_MARGIN = Duration.ofSeconds(10);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
   private static final long MAX_POLL_INTERVAL_MILLIS = 2000;
-  private static final int MAX_PARALLEL_CALL_COUNT = 48;
 
-  private final AdminClient client;
+  private final Transport transport;
+  private final VerifyProtocol.Mode mode;
+  private final Duration requestTimeout;
   private final long snapshotId = ThreadLocalRandom.current().nextLong();
-  private final ExecutorService executor = Executors.newFixedThreadPool(MAX_PARALLEL_CALL_COUNT);
+  private final ExecutorService executor =
+      ThreadPools.createBounded("comparison", Integer.MAX_VALUE);
   private final List<VerifyReport.Problem> problems = new ArrayList<>();
   private final List<Office> offices;
-  private final List<Office> openedOffices = new ArrayList<>();
+  private volatile List<Office> openedOffices = List.of();
+  private Duration budgetDelay = Duration.ZERO;
   private Map<Office, Snapshot> snapshots = Map.of();
 
-  SnapshotSet(AdminClient client, List<Office> offices) {
-    this.client = client;
+  SnapshotSet(
+      Transport transport,
+      List<Office> offices,
+      VerifyProtocol.Mode mode,
+      Duration requestTimeout) {
+    this.transport = transport;
     this.offices = new ArrayList<>(offices);
+    this.mode = mode;
+    this.requestTimeout = requestTimeout;
+    executor.execute(this::renewLeases);
+  }
+
+  /** Runs until the set is closed. A failed renewal shows in the office's next request. */
+  private void renewLeases() {
+    try {
+      while (true) {
+        Thread.sleep(RENEWAL_INTERVAL.toMillis());
+        startCalls(openedOffices, VerifyProtocol.RENEW, target -> target, RENEWAL_INTERVAL);
+      }
+    } catch (InterruptedException | RejectedExecutionException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Opens snapshots of what each office has now. {@code timeout} also limits their lock waits. */
+  void openSnapshots(Duration timeout) throws InterruptedException {
+    openedOffices = getOffices();
+    snapshots =
+        callEach(
+            offices, VerifyProtocol.OPEN, target -> target, Comparators.min(timeout, OPEN_TIMEOUT));
+  }
+
+  /** A snapshot that cannot be closed expires, so failures are ignored. */
+  void closeSnapshots() {
+    List<Office> receivers = openedOffices;
+    openedOffices = List.of();
+    budgetDelay =
+        Duration.ofMillis(
+            startCalls(receivers, VerifyProtocol.CLOSE, target -> target, CLOSE_TIMEOUT)
+                .values()
+                .stream()
+                .mapToLong(
+                    call ->
+                        call.thenApply(VerifyProtocol.Closed::delayMillis)
+                            .exceptionally(failure -> 0L)
+                            .join())
+                .max()
+                .orElse(budgetDelay.toMillis()));
   }
 
   /**
    * Opens snapshots that hold each change that any office had at the call. Without that, a change
    * that an office can never apply would pass as being in transit.
    */
-  void open(Duration timeout) throws InterruptedException {
+  void openCurrentSnapshots(Duration timeout) throws InterruptedException {
     long startNanos = System.nanoTime();
-    Duration openTimeout = timeout.compareTo(OPEN_TIMEOUT) < 0 ? timeout : OPEN_TIMEOUT;
-    snapshots = callEach(offices, VerifyProtocol.OPEN, target -> target, openTimeout);
-    openedOffices.addAll(offices);
+    openSnapshots(timeout);
     VersionVector saved = getUnion();
     for (long intervalMillis = 100;
         ;
@@ -71,8 +119,20 @@ final class SnapshotSet implements AutoCloseable {
         }
         return;
       }
+      closeSnapshots();
       Thread.sleep(intervalMillis);
-      snapshots = callEach(offices, VerifyProtocol.OPEN, target -> target, OPEN_TIMEOUT);
+      openSnapshots(timeout);
+    }
+  }
+
+  /** Returns the longest delay that an office's time budget needed when its snapshot was closed. */
+  Duration getBudgetDelay() {
+    return budgetDelay;
+  }
+
+  void requireAllOffices() throws IOException {
+    if (!problems.isEmpty()) {
+      throw new IOException(problems.get(0).office() + ": " + problems.get(0).cause());
     }
   }
 
@@ -90,6 +150,29 @@ final class SnapshotSet implements AutoCloseable {
 
   VersionVector getVersionVector(Office office) {
     return getSnapshot(office).versionVector();
+  }
+
+  /** Returns whether each office understands key ranges and the details of digests. */
+  boolean isExtended() {
+    return offices.stream().allMatch(office -> getSnapshot(office).extension() != null);
+  }
+
+  /**
+   * Returns whether the snapshots have the same changes, and all evictions that follow from them.
+   */
+  boolean hasFinalEvictions() {
+    return getExtensions().allMatch(VerifyProtocol.Extension::checked)
+        && getChangesInTransit().isEmpty();
+  }
+
+  VersionVector getUnprovenChanges() {
+    return getExtensions()
+        .map(VerifyProtocol.Extension::unproven)
+        .reduce(VersionVector.EMPTY, VersionVector::union);
+  }
+
+  private Stream<VerifyProtocol.Extension> getExtensions() {
+    return offices.stream().flatMap(office -> Stream.ofNullable(getSnapshot(office).extension()));
   }
 
   /** Returns the changes that some snapshots hold and others lack. */
@@ -112,39 +195,41 @@ final class SnapshotSet implements AutoCloseable {
   }
 
   <Q extends Request, R> Map<Office, R> callAll(
-      Endpoint<Q, R> endpoint, Function<Target, Q> request) {
-    return callEach(offices, endpoint, request, SCAN_TIMEOUT);
+      Endpoint<Q, R> endpoint, Function<Target, Q> request) throws InterruptedException {
+    return callEach(offices, endpoint, request, requestTimeout);
+  }
+
+  <R> Map<Office, R> callOffices(Collection<Office> receivers, Endpoint<Target, R> endpoint)
+      throws InterruptedException {
+    return callEach(receivers, endpoint, target -> target, requestTimeout);
   }
 
   <Q extends Request, R> R call(Office office, Endpoint<Q, R> endpoint, Function<Target, Q> request)
-      throws IOException {
-    return call(office, endpoint, request, SCAN_TIMEOUT);
+      throws IOException, InterruptedException {
+    return call(office, endpoint, request, requestTimeout);
   }
 
   private <Q extends Request, R> R call(
       Office office, Endpoint<Q, R> endpoint, Function<Target, Q> request, Duration timeout)
-      throws IOException {
-    return client.call(
-        endpoint,
-        request.apply(new Target(office.id(), snapshotId, timeout.toMillis())),
-        timeout.plus(FORWARDING_MARGIN));
+      throws IOException, InterruptedException {
+    return transport.call(
+        endpoint, request.apply(new Target(office.id(), snapshotId, timeout.toMillis(), mode)));
   }
 
   private <Q extends Request, R> Map<Office, R> callEach(
       Collection<Office> receivers,
       Endpoint<Q, R> endpoint,
       Function<Target, Q> request,
-      Duration timeout) {
+      Duration timeout)
+      throws InterruptedException {
     Map<Office, R> responses = new LinkedHashMap<>();
-    startCalls(receivers, endpoint, request, timeout)
-        .forEach(
-            (office, call) -> {
-              try {
-                responses.put(office, call.join());
-              } catch (CompletionException e) {
-                removeOffice(office, String.valueOf(requireNonNull(e.getCause()).getMessage()));
-              }
-            });
+    for (var call : startCalls(receivers, endpoint, request, timeout).entrySet()) {
+      try {
+        responses.put(call.getKey(), call.getValue().get());
+      } catch (ExecutionException e) {
+        removeOffice(call.getKey(), String.valueOf(requireNonNull(e.getCause()).getMessage()));
+      }
+    }
     return responses;
   }
 
@@ -161,7 +246,7 @@ final class SnapshotSet implements AutoCloseable {
               () -> {
                 try {
                   return call(office, endpoint, request, timeout);
-                } catch (IOException e) {
+                } catch (IOException | InterruptedException e) {
                   throw new CompletionException(e);
                 }
               },
@@ -170,12 +255,9 @@ final class SnapshotSet implements AutoCloseable {
     return calls;
   }
 
-  /** A snapshot that cannot be closed expires, so failures are ignored. */
   @Override
   public void close() {
-    startCalls(openedOffices, VerifyProtocol.CLOSE, target -> target, CLOSE_TIMEOUT)
-        .values()
-        .forEach(call -> call.handle((response, failure) -> true).join());
+    closeSnapshots();
     executor.shutdownNow();
   }
 }

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
+import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.verify.RowCopy;
 import org.rowship.operations.verify.VerifyProtocol.Digests;
 import org.rowship.operations.verify.VerifyProtocol.Indexes;
@@ -22,8 +24,9 @@ import org.rowship.operations.verify.VerifyProtocol.Sum;
 import org.rowship.operations.verify.VerifyProtocol.Sums;
 
 /**
- * Finds the differing rows of one table. Keys with a change in transit are compared one by one and
- * removed from the bucket sums, so equal copies need one scan, also under live traffic.
+ * Finds the differing rows of one table or key range. Keys with a change in transit are compared
+ * one by one and removed from the bucket sums, so equal copies need one scan, also under live
+ * traffic.
  */
 final class TableComparison {
   private static final int PAGE_KEY_COUNT = 5000;
@@ -31,16 +34,25 @@ final class TableComparison {
 
   private final SnapshotSet snapshots;
   private final Set<String> keysInTransit = new TreeSet<>();
+  private final @Nullable KeyRange range;
   private long rowCount;
+  private long scanMillis;
 
   /** Receives a page of differences, and returns whether to look for more. */
   @FunctionalInterface
   interface Consumer {
-    boolean accept(List<RowDifference> differences) throws IOException;
+    boolean accept(List<RowDifference> differences) throws IOException, InterruptedException;
   }
 
-  TableComparison(SnapshotSet snapshots) {
+  /** A null {@code range} is the whole table. */
+  TableComparison(SnapshotSet snapshots, @Nullable KeyRange range) {
     this.snapshots = snapshots;
+    this.range = range;
+  }
+
+  /** Returns the duration of the slowest office's scan. */
+  long getScanMillis() {
+    return scanMillis;
   }
 
   long getRowCount() {
@@ -52,14 +64,17 @@ final class TableComparison {
   }
 
   /** Returns false if {@code consumer} stopped it before the last difference. */
-  boolean compare(int tableId, Consumer consumer) throws IOException {
+  boolean compare(int tableId, Consumer consumer) throws IOException, InterruptedException {
     var inTransit = snapshots.getChangesInTransit();
+    boolean isDetailed = snapshots.isExtended();
     for (ScanResult result :
         snapshots
             .callAll(
-                VerifyProtocol.SCAN, target -> new VerifyProtocol.Scan(target, tableId, inTransit))
+                VerifyProtocol.SCAN,
+                target -> new VerifyProtocol.Scan(target, tableId, inTransit, range, isDetailed))
             .values()) {
       rowCount = Math.max(rowCount, result.rowCount());
+      scanMillis = Math.max(scanMillis, result.elapsedMillis());
       keysInTransit.addAll(result.keysInTransit());
     }
     boolean continues = true;
@@ -89,7 +104,7 @@ final class TableComparison {
     return true;
   }
 
-  private Map<Integer, Long> findDifferingBuckets() {
+  private Map<Integer, Long> findDifferingBuckets() throws InterruptedException {
     Map<Integer, Long> sizeByBucket = new TreeMap<>();
     for (List<Integer> groups :
         Lists.partition(List.copyOf(findDifferingSums(List.of()).keySet()), PAGE_GROUP_COUNT)) {
@@ -105,7 +120,7 @@ final class TableComparison {
   }
 
   /** Returns the largest count of each sum on which the offices disagree, by its index. */
-  private Map<Integer, Long> findDifferingSums(List<Integer> groups) {
+  private Map<Integer, Long> findDifferingSums(List<Integer> groups) throws InterruptedException {
     Collection<Sums> responses =
         snapshots.callAll(VerifyProtocol.GET_SUMS, target -> new Indexes(target, groups)).values();
     Map<Integer, Long> sizes = new TreeMap<>();
@@ -136,10 +151,31 @@ final class TableComparison {
   }
 
   private List<RowDifference> findDifferences(
-      Map<Office, Digests> responses, Set<String> comparedKeys) {
+      Map<Office, Digests> responses, Set<String> comparedKeys) throws InterruptedException {
     Set<String> keys = new TreeSet<>();
     responses.values().forEach(digests -> keys.addAll(digests.byKey().keySet()));
     keys.removeIf(comparedKeys::contains);
+    if (range == null) {
+      return compareKeys(keys, responses);
+    }
+    // A range has only some of a key's heads, so a key that differs in it is compared in full.
+    keys.removeIf(
+        key ->
+            responses.values().stream()
+                    .map(digests -> Set.copyOf(digests.byKey().getOrDefault(key, List.of())))
+                    .distinct()
+                    .count()
+                == 1);
+    return keys.isEmpty()
+        ? List.of()
+        : compareKeys(
+            keys,
+            snapshots.callAll(
+                VerifyProtocol.LOOK_UP, target -> new Keys(target, List.copyOf(keys))));
+  }
+
+  private List<RowDifference> compareKeys(Set<String> keys, Map<Office, Digests> responses) {
+    boolean hasFinalEvictions = snapshots.hasFinalEvictions();
     List<RowDifference> differences = new ArrayList<>();
     for (String key : keys) {
       Map<Office, RowCopy> copies = new LinkedHashMap<>();
@@ -150,6 +186,13 @@ final class TableComparison {
                   new RowCopy(
                       digests.byKey().getOrDefault(key, List.of()),
                       snapshots.getVersionVector(office))));
+      if (!hasFinalEvictions
+          && copies.values().stream()
+              .flatMap(copy -> copy.digests().stream())
+              .anyMatch(HeadDigest::wasEvicted)) {
+        // A change of another row can still evict or restore this one.
+        copies.replaceAll((office, copy) -> copy.withoutDetails());
+      }
       RowDifference difference = RowDifference.compare(key, copies);
       if (!difference.variants().isEmpty()) {
         differences.add(difference);

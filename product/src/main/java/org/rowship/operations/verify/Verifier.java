@@ -1,12 +1,15 @@
 package org.rowship.operations.verify;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.operations.verify.VerifyProtocol.TableVersion;
@@ -17,6 +20,9 @@ import org.rowship.platform.config.OfficeDirectory;
 /** Compares the copies of all offices, through the agent of one of them. */
 public final class Verifier {
   private static final int MAX_NAMED_ROW_COUNT = 100;
+  private static final Duration MIN_SCAN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration DEFAULT_SCAN_TIMEOUT = Duration.ofMinutes(9);
 
   private final SnapshotSet snapshots;
   private final @Nullable Repairer repairer;
@@ -38,7 +44,8 @@ public final class Verifier {
   /**
    * Compares each replicated table.
    *
-   * @param timeout how long to wait for offices to apply what was saved before the call
+   * @param timeout how long to wait for offices to apply what was saved before the call, and for a
+   *     locked table
    */
   public static VerifyReport verify(OfficeDirectory office, Duration timeout)
       throws IOException, InterruptedException {
@@ -61,18 +68,21 @@ public final class Verifier {
         before.differences(),
         before.repairedCopyCount(),
         false,
-        after.problems());
+        after.problems(),
+        after.schemaDifferences());
   }
 
   private static VerifyReport compareCopies(
       OfficeDirectory office, Duration timeout, @Nullable RepairOptions options)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    AdminClient client = new AdminClient(office);
-    try (SnapshotSet snapshots =
-        new SnapshotSet(
-            client, client.call(VerifyProtocol.GET_NETWORK, new Json.Empty()).offices())) {
-      snapshots.open(timeout);
+    SnapshotSet snapshots = createSnapshotSet(office, timeout, other -> true);
+    // After an interrupt, the snapshots would otherwise delay migrations until their leases expire.
+    Thread shutdownHook = new Thread(snapshots::closeSnapshots);
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    try (snapshots) {
+      snapshots.openCurrentSnapshots(timeout);
+      List<String> schemaDifferences = SchemaComparison.findDifferences(snapshots);
       List<TableVersion> versions = selectTables(snapshots);
       Repairer repairer =
           options == null
@@ -83,16 +93,54 @@ public final class Verifier {
       for (TableVersion table : versions) {
         tables.add(verifier.compareTable(table));
       }
+      tables.sort(Comparator.comparing(VerifyReport.TableResult::table));
       return new VerifyReport(
-          verifier.differingRowCount == 0 && snapshots.getProblems().isEmpty(),
+          verifier.differingRowCount == 0
+              && snapshots.getProblems().isEmpty()
+              && schemaDifferences.isEmpty(),
           (System.nanoTime() - startNanos) / 1e9,
           snapshots.getOffices().stream().map(Office::name).toList(),
           tables,
           verifier.namedDifferences,
           repairer == null ? 0 : repairer.getRepairedCopyCount(),
           options != null && options.isDryRun(),
-          snapshots.getProblems());
+          snapshots.getProblems(),
+          schemaDifferences);
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }
+  }
+
+  /**
+   * Returns the differences between the schemas of {@code office} and those of {@code otherIds}
+   * that respond.
+   */
+  public static List<String> compareSchemas(
+      OfficeDirectory office, Set<Integer> otherIds, Duration timeout)
+      throws IOException, InterruptedException {
+    try (SnapshotSet snapshots =
+        createSnapshotSet(
+            office,
+            timeout,
+            other -> other.id() == office.getOfficeId() || otherIds.contains(other.id()))) {
+      snapshots.openSnapshots(timeout);
+      return SchemaComparison.findDifferences(snapshots);
+    }
+  }
+
+  /** A {@code timeout} below the default also limits each scan. */
+  private static SnapshotSet createSnapshotSet(
+      OfficeDirectory office, Duration timeout, Predicate<Office> isCompared) throws IOException {
+    AdminClient client = new AdminClient(office);
+    return new SnapshotSet(
+        Transport.createForCommand(client),
+        client.call(VerifyProtocol.GET_NETWORK, new Json.Empty()).offices().stream()
+            .filter(isCompared)
+            .toList(),
+        VerifyProtocol.Mode.FOREGROUND,
+        Comparators.max(
+            timeout,
+            timeout.compareTo(DEFAULT_TIMEOUT) < 0 ? MIN_SCAN_TIMEOUT : DEFAULT_SCAN_TIMEOUT));
   }
 
   private static @Nullable Office findSource(SnapshotSet snapshots, RepairOptions options) {
@@ -112,27 +160,31 @@ public final class Verifier {
 
   /** Returns the tables of most offices, and removes the offices that have others. */
   private static List<TableVersion> selectTables(SnapshotSet snapshots) {
-    List<List<TableVersion>> schemas =
-        snapshots.getOffices().stream()
-            .map(office -> snapshots.getSnapshot(office).tables())
-            .toList();
-    List<TableVersion> expected =
-        schemas.stream()
-            .max(Comparator.comparingInt(schema -> Collections.frequency(schemas, schema)))
+    // Rowship's own tables depend on the office's release.
+    Function<Office, List<?>> getSchema =
+        office ->
+            List.of(
+                snapshots.getSnapshot(office).findMigrationId(),
+                snapshots.getSnapshot(office).tables().stream()
+                    .filter(table -> !table.belongsToRowship())
+                    .toList());
+    List<?> expected =
+        SchemaComparison.findMostFrequent(snapshots.getOffices().stream().map(getSchema).toList())
             .orElse(List.of());
     for (Office office : snapshots.getOffices()) {
-      if (!snapshots.getSnapshot(office).tables().equals(expected)) {
+      if (!getSchema.apply(office).equals(expected)) {
         snapshots.removeOffice(
             office,
             "its replicated tables or their columns differ from those of the other offices");
       }
     }
-    return expected.stream().sorted(Comparator.comparing(TableVersion::name)).toList();
+    return SchemaComparison.findCommonTables(snapshots);
   }
 
-  private VerifyReport.TableResult compareTable(TableVersion table) throws IOException {
+  private VerifyReport.TableResult compareTable(TableVersion table)
+      throws IOException, InterruptedException {
     long previousCount = differingRowCount;
-    TableComparison comparison = new TableComparison(snapshots);
+    TableComparison comparison = new TableComparison(snapshots, null);
     boolean isComplete =
         comparison.compare(
             table.id(),
@@ -154,7 +206,7 @@ public final class Verifier {
 
   private void nameDifferences(
       TableVersion table, List<RowDifference> differences, Map<String, String> repairs)
-      throws IOException {
+      throws IOException, InterruptedException {
     List<String> keys =
         differences.stream()
             .limit(MAX_NAMED_ROW_COUNT - namedDifferences.size())

@@ -3,15 +3,18 @@ package org.rowship.operations.verify;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.routing.Endpoint;
+import org.rowship.storage.catalog.SchemaDescription;
 
 /**
- * The requests that a {@link Verifier} sends to each office through the local agent. A key is its
- * row image in Base64. Keys are hashed into buckets, and consecutive buckets form a group.
+ * The requests of a comparison, which {@code verify} and anti-entropy send. A key is its row image
+ * in Base64. Keys are hashed into buckets, and consecutive buckets form a group. An office of
+ * format 1 has no {@link Extension}, and gets only the requests up to {@link #REPAIR}.
  */
 final class VerifyProtocol {
   static final int GROUP_COUNT = 256;
@@ -22,8 +25,8 @@ final class VerifyProtocol {
       new Endpoint<>("verify/network", Json.Empty.class, Network.class);
   static final Endpoint<Target, Snapshot> OPEN =
       new Endpoint<>("verify/open", Target.class, Snapshot.class);
-  static final Endpoint<Target, Json.Empty> CLOSE =
-      new Endpoint<>("verify/close", Target.class, Json.Empty.class);
+  static final Endpoint<Target, Closed> CLOSE =
+      new Endpoint<>("verify/close", Target.class, Closed.class);
 
   /** Hashes a table, and returns the keys that have one of the given changes or a missing base. */
   static final Endpoint<Scan, ScanResult> SCAN =
@@ -59,6 +62,21 @@ final class VerifyProtocol {
   static final Endpoint<Repair, Texts> REPAIR =
       new Endpoint<>("verify/repair", Repair.class, Texts.class);
 
+  /** Like {@link #REPAIR}, but merges the source's heads into the receiver's. */
+  static final Endpoint<Repair, Texts> MERGE =
+      new Endpoint<>("verify/merge", Repair.class, Texts.class);
+
+  /** Extends the snapshot's lease. */
+  static final Endpoint<Target, Json.Empty> RENEW =
+      new Endpoint<>("verify/renew", Target.class, Json.Empty.class);
+
+  /** Returns all digests of keys of the scanned table, also those outside the scanned range. */
+  static final Endpoint<Keys, Digests> LOOK_UP =
+      new Endpoint<>("verify/look-up", Keys.class, Digests.class);
+
+  static final Endpoint<Target, SchemaDescription> DESCRIBE =
+      new Endpoint<>("verify/describe", Target.class, SchemaDescription.class);
+
   private VerifyProtocol() {}
 
   /** A request that the local agent forwards. */
@@ -66,27 +84,80 @@ final class VerifyProtocol {
     Target target();
   }
 
-  record Target(int officeId, long snapshotId, long timeoutMillis) implements Request {
+  /** Who opens a snapshot. */
+  enum Mode {
+    /** A user waits for the result, so scans are parallel, and migrations wait for the snapshot. */
+    FOREGROUND,
+    /** The snapshot holds no lock between requests, and its work counts against the time budget. */
+    BACKGROUND,
+    /**
+     * Like {@link #BACKGROUND}, outside the time budget, while {@code rowship wait} waits for it.
+     */
+    EXPEDITED
+  }
+
+  /**
+   * {@code mode} is null if the caller has format 1, and so does not renew the snapshot's lease.
+   */
+  record Target(int officeId, long snapshotId, long timeoutMillis, @Nullable Mode mode)
+      implements Request {
     @Override
     public Target target() {
       return this;
     }
 
+    boolean belongsToAntiEntropy() {
+      return mode == Mode.BACKGROUND || mode == Mode.EXPEDITED;
+    }
+
     Target withOffice(int otherOfficeId) {
-      return new Target(otherOfficeId, snapshotId, timeoutMillis);
+      return new Target(otherOfficeId, snapshotId, timeoutMillis, mode);
     }
   }
 
   record Network(List<Office> offices) {}
 
-  record TableVersion(int id, String name, @JsonProperty("shape_id") int schemaVersionId) {}
+  record TableVersion(int id, String name, @JsonProperty("shape_id") int schemaVersionId) {
+    boolean belongsToRowship() {
+      return name.startsWith("rowship.");
+    }
+  }
 
   record Snapshot(
-      @JsonProperty("knowledge") VersionVector versionVector, List<TableVersion> tables) {}
+      @JsonProperty("knowledge") VersionVector versionVector,
+      List<TableVersion> tables,
+      @Nullable Extension extension) {
+    /** Returns an ID that is equal at offices that have run the same migrations. */
+    int findMigrationId() {
+      return tables.stream()
+          .filter(table -> table.name().equals("rowship.schema_version"))
+          .findAny()
+          .orElseThrow()
+          .schemaVersionId();
+    }
+  }
 
-  record Scan(Target target, int tableId, VersionVector inTransit) implements Request {}
+  /**
+   * What an office states of its snapshot from format 2.
+   *
+   * @param checked whether the evictions that its changes cause or end are visible too
+   * @param unproven the change IDs that may have been reused
+   */
+  record Extension(boolean checked, VersionVector unproven) {}
 
-  record ScanResult(long rowCount, List<String> keysInTransit) {}
+  /** The office's time budget allows the next background snapshot after {@code delayMillis}. */
+  record Closed(long delayMillis) {}
+
+  /** A null {@code range} is the whole table. */
+  record Scan(
+      Target target,
+      int tableId,
+      VersionVector inTransit,
+      @Nullable KeyRange range,
+      boolean detailed)
+      implements Request {}
+
+  record ScanResult(long rowCount, List<String> keysInTransit, long elapsedMillis) {}
 
   record Keys(Target target, List<String> keys) implements Request {}
 
@@ -104,6 +175,10 @@ final class VerifyProtocol {
 
   record HeadSlice(int keyCount, byte[] bytes, boolean last) {}
 
-  record Repair(Target target, Target source, Map<String, List<HeadDigest>> expected)
+  record Repair(
+      Target target,
+      Target source,
+      Map<String, List<HeadDigest>> expected,
+      @Nullable VersionVector unproven)
       implements Request {}
 }

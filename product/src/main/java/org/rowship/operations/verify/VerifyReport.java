@@ -9,11 +9,12 @@ import org.rowship.platform.text.Units;
 /**
  * The result of a verification.
  *
- * @param identical whether each office was compared and no row differs
+ * @param identical whether each office was compared and no row or schema differs
  * @param offices the offices that were compared
  * @param differences the first of the differing rows
  * @param repairedCopyCount the rows that were or would be replaced, counted once for each office
  * @param problems why the other offices were not compared
+ * @param schemaDifferences one sentence for each column, type, constraint or function that differs
  */
 public record VerifyReport(
     boolean identical,
@@ -23,7 +24,8 @@ public record VerifyReport(
     List<Difference> differences,
     long repairedCopyCount,
     boolean dryRun,
-    List<Problem> problems) {
+    List<Problem> problems,
+    List<String> schemaDifferences) {
   /**
    * The counts of one table.
    *
@@ -75,6 +77,7 @@ public record VerifyReport(
         appendLine(text, "  " + difference.repair());
       }
     }
+    schemaDifferences.forEach(difference -> appendLine(text, difference));
     problems.forEach(
         problem -> appendLine(text, problem.office() + " was not compared: " + problem.cause()));
     if (repairedCopyCount > 0) {
@@ -91,13 +94,16 @@ public record VerifyReport(
       return "All %s copies are identical (%s)."
           .formatted(offices.size(), Units.formatSeconds(elapsedSeconds));
     }
-    return "Differing rows: %s%s. Offices not compared: %s."
+    return "Differing rows: %s%s. Offices not compared: %s.%s"
         .formatted(
             tables.stream().allMatch(TableResult::complete) ? "" : "at least ",
             Units.formatCount(tables.stream().mapToLong(TableResult::differingRowCount).sum()),
             problems.isEmpty()
                 ? "none"
-                : String.join(", ", problems.stream().map(Problem::office).toList()));
+                : String.join(", ", problems.stream().map(Problem::office).toList()),
+            schemaDifferences.isEmpty()
+                ? ""
+                : " Schema differences: " + schemaDifferences.size() + ".");
   }
 
   private static void appendLine(StringBuilder text, String line) {

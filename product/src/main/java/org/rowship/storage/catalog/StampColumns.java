@@ -20,7 +20,7 @@ public final class StampColumns {
           "_source");
 
   /** The default of {@code _counter} in an insert, before the trigger stamps the row. */
-  static final long UNSET_COUNTER = -Long.MAX_VALUE;
+  public static final long UNSET_COUNTER = -Long.MAX_VALUE;
 
   private StampColumns() {}
 

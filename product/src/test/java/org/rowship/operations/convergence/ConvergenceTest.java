@@ -52,9 +52,10 @@ class ConvergenceTest {
       Rpc rpc = new Rpc(network.createRouter(office.id()), tasks);
       StatusService status =
           new StatusService(
-              replication, rpc, replication::getUnmergedNeighborIds, List::of, Map::of);
+              replication, rpc, replication::getUnmergedNeighborIds, List::of, Map::of, () -> null);
       ProbeService probes =
-          new ProbeService(replication, rpc, () -> CompletableFuture.completedFuture(true), tasks);
+          new ProbeService(
+              replication, rpc, () -> CompletableFuture.completedFuture(true), () -> false, tasks);
       if (office.id() == 4) {
         probes.registerEndpoint(admin);
         admin.register(StatusService.GET, status::getStatus);

@@ -52,7 +52,8 @@ class TreeAnalyzerTest {
       samplers.put(id, sampler);
       exchanges.put(
           id,
-          new ReportExchange(replication, rpc, sampler::createReport, () -> millis.get() + offset));
+          new ReportExchange(
+              replication, rpc, () -> sampler.createReport(null), () -> millis.get() + offset));
     }
   }
 

@@ -1,0 +1,108 @@
+package org.rowship.coordination.recovery;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import org.rowship.coordination.adoption.RowStaging;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.ship.LinkException;
+import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.log.VersionVectorStore;
+
+/**
+ * This office's changes whose IDs a neighbor claims, without proof that it has the same changes.
+ * Anti-entropy compares the copies by content. A snapshot merge could replace such a change before
+ * that, so its row is first staged, and published as a conflict if it has been replaced.
+ */
+record UnprovenHistory(Connection connection, int peerId) {
+  private record Request(long id, VersionVector changes, boolean needsStaging) {}
+
+  /**
+   * The discarded copy may have shipped {@code changes} to each neighbor but the one that halted
+   * it.
+   */
+  static void recordDiscardedChanges(Connection connection, Halt halt, VersionVector changes)
+      throws SQLException {
+    for (int peerId :
+        Sql.query(
+            connection,
+            "SELECT DISTINCT peer_id FROM rowship.peer_origin WHERE peer_id <> ?",
+            row -> row.getInt(1),
+            halt.peerId())) {
+      new UnprovenHistory(connection, peerId).recordChanges(changes, true);
+    }
+  }
+
+  void recordChanges(VersionVector changes, boolean needsStaging) throws SQLException {
+    VersionVector newChanges =
+        readRequests().stream().map(Request::changes).reduce(changes, VersionVector::subtract);
+    if (!newChanges.isEmpty()) {
+      Sql.update(
+          connection,
+          "INSERT INTO rowship.comparison_request (peer_id, is_urgent, unproven, needs_staging) VALUES (?, true, ?, ?)",
+          peerId,
+          VersionVectorStore.encode(newChanges),
+          needsStaging);
+    }
+  }
+
+  /** Deletes the requests and staged rows that a later hello has brought a witness for. */
+  void withdrawRequests(Set<ChangeId> witnessedIds) throws SQLException {
+    for (Request request : readRequests()) {
+      if (witnessedIds.stream().anyMatch(request.changes()::contains)) {
+        Sql.update(
+            connection,
+            """
+            WITH request AS (DELETE FROM rowship.comparison_request WHERE request_id = ? RETURNING staged_origin)
+            DELETE FROM rowship.adopted_row WHERE origin IN (TABLE request)
+            """,
+            request.id());
+      }
+    }
+  }
+
+  /**
+   * Stages this office's heads whose unproven IDs are in {@code claimed}. {@code own} has the IDs
+   * of all of them.
+   */
+  void stageRows(VersionVector claimed, VersionVector own) throws SQLException {
+    for (Request request : readRequests()) {
+      VersionVector shared = request.changes().subtract(request.changes().subtract(claimed));
+      if (!request.needsStaging() || shared.isEmpty()) {
+        continue;
+      } else if (!LocalState.hasRows(connection)) {
+        throw new LinkException(
+            "office %d may have reused change IDs, so this office takes its first copy from the neighbor that halted it"
+                .formatted(peerId));
+      }
+      connection.setAutoCommit(false);
+      RowStaging.copyUndeliveredRows(connection, own.subtract(shared));
+      Sql.update(
+          connection,
+          """
+          UPDATE rowship.comparison_request SET needs_staging = false,
+            staged_origin = (SELECT origin FROM rowship.adopted_row WHERE xmin = pg_current_xact_id()::xid LIMIT 1)
+          WHERE request_id = ?
+          """,
+          request.id());
+      connection.commit();
+      connection.setAutoCommit(true);
+    }
+  }
+
+  private List<Request> readRequests() throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT request_id, unproven, needs_staging FROM rowship.comparison_request WHERE peer_id = ? AND unproven IS NOT NULL",
+        row ->
+            new Request(
+                row.getLong(1),
+                new Decoder(row.getBytes(2)).readVersionVector(),
+                row.getBoolean(3)),
+        peerId);
+  }
+}

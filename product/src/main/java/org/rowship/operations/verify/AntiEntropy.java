@@ -1,0 +1,249 @@
+package org.rowship.operations.verify;
+
+import com.google.common.collect.Comparators;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+import org.rowship.operations.status.AntiEntropyStatus;
+import org.rowship.platform.config.Json;
+import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.routing.Endpoint;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.task.Signal;
+import org.rowship.platform.text.TextTable;
+import org.rowship.replication.progress.Replication;
+import org.rowship.storage.catalog.Catalog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares this office's copy with each neighbor's in the background, when {@link ComparisonStore}
+ * says that it is due. Steps are spaced by the time budget of both offices.
+ */
+public final class AntiEntropy {
+  private static final Logger LOG = LoggerFactory.getLogger(AntiEntropy.class);
+  private static final Endpoint<ComparisonStore.Result, Json.Empty> RECORD_RESULT =
+      new Endpoint<>("verify/record-result", ComparisonStore.Result.class, Json.Empty.class);
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(250);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
+
+  /** {@code rowship wait} probes more often than this. */
+  private static final Duration WAITER_TIMEOUT = Duration.ofSeconds(15);
+
+  /** A catch-up goes first. Most of its rows would be skipped as being in transit anyway. */
+  private static final long MAX_BACKLOG_ROW_COUNT = 50_000;
+
+  private final Replication replication;
+  private final Supplier<Catalog> catalogs;
+  private final ConnectionPool connections;
+  private final Rpc rpc;
+  private final Signal signal = new Signal();
+  private final Map<Integer, Run> runs = new HashMap<>();
+  private List<Integer> knownNeighborIds = List.of();
+  private volatile long waiterDeadlineNanos = System.nanoTime();
+  private volatile @Nullable AntiEntropyStatus status;
+
+  /** An incomplete comparison. It outlasts an outage of the link. */
+  private static final class Run {
+    final ComparisonStore.Neighbor neighbor;
+    final NeighborComparison comparison;
+    long lastStepNanos = System.nanoTime();
+    Duration delay = Duration.ZERO;
+    @Nullable String lastError;
+
+    Run(ComparisonStore.Neighbor neighbor, NeighborComparison comparison) {
+      this.neighbor = neighbor;
+      this.comparison = comparison;
+    }
+  }
+
+  public AntiEntropy(
+      Replication replication, Supplier<Catalog> catalogs, ConnectionPool connections, Rpc rpc) {
+    this.replication = replication;
+    this.catalogs = catalogs;
+    this.connections = connections;
+    this.rpc = rpc;
+    rpc.register(
+        RECORD_RESULT,
+        (senderId, result) -> {
+          connections.run(
+              connection -> new ComparisonStore(connection).writeResult(senderId, result));
+          signal.notifyWaiter();
+          return new Json.Empty();
+        });
+  }
+
+  /** Returns null until it has been read from the database. */
+  public @Nullable AntiEntropyStatus getStatus() {
+    return status;
+  }
+
+  /**
+   * Returns whether an urgent comparison is pending, and lets it run without delays for a few
+   * seconds.
+   */
+  public boolean expediteUrgentWork() throws SQLException {
+    boolean isPending =
+        connections.call(
+            connection -> new ComparisonStore(connection).hasUrgentWork(getNeighborIds()));
+    if (isPending) {
+      waiterDeadlineNanos = System.nanoTime() + WAITER_TIMEOUT.toNanos();
+      signal.notifyWaiter();
+    }
+    return isPending;
+  }
+
+  public void run() throws SQLException, InterruptedException {
+    while (true) {
+      Duration interval = IDLE_POLL_INTERVAL;
+      for (ComparisonStore.Neighbor neighbor :
+          connections.call(connection -> readNeighbors(new ComparisonStore(connection)))) {
+        Run run = runs.get(neighbor.peerId());
+        if (run == null ? neighbor.isDue() : neighbor.isUrgent() && !run.neighbor.isUrgent()) {
+          run = new Run(neighbor, new NeighborComparison(connections));
+        }
+        if (run != null && isReady(run)) {
+          runs.put(neighbor.peerId(), run);
+          runStep(run);
+          interval = Duration.ZERO;
+        } else if (run != null) {
+          interval = Comparators.min(interval, POLL_INTERVAL);
+        }
+      }
+      signal.await(interval);
+    }
+  }
+
+  private List<ComparisonStore.Neighbor> readNeighbors(ComparisonStore store) throws SQLException {
+    Topology topology = replication.getTopology();
+    List<Integer> neighborIds = getNeighborIds();
+    if (replication.hasRows() && !neighborIds.equals(knownNeighborIds)) {
+      store.reassignRequests(neighborIds);
+      knownNeighborIds = neighborIds;
+    }
+    List<ComparisonStore.Neighbor> neighbors =
+        store.readNeighbors(neighborIds, topology.getParentId(replication.getOfficeId()));
+    runs.keySet()
+        .retainAll(
+            neighbors.stream()
+                .filter(ComparisonStore.Neighbor::isDue)
+                .map(ComparisonStore.Neighbor::peerId)
+                .toList());
+    status =
+        new AntiEntropyStatus(
+            store.readRepairedRowCount(),
+            neighbors.stream()
+                .map(
+                    neighbor -> {
+                      Run run = runs.get(neighbor.peerId());
+                      return new AntiEntropyStatus.Neighbor(
+                          topology.getName(neighbor.peerId()),
+                          neighbor.isDue(),
+                          neighbor.ageSeconds(),
+                          neighbor.lastResult().differingRowCount(),
+                          neighbor.lastResult().differences(),
+                          run == null ? null : run.lastError);
+                    })
+                .toList());
+    return neighbors;
+  }
+
+  private boolean isExpedited(Run run) {
+    return run.neighbor.isUrgent() && System.nanoTime() - waiterDeadlineNanos < 0;
+  }
+
+  private boolean isReady(Run run) {
+    Duration delay = run.delay;
+    if (isExpedited(run)) {
+      delay = run.lastError == null ? Duration.ZERO : MIN_RETRY_DELAY;
+    }
+    return System.nanoTime() - run.lastStepNanos >= delay.toNanos()
+        && replication.hasRows()
+        && !replication.getUnmergedNeighborIds().contains(run.neighbor.peerId())
+        && replication
+                .getLoggedVersionVector()
+                .subtract(replication.getAppliedVersionVector())
+                .getCount()
+            < MAX_BACKLOG_ROW_COUNT
+        && replication.getPeerStatuses().stream()
+            .anyMatch(
+                peer ->
+                    peer.peerId() == run.neighbor.peerId()
+                        && peer.connected()
+                        && peer.snapshotTransfer() == null
+                        && peer.backlogRows() < MAX_BACKLOG_ROW_COUNT);
+  }
+
+  private void runStep(Run run) throws InterruptedException {
+    int peerId = run.neighbor.peerId();
+    List<Office> offices =
+        replication.getTopology().offices().stream()
+            .filter(office -> office.id() == peerId || office.id() == replication.getOfficeId())
+            .toList();
+    SnapshotSet snapshots =
+        new SnapshotSet(
+            Transport.createForAgent(rpc),
+            offices,
+            isExpedited(run) ? VerifyProtocol.Mode.EXPEDITED : VerifyProtocol.Mode.BACKGROUND,
+            REQUEST_TIMEOUT);
+    Duration retryDelay = Duration.ZERO;
+    try (snapshots) {
+      if (run.neighbor.isUrgent()) {
+        snapshots.openCurrentSnapshots(REQUEST_TIMEOUT);
+      } else {
+        snapshots.openSnapshots(REQUEST_TIMEOUT);
+      }
+      Optional<ComparisonStore.Result> result = run.comparison.runStep(snapshots, catalogs.get());
+      snapshots.closeSnapshots();
+      if (result.isPresent()) {
+        completeRun(run, result.get(), snapshots.isExtended());
+      }
+      run.lastError = null;
+    } catch (IOException | SQLException | RuntimeException e) {
+      LOG.debug("the comparison with office {} will be repeated", peerId, e);
+      retryDelay =
+          run.lastError == null
+              ? MIN_RETRY_DELAY
+              : Comparators.min(run.delay.multipliedBy(2), MAX_RETRY_DELAY);
+      run.lastError = String.valueOf(e.getMessage());
+    }
+    run.delay = Comparators.max(retryDelay, snapshots.getBudgetDelay());
+    run.lastStepNanos = System.nanoTime();
+  }
+
+  private void completeRun(Run run, ComparisonStore.Result result, boolean isPeerUpgraded)
+      throws SQLException, IOException, InterruptedException {
+    int peerId = run.neighbor.peerId();
+    if (isPeerUpgraded) {
+      rpc.call(peerId, RECORD_RESULT, result, REQUEST_TIMEOUT);
+    }
+    connections.run(
+        connection -> {
+          ComparisonStore store = new ComparisonStore(connection);
+          store.writeResult(peerId, result);
+          store.completeRequests(run.neighbor);
+        });
+    runs.remove(peerId);
+    if (!result.equals(run.neighbor.lastResult())) {
+      result
+          .differences()
+          .forEach(
+              difference -> LOG.warn("anti-entropy: {}", TextTable.escapeControls(difference)));
+    }
+  }
+
+  private List<Integer> getNeighborIds() {
+    return replication.getTopology().getNeighborIds(replication.getOfficeId());
+  }
+}

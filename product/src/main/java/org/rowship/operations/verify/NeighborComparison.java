@@ -1,0 +1,162 @@
+package org.rowship.operations.verify;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rowship.platform.database.ConnectionPool;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.SchemaVersion;
+
+/**
+ * One comparison of this office's copy with a neighbor's, which repairs both. It proceeds in steps
+ * of about a second, each with its own snapshots, and a step that fails can be repeated.
+ */
+final class NeighborComparison {
+
+  private static final Duration STEP_DURATION = Duration.ofMillis(700);
+  private static final long TARGET_SCAN_MILLIS = 300;
+  private static final int MIN_RANGE_SIZE = 10;
+  private static final int FIRST_RANGE_SIZE = 1000;
+  private static final int MAX_RANGE_SIZE = 100_000;
+  private static final int MAX_DIFFERENCE_COUNT = 100;
+
+  private final ConnectionPool connections;
+  private final Set<Integer> completedTableIds = new HashSet<>();
+  private final Map<Integer, String> tableDifferences = new LinkedHashMap<>();
+  private @Nullable List<String> schemaDifferences;
+  private long differingRowCount;
+  private @Nullable Cursor cursor;
+  private boolean hasStaleSnapshots;
+
+  /** The start and the size of a table's next range. */
+  private record Cursor(
+      int tableId, KeyRange.Index index, @Nullable List<String> after, int size) {}
+
+  NeighborComparison(ConnectionPool connections) {
+    this.connections = connections;
+  }
+
+  /** Returns the result if this was the last step. */
+  Optional<ComparisonStore.Result> runStep(SnapshotSet snapshots, Catalog catalog)
+      throws IOException, InterruptedException, SQLException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    hasStaleSnapshots = false;
+    snapshots.requireAllOffices();
+    if (snapshots.getOffices().stream()
+            .map(office -> snapshots.getSnapshot(office).findMigrationId())
+            .distinct()
+            .count()
+        > 1) {
+      throw new IOException("the offices have not run the same migrations yet");
+    }
+    List<String> differences =
+        new ArrayList<>(
+            schemaDifferences != null
+                ? schemaDifferences
+                : SchemaComparison.findDifferences(snapshots));
+    snapshots.requireAllOffices();
+    schemaDifferences = List.copyOf(differences);
+    for (VerifyProtocol.TableVersion table : SchemaComparison.findCommonTables(snapshots)) {
+      while (!completedTableIds.contains(table.id())) {
+        compareNextRange(snapshots, catalog.getTable(table.id()).schemaVersion());
+        if (hasStaleSnapshots || stopwatch.elapsed().compareTo(STEP_DURATION) > 0) {
+          return Optional.empty();
+        }
+      }
+    }
+    differences.addAll(0, tableDifferences.values());
+    return Optional.of(
+        new ComparisonStore.Result(
+            differingRowCount, differences.stream().limit(MAX_DIFFERENCE_COUNT).toList()));
+  }
+
+  private void compareNextRange(SnapshotSet snapshots, SchemaVersion table)
+      throws IOException, InterruptedException, SQLException {
+    Cursor start = cursor;
+    if (start == null || start.tableId() != table.tableId() || !snapshots.isExtended()) {
+      startTable(snapshots, table);
+      return;
+    }
+    KeyRange range =
+        connections.call(
+            connection ->
+                KeyRange.findRange(connection, table, start.index(), start.after(), start.size()));
+    TableComparison comparison = new TableComparison(snapshots, range);
+    // If the scan times out, the next attempt has a smaller range.
+    cursor =
+        new Cursor(
+            start.tableId(),
+            start.index(),
+            start.after(),
+            Math.max(MIN_RANGE_SIZE, start.size() / 2));
+    boolean isComplete = compareRows(snapshots, table, comparison);
+    int size =
+        (int)
+            Longs.constrainToRange(
+                start.size()
+                    * TARGET_SCAN_MILLIS
+                    / Math.max(comparison.getScanMillis(), TARGET_SCAN_MILLIS / 4),
+                MIN_RANGE_SIZE,
+                MAX_RANGE_SIZE);
+    KeyRange.Index nextIndex = start.index().getNext();
+    if (!isComplete || range.last() != null) {
+      cursor =
+          new Cursor(
+              start.tableId(), start.index(), isComplete ? range.last() : start.after(), size);
+    } else if (nextIndex != null) {
+      cursor = new Cursor(start.tableId(), nextIndex, null, FIRST_RANGE_SIZE);
+    } else {
+      completedTableIds.add(table.tableId());
+    }
+  }
+
+  /**
+   * Compares a small table whole. An office of format 1 can scan only whole tables, so a large one
+   * waits for the comparison that follows that office's upgrade.
+   */
+  private void startTable(SnapshotSet snapshots, SchemaVersion table)
+      throws IOException, InterruptedException, SQLException {
+    int maxSize = snapshots.isExtended() ? FIRST_RANGE_SIZE : MAX_RANGE_SIZE;
+    boolean isSmall = true;
+    for (KeyRange.Index index : KeyRange.Index.values()) {
+      isSmall &=
+          connections
+                  .call(connection -> KeyRange.findRange(connection, table, index, null, maxSize))
+                  .last()
+              == null;
+    }
+    if (!isSmall && snapshots.isExtended()) {
+      cursor = new Cursor(table.tableId(), KeyRange.Index.ROWS, null, FIRST_RANGE_SIZE);
+    } else if (!isSmall || compareRows(snapshots, table, new TableComparison(snapshots, null))) {
+      completedTableIds.add(table.tableId());
+    }
+  }
+
+  /**
+   * Returns false if it has repaired rows, so that the range must be compared again in new
+   * snapshots.
+   */
+  private boolean compareRows(
+      SnapshotSet snapshots, SchemaVersion table, TableComparison comparison)
+      throws IOException, InterruptedException {
+    RangeRepair repair = new RangeRepair(snapshots, table.tableName());
+    comparison.compare(table.tableId(), repair::repairRows);
+    snapshots.requireAllOffices();
+    hasStaleSnapshots = repair.hasRepairedRows();
+    if (!hasStaleSnapshots && repair.getDifferingRowCount() > 0) {
+      tableDifferences.putIfAbsent(table.tableId(), repair.describeDifferences());
+      differingRowCount += repair.getDifferingRowCount();
+    }
+    return !hasStaleSnapshots;
+  }
+}

@@ -1,0 +1,118 @@
+package org.rowship.operations.verify;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.rowship.core.topology.Office;
+import org.rowship.core.verify.HeadDigest;
+import org.rowship.core.verify.RowCopy;
+import org.rowship.platform.routing.RpcException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers to each of two offices the changes that it claims but lacks, and counts the other
+ * differences.
+ */
+final class RangeRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(RangeRepair.class);
+  private static final int NAMED_KEY_COUNT = 3;
+
+  private final SnapshotSet snapshots;
+  private final String tableName;
+  private final Office first;
+  private final Office second;
+  private final List<String> namedKeys = new ArrayList<>();
+  private long differingRowCount;
+  private boolean hasRepairedRows;
+  private String remedy = "see 'rowship verify --repair --dry-run'";
+
+  RangeRepair(SnapshotSet snapshots, String tableName) {
+    this.snapshots = snapshots;
+    this.tableName = tableName;
+    first = snapshots.getOffices().get(0);
+    second = snapshots.getOffices().get(1);
+  }
+
+  /** Returns whether the snapshots still show the copies, so that the comparison can go on. */
+  boolean repairRows(List<RowDifference> differences) throws IOException, InterruptedException {
+    snapshots.requireAllOffices();
+    deliverChanges(differences, second, first);
+    deliverChanges(differences, first, second);
+    differingRowCount += differences.size();
+    differences.stream()
+        .limit(NAMED_KEY_COUNT - namedKeys.size())
+        .forEach(difference -> namedKeys.add(difference.key()));
+    return !hasRepairedRows;
+  }
+
+  boolean hasRepairedRows() {
+    return hasRepairedRows;
+  }
+
+  long getDifferingRowCount() {
+    return differingRowCount;
+  }
+
+  String describeDifferences() throws IOException, InterruptedException {
+    List<String> keys =
+        snapshots
+            .call(
+                first,
+                VerifyProtocol.FORMAT_KEYS,
+                target -> new VerifyProtocol.Keys(target, namedKeys))
+            .texts();
+    return "rows of %s differ between %s and %s, such as %s; %s"
+        .formatted(tableName, first.name(), second.name(), String.join(", ", keys), remedy);
+  }
+
+  private void deliverChanges(List<RowDifference> differences, Office source, Office receiver)
+      throws IOException, InterruptedException {
+    Map<String, List<HeadDigest>> expected = new LinkedHashMap<>();
+    for (RowDifference difference : differences) {
+      RowCopy copy = Objects.requireNonNull(difference.copies().get(receiver));
+      if (copy.lacksChangeOf(Objects.requireNonNull(difference.copies().get(source)))) {
+        expected.put(difference.key(), copy.digests());
+      }
+    }
+    if (expected.isEmpty()) {
+      return;
+    } else if (snapshots.getSnapshot(receiver).extension() == null) {
+      remedy = receiver.name() + " gets the changes that it lacks once it is upgraded";
+      return;
+    }
+    try {
+      int rowCount =
+          snapshots
+              .call(
+                  receiver,
+                  VerifyProtocol.MERGE,
+                  target ->
+                      new VerifyProtocol.Repair(
+                          target,
+                          target.withOffice(source.id()),
+                          expected,
+                          snapshots.getUnprovenChanges()))
+              .texts()
+              .size();
+      if (rowCount > 0) {
+        hasRepairedRows = true;
+        LOG.warn(
+            "anti-entropy repaired {} rows of {} at {} from {}",
+            rowCount,
+            tableName,
+            receiver.name(),
+            source.name());
+      }
+    } catch (RpcException e) {
+      if (e.isTimeout()) {
+        throw e;
+      }
+      // A row that is locked or rejected must not stop the comparison of all others.
+      remedy = "the repair will be repeated: " + e.getMessage();
+    }
+  }
+}
