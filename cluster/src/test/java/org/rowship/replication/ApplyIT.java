@@ -108,10 +108,10 @@ class ApplyIT {
     cluster.waitUntilConverged();
     try (Connection application =
         beginTransaction(cluster, "head", "SELECT FROM item WHERE id = 3 FOR UPDATE")) {
-      // The payload makes it a streamed transaction, which has the longest lock timeout.
+      // The payloads make it a streamed transaction, which has no lock timeout, of three chunks.
       cluster.execute(
           "left",
-          "UPDATE item SET amount = 1, payload = convert_to(repeat('x', 3000000), 'UTF8') WHERE id = 2; INSERT INTO event VALUES (-2); UPDATE item SET amount = 1 WHERE id = 3");
+          "UPDATE item SET amount = 1, payload = convert_to(repeat('x', 3000000), 'UTF8') WHERE id = 2; INSERT INTO event VALUES (-2, NULL, convert_to(repeat('x', 600000), 'UTF8')); UPDATE item SET amount = 1 WHERE id = 3");
       cluster.waitUntilValue("head", GATED_COUNT, 1);
       cluster.execute(
           "head",

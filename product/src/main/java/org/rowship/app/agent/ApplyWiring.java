@@ -24,6 +24,7 @@ final class ApplyWiring {
         new Applier(
             office.origin,
             office.database,
+            office.pool,
             office.catalogs,
             office.log,
             office.applied,
@@ -34,8 +35,7 @@ final class ApplyWiring {
 
   void start() {
     office.tasks.start("applier", applier::run);
-    office.tasks.start(
-        "constraints", () -> constraintMonitor.run(office.database.connect(office.tasks)));
+    office.tasks.start("constraints", () -> constraintMonitor.run(office.pool));
   }
 
   Stream<ChannelStatus> getFailures() {

@@ -110,7 +110,7 @@ final class TokenStore implements AutoCloseable {
     List<HiddenEdits.Entry> entries =
         HiddenEdits.findEntries(connection, table.schemaVersion(), keys);
     if (!entries.isEmpty() && restoration.isDone()) {
-      restoration = context.applier().runExclusively(new HiddenEdits(entries), 0);
+      restoration = context.applier().runExclusively(new HiddenEdits(entries));
     }
     return entries;
   }

@@ -90,8 +90,8 @@ final class RepairService {
   private void runJob(RepairJob job) throws InterruptedException, SQLException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        // A failure count of 0 never locks whole tables.
-        applier.runExclusively(job, 0).get();
+
+        applier.runExclusively(job).get();
         return;
       } catch (ExecutionException e) {
         if (attemptCount == MAX_ATTEMPT_COUNT) {

@@ -15,6 +15,10 @@ public final class SqlStates {
 
   private SqlStates() {}
 
+  public static SQLException createLockTimeout(String reason) {
+    return new SQLException(reason, LOCK_NOT_AVAILABLE);
+  }
+
   /** Returns whether {@code failure} is a lock timeout or a refused {@code NOWAIT}. */
   public static boolean isLockNotAvailable(@Nullable Throwable failure) {
     return hasState(failure, LOCK_NOT_AVAILABLE);

@@ -2,25 +2,25 @@ package org.rowship.replication.apply;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.ChannelCursor;
-import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.LogEntry;
 
-/** The applier's progress in one channel. Only the scheduler's thread changes it. */
+/** The scheduler's progress in one channel. */
 final class ApplyChannel {
-  /** Failures are expected under contention, so fewer than this are not reported. */
-  private static final int REPORTED_FAILURE_COUNT = 4;
+  /** Failures and waits are expected under contention, so shorter ones are not reported. */
+  private static final Duration REPORTED_FAILURE_DURATION = Duration.ofMillis(200);
 
-  private static final Duration REPORTED_WAIT = Duration.ofSeconds(5);
+  private static final Duration REPORTED_GATE_DURATION = Duration.ofSeconds(5);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(250);
 
   private final ChannelCursor cursor;
   private final SegmentGate gate;
-  private volatile @Nullable ChannelStatus gateStatus;
   private ChannelPosition committedPosition;
   private int runningBatchCount;
 
@@ -28,13 +28,14 @@ final class ApplyChannel {
   private boolean isRewinding;
 
   private int failureCount;
-  private int lockFailureCount;
-  private long retryAtNanos = System.nanoTime();
-  private volatile @Nullable ChannelStatus blockedStatus;
+  private long retryAtNanos;
+  private @Nullable LockEscalation escalation;
+  private ApplyScheduler.@Nullable Wait failureWait;
+  private ApplyScheduler.@Nullable Wait gateWait;
 
   ApplyChannel(ChannelCursor cursor, SegmentGate gate) {
-    this.gate = gate;
     this.cursor = cursor;
+    this.gate = gate;
     committedPosition = cursor.getPosition();
   }
 
@@ -46,23 +47,28 @@ final class ApplyChannel {
     return committedPosition;
   }
 
-  int getRunningBatchCount() {
-    return runningBatchCount;
+  boolean isRunning() {
+    return runningBatchCount > 0;
   }
 
   int getFailureCount() {
     return failureCount;
   }
 
-  int getLockFailureCount() {
-    return lockFailureCount;
+  LockPolicy getLockPolicy(LogEntry next, long nowNanos) {
+    return (escalation == null ? new LockEscalation(nowNanos) : escalation)
+        .getPolicy(ScheduledBatch.isStreamed(next.segment()));
   }
 
-  @Nullable ChannelStatus getBlockedStatus() {
-    ChannelStatus wait = gateStatus;
-    return wait != null && wait.blockedAt().plus(REPORTED_WAIT).isBefore(Instant.now())
-        ? wait
-        : blockedStatus;
+  ApplyScheduler.@Nullable Wait getReportedWait(long nowNanos) {
+    if (gateWait != null && nowNanos - gateWait.sinceNanos() > REPORTED_GATE_DURATION.toNanos()) {
+      return gateWait;
+    }
+    return failureCount > 1
+            && failureWait != null
+            && nowNanos - failureWait.sinceNanos() > REPORTED_FAILURE_DURATION.toNanos()
+        ? failureWait
+        : null;
   }
 
   /** Returns the number of changes that no batch has taken yet. */
@@ -73,54 +79,41 @@ final class ApplyChannel {
   /**
    * Returns the next entry that may start now, after skipping those that {@code applied} covers.
    */
-  @Nullable LogEntry peek(VersionVector applied) throws SQLException {
-    if (isRewinding
-        || (failureCount > 0 && (runningBatchCount > 0 || System.nanoTime() - retryAtNanos < 0))) {
+  @Nullable LogEntry peekEntry(VersionVector applied, long nowNanos) throws SQLException {
+    if (isRewinding || (failureCount > 0 && (isRunning() || nowNanos - retryAtNanos < 0))) {
       return null;
     }
     LogEntry entry = cursor.peek();
     for (; entry != null && entry.segment().isCoveredBy(applied); entry = cursor.peek()) {
       cursor.advance();
+      clearFailures();
     }
-    if (runningBatchCount == 0) {
+    if (!isRunning()) {
       committedPosition = cursor.getPosition();
-      if (entry == null) {
-        clearFailures();
-      }
     }
     String cause = entry == null ? null : gate.findWaitCause(entry.segment(), applied);
-    if (cause == null) {
-      gateStatus = null;
-      return entry;
-    } else if (gateStatus == null) {
-      gateStatus = new ChannelStatus(getId(), Instant.now(), cause);
-    }
-    return null;
+    gateWait = cause == null ? null : extendWait(gateWait, cause, nowNanos);
+    return cause == null ? entry : null;
   }
 
-  /**
-   * Moves entries to {@code batch} up to the limits, and at least one. Returns their image bytes.
-   */
-  long takeEntries(
-      List<LogEntry> batch, VersionVector applied, long maxRowCount, long maxImageBytes)
+  /** Returns entries up to the limits, starting with the one that {@link #peekEntry} returned. */
+  List<LogEntry> takeEntries(VersionVector applied, long maxRowCount, long maxImageBytes)
       throws SQLException {
+    List<LogEntry> entries = new ArrayList<>();
     long rowCount = 0;
     long imageBytes = 0;
     runningBatchCount++;
-    for (LogEntry entry = cursor.peek();
-        entry != null && rowCount < maxRowCount;
-        entry = cursor.peek()) {
-      if (rowCount > 0
-          && (imageBytes + entry.segment().imageBytes() > maxImageBytes
-              || gate.findWaitCause(entry.segment(), applied) != null)) {
+    for (LogEntry entry; rowCount < maxRowCount && (entry = cursor.peek()) != null; ) {
+      imageBytes += entry.segment().imageBytes();
+      if (!entries.isEmpty()
+          && (imageBytes > maxImageBytes || gate.findWaitCause(entry.segment(), applied) != null)) {
         break;
       }
-      batch.add(entry);
+      entries.add(entry);
       cursor.advance();
       rowCount += Math.max(1, entry.segment().rowCount());
-      imageBytes += entry.segment().imageBytes();
     }
-    return imageBytes;
+    return entries;
   }
 
   void recordCommit(ChannelPosition end) {
@@ -133,25 +126,30 @@ final class ApplyChannel {
     endBatch();
   }
 
-  void recordFailure(String cause, boolean isLockFailure) {
+  void recordFailure(LockPolicy policy, ApplyFailure failure, long nowNanos) {
     if (!isRewinding) {
       isRewinding = true;
       failureCount++;
-      lockFailureCount += isLockFailure ? 1 : 0;
-      retryAtNanos = System.nanoTime() + LockPolicy.getRetryDelay(failureCount).toNanos();
-      if (failureCount >= REPORTED_FAILURE_COUNT) {
-        ChannelStatus previous = blockedStatus;
-        blockedStatus =
-            new ChannelStatus(
-                getId(), previous == null ? Instant.now() : previous.blockedAt(), cause);
+      long delayNanos = TimeUnit.MILLISECONDS.toNanos(1L << Math.min(failureCount, 10));
+      retryAtNanos =
+          nowNanos + (failureCount == 1 ? 0 : Math.min(MAX_RETRY_DELAY.toNanos(), delayNanos));
+      if (escalation == null) {
+        escalation = new LockEscalation(policy.isQueued() ? policy.firstAttemptNanos() : nowNanos);
       }
+      escalation.recordFailure(policy, failure);
+      failureWait = extendWait(failureWait, String.valueOf(failure.cause().getMessage()), nowNanos);
     }
     endBatch();
   }
 
+  private ApplyScheduler.Wait extendWait(
+      ApplyScheduler.@Nullable Wait wait, String cause, long nowNanos) {
+    return new ApplyScheduler.Wait(getId(), wait == null ? nowNanos : wait.sinceNanos(), cause);
+  }
+
   private void endBatch() {
     runningBatchCount--;
-    if (isRewinding && runningBatchCount == 0) {
+    if (isRewinding && !isRunning()) {
       isRewinding = false;
       cursor.seek(committedPosition);
     }
@@ -159,7 +157,7 @@ final class ApplyChannel {
 
   private void clearFailures() {
     failureCount = 0;
-    lockFailureCount = 0;
-    blockedStatus = null;
+    escalation = null;
+    failureWait = null;
   }
 }

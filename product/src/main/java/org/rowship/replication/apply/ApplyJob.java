@@ -17,6 +17,11 @@ public interface ApplyJob {
     return DependencyVector.EMPTY;
   }
 
+  /** Returns whether the job sets its own lock timeouts, so that no wait of it is cancelled. */
+  default boolean managesLocks() {
+    return false;
+  }
+
   Arrival getArrival(Change change);
 
   void apply(ApplyTransaction transaction)

@@ -1,5 +1,6 @@
 package org.rowship.replication.apply;
 
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -7,34 +8,37 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.KeyOrder;
 import org.rowship.core.version.ChangeId;
-import org.rowship.core.version.VersionVector;
 import org.rowship.platform.task.Pipeline;
 import org.rowship.replication.constraint.TransactionChecks;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.SchemaVersion;
-import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.store.Arrival;
+import org.rowship.storage.store.RowStore;
+import org.rowship.storage.store.TombstoneStore;
 
 /** One open apply transaction, and what its statements need to know. */
 public final class ApplyTransaction {
   private final Connection connection;
   private final Catalog catalog;
-  private final AppliedVersionVector applied;
-  private final long localOrigin;
-  private final Function<Change, Arrival> arrivals;
-  private final boolean overlapsStream;
   private final TransactionChecks checks;
-  private VersionVector.Builder written = new VersionVector.Builder();
-
-  /** Beyond 64 subtransactions in one transaction, every snapshot on the server gets slower. */
-  private int freeSavepointCount = 8;
-
+  private final ApplyJob job;
+  private final KnownChanges knownChanges;
+  private final LockPolicy lockPolicy;
+  private final boolean overlapsStream;
+  private final List<List<Change>> pendingSequences = new ArrayList<>();
+  private Set<Integer> writtenTableIds = ConcurrentHashMap.newKeySet();
   private Pipeline.Turn turn = () -> {};
+
+  /** The rest of PostgreSQL's cache of 64 subtransactions is for the {@link TransactionChecks}. */
+  private int freeSavepointCount = 8;
 
   /**
    * @param overlapsStream whether a streamed transaction, whose keys the scheduler cannot see, may
@@ -43,32 +47,33 @@ public final class ApplyTransaction {
   ApplyTransaction(
       Connection connection,
       Catalog catalog,
-      AppliedVersionVector applied,
-      long localOrigin,
-      Function<Change, Arrival> arrivals,
-      boolean overlapsStream,
-      TransactionChecks checks) {
-    this.checks = checks;
+      TransactionChecks checks,
+      ApplyJob job,
+      KnownChanges knownChanges,
+      LockPolicy lockPolicy,
+      boolean overlapsStream) {
     this.connection = connection;
     this.catalog = catalog;
-    this.applied = applied;
-    this.localOrigin = localOrigin;
-    this.arrivals = arrivals;
+    this.checks = checks;
+    this.job = job;
+    this.knownChanges = knownChanges;
+    this.lockPolicy = lockPolicy;
     this.overlapsStream = overlapsStream;
   }
 
-  /** Returns this transaction as a step of a {@link ChunkPipeline} sees it. */
-  ApplyTransaction withTurn(Connection orderedConnection, Pipeline.Turn stepTurn) {
+  /** Returns a view that waits for {@code stepTurn} before it hands out any shared state. */
+  ApplyTransaction withTurn(Pipeline.Turn stepTurn) {
     ApplyTransaction step =
         new ApplyTransaction(
-            orderedConnection, catalog, applied, localOrigin, arrivals, overlapsStream, checks);
-    step.written = written;
+            connection, catalog, checks, job, knownChanges, lockPolicy, overlapsStream);
+    step.writtenTableIds = writtenTableIds;
     step.turn = stepTurn;
     step.freeSavepointCount = 0;
     return step;
   }
 
   public Connection getConnection() {
+    turn.await();
     return connection;
   }
 
@@ -77,11 +82,75 @@ public final class ApplyTransaction {
   }
 
   public TransactionChecks getChecks() {
+    // Without constraints, the checks have no state and run no statement.
+    if (checks.hasConstraints()) {
+      turn.await();
+    }
     return checks;
   }
 
+  /** Returns which changes are in the tables. It is exact for the rows that are locked by now. */
+  public Predicate<ChangeId> getKnownChanges() {
+    awaitTurn();
+    return knownChanges.toPredicate();
+  }
+
+  public Map<SchemaVersion, List<Change>> groupBySchemaVersion(Collection<Change> changes)
+      throws SQLException {
+    Comparator<SchemaVersion> order = Comparator.comparingInt(SchemaVersion::id);
+    Map<SchemaVersion, List<Change>> groups =
+        new TreeMap<>(lockPolicy.isReversed() ? order.reversed() : order);
+    SchemaVersion schemaVersion = null;
+    List<Change> group = new ArrayList<>();
+    for (Change change : changes) {
+      if (schemaVersion == null || schemaVersion.id() != change.schemaVersionId()) {
+        schemaVersion = catalog.getSchemaVersion(change.key().tableId(), change.schemaVersionId());
+        group = groups.computeIfAbsent(schemaVersion, key -> new ArrayList<>());
+      }
+      group.add(change);
+    }
+    groups.keySet().forEach(version -> writtenTableIds.add(version.tableId()));
+    return groups;
+  }
+
+  /** Returns changes of one table in the order in which their rows are locked. */
+  List<Change> sortByKey(List<Change> changes) {
+    List<Change> sorted = KeyOrder.sortChanges(changes);
+    return lockPolicy.isReversed() ? Lists.reverse(sorted) : sorted;
+  }
+
+  RowStore getRowStore(SchemaVersion schemaVersion) throws SQLException {
+    return new RowStore(this::getConnection, catalog.getTable(schemaVersion.tableId()));
+  }
+
+  TombstoneStore getTombstoneStore(SchemaVersion schemaVersion) {
+    return new TombstoneStore(getConnection(), schemaVersion);
+  }
+
+  /** See {@link KnownChanges#beginSequence}. It takes effect with this step's turn. */
+  void beginSequence(List<Change> changes) {
+    pendingSequences.add(changes);
+  }
+
+  /** See {@link KnownChanges#setPosition}. */
+  void setSequencePosition(Change next) {
+    awaitTurn();
+    knownChanges.setPosition(next);
+  }
+
+  void awaitTurn() {
+    turn.await();
+    pendingSequences.forEach(knownChanges::beginSequence);
+    pendingSequences.clear();
+  }
+
+  /** Returns a view that grows as the transaction proceeds. */
+  Set<Integer> getWrittenTableIds() {
+    return writtenTableIds;
+  }
+
   Function<Change, Arrival> getArrivals() {
-    return arrivals;
+    return job::getArrival;
   }
 
   boolean overlapsStream() {
@@ -95,37 +164,5 @@ public final class ApplyTransaction {
     }
     freeSavepointCount--;
     return true;
-  }
-
-  /** Records changes that this transaction has merged, if later ones can have the same keys. */
-  void addWritten(VersionVector addition) {
-    turn.await();
-    written.add(addition);
-  }
-
-  /** Returns which changes are in the tables. It is exact for the rows that are locked by now. */
-  public Predicate<ChangeId> getKnownChanges() {
-    turn.await();
-    VersionVector committed = applied.getAfterCommits();
-    return id ->
-        id.origin() == localOrigin
-            || committed.contains(id)
-            || written.getCounters(id.origin()).contains(id.counter());
-  }
-
-  public Map<SchemaVersion, List<Change>> groupBySchemaVersion(Collection<Change> changes)
-      throws SQLException {
-    Map<SchemaVersion, List<Change>> groups =
-        new TreeMap<>(Comparator.comparingInt(SchemaVersion::id));
-    SchemaVersion schemaVersion = null;
-    List<Change> group = new ArrayList<>();
-    for (Change change : changes) {
-      if (schemaVersion == null || schemaVersion.id() != change.schemaVersionId()) {
-        schemaVersion = catalog.getSchemaVersion(change.key().tableId(), change.schemaVersionId());
-        group = groups.computeIfAbsent(schemaVersion, key -> new ArrayList<>());
-      }
-      group.add(change);
-    }
-    return groups;
   }
 }

@@ -1,10 +1,15 @@
 package org.rowship.replication.apply;
 
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.codec.MalformedDataException;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.constraint.Constraints;
 import org.rowship.replication.constraint.TransactionChecks;
 import org.rowship.storage.catalog.Catalog;
@@ -12,13 +17,13 @@ import org.rowship.storage.catalog.CatalogCache;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.log.AppliedVersionVector;
 
-/** One connection that runs apply transactions. */
-final class ApplyWorker {
+/** One connection that runs apply transactions. It alone sets lock timeouts and locks tables. */
+final class ApplyWorker implements AutoCloseable {
   /**
    * The applier checks for a deadlock as soon as it waits, so it is the victim of each cycle that
-   * it closes; its lock timeout ends the others. The replica role disables ordinary triggers,
-   * capture included. The commit need not be flushed, because the log can replay it. Each statement
-   * should probe an index once for each change.
+   * it closes; its lock timeout or the {@link LockMonitor} ends the others. The replica role
+   * disables ordinary triggers, capture included. The commit need not be flushed, because the log
+   * can replay it. Each statement should probe an index once for each change.
    */
   private static final String SETTINGS =
       """
@@ -27,55 +32,101 @@ final class ApplyWorker {
       SET enable_material = off; SET enable_memoize = off; SET max_parallel_workers_per_gather = 0; SET work_mem = '16MB';
       SET deadlock_timeout = 1; SET lock_timeout =\s
       """
-          + LockPolicy.FIRST_TIMEOUT_MILLIS;
+          + LockPolicy.TIMEOUT_MILLIS;
 
   /** A plan that was made for an empty table must not outlive the table's growth. */
   private static final long PLAN_LIFETIME_NANOS = 3_000_000_000L;
 
-  private final Connection connection;
-  private final CatalogCache catalogs;
-  private final AppliedVersionVector applied;
-  private final long localOrigin;
-  private final Constraints constraints;
-  private long plannedAtNanos = System.nanoTime();
-
-  ApplyWorker(
-      Connection connection,
+  /** What the workers of one office share. */
+  record Context(
+      long localOrigin,
       CatalogCache catalogs,
       AppliedVersionVector applied,
       Constraints constraints,
-      long localOrigin)
-      throws SQLException {
+      LockMonitor lockMonitor) {}
+
+  private final Connection connection;
+  private final Context context;
+  private final int backendPid;
+  private long plannedAtNanos = System.nanoTime();
+
+  ApplyWorker(Connection connection, Context context) throws SQLException {
     this.connection = connection;
-    this.catalogs = catalogs;
-    this.applied = applied;
-    this.constraints = constraints;
-    this.localOrigin = localOrigin;
+    this.context = context;
     Sql.execute(connection, SETTINGS);
+    backendPid = Sql.queryOne(connection, "SELECT pg_backend_pid()", row -> row.getInt(1));
     connection.setAutoCommit(false);
   }
 
-  /** Runs and commits {@code job}. After an {@link SQLException}, it has had no effect. */
-  void run(ApplyJob job, LockPolicy lockPolicy, boolean overlapsStream)
-      throws SQLException, InterruptedException, ExecutionException {
-    Catalog catalog = catalogs.get();
-    TransactionChecks checks;
+  /** Returns null if {@code job} has committed. Otherwise it has had no effect. */
+  @Nullable ApplyFailure runJob(ApplyJob job, LockPolicy lockPolicy, boolean overlapsStream)
+      throws InterruptedException, ExecutionException {
+    Catalog catalog = context.catalogs().get();
+    Set<Integer> tableIds = Set.of();
+    LockMonitor.Watch watch = context.lockMonitor().watchBackend(backendPid, lockPolicy);
     try {
-      checks =
-          constraints.beginChecks(
-              connection, catalog, job.getVersionVector(), job.getDependencyVector());
-      prepareTransaction(catalog, lockPolicy);
-      job.apply(
-          new ApplyTransaction(
-              connection, catalog, applied, localOrigin, job::getArrival, overlapsStream, checks));
-      checks.finish();
-      applied.commit(connection, job.getVersionVector(), catalog.getVersion());
-    } catch (SQLException | RuntimeException e) {
-      constraints.recordFailure(job.getVersionVector(), e);
+      TransactionChecks checks;
+      try (watch) {
+        checks =
+            context
+                .constraints()
+                .beginChecks(
+                    connection, catalog, job.getVersionVector(), job.getDependencyVector());
+        ApplyTransaction transaction =
+            new ApplyTransaction(
+                connection,
+                catalog,
+                checks,
+                job,
+                new KnownChanges(context.localOrigin(), context.applied()),
+                lockPolicy,
+                overlapsStream);
+        tableIds = transaction.getWrittenTableIds();
+        prepareTransaction(catalog, lockPolicy);
+        job.apply(transaction);
+        checks.finish();
+        if (lockPolicy.isQueued()) {
+          // The commit must not be cancelled, so deferred triggers run before the watch ends.
+          Sql.execute(
+              connection,
+              "SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL lock_timeout = "
+                  + LockPolicy.TIMEOUT_MILLIS);
+        }
+      }
+      context.applied().commit(connection, job.getVersionVector(), catalog.getVersion());
+      checks.recordCommit();
+      return null;
+    } catch (SQLException | MalformedDataException e) {
+      context.constraints().recordFailure(job.getVersionVector(), e);
       rollBack();
-      throw e;
+      return describeFailure(e, watch.getCancellation(), Set.copyOf(tableIds));
     }
-    checks.recordCommit();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+
+  private static ApplyFailure describeFailure(
+      Exception cause, ApplyFailure.@Nullable Kind cancellation, Set<Integer> tableIds) {
+    if (cancellation != null && SqlStates.isCancellation(cause)) {
+      // The server's first line would blame a user request. The rest names the row.
+      String message =
+          String.valueOf(cause.getMessage())
+              .replaceFirst(
+                  ".*",
+                  cancellation == ApplyFailure.Kind.DEADLOCK
+                      ? "ERROR: deadlock detected"
+                      : "ERROR: canceling statement due to lock timeout");
+      return new ApplyFailure(cancellation, SqlStates.createLockTimeout(message), tableIds);
+    } else if (SqlStates.isLockNotAvailable(cause)) {
+      return new ApplyFailure(ApplyFailure.Kind.LOCK_TIMEOUT, cause, tableIds);
+    }
+    return new ApplyFailure(
+        SqlStates.isLockFailure(cause) ? ApplyFailure.Kind.DEADLOCK : ApplyFailure.Kind.OTHER,
+        cause,
+        tableIds);
   }
 
   private void prepareTransaction(Catalog catalog, LockPolicy lockPolicy) throws SQLException {
@@ -83,15 +134,15 @@ final class ApplyWorker {
       Sql.execute(connection, "DISCARD PLANS");
       plannedAtNanos = System.nanoTime();
     }
-    if (lockPolicy.timeoutMillis() != LockPolicy.FIRST_TIMEOUT_MILLIS) {
-      Sql.execute(connection, "SET LOCAL lock_timeout = " + lockPolicy.timeoutMillis());
+    if (!lockPolicy.isQueued()) {
+      return;
     }
-    if (lockPolicy.locksTables()) {
-      Sql.execute(
-          connection,
-          catalog.getTables().stream()
-              .map(Table::name)
-              .collect(Collectors.joining(", ", "LOCK TABLE ", " IN EXCLUSIVE MODE")));
+    Sql.execute(connection, "SET LOCAL lock_timeout = 0");
+    List<Table> tables = List.copyOf(catalog.getTables());
+    for (Table table : lockPolicy.isReversed() ? Lists.reverse(tables) : tables) {
+      if (lockPolicy.lockedTableIds().contains(table.id())) {
+        Sql.execute(connection, "LOCK TABLE " + table.name() + " IN EXCLUSIVE MODE");
+      }
     }
   }
 
@@ -99,7 +150,7 @@ final class ApplyWorker {
   private void rollBack() {
     try {
       connection.rollback();
-      catalogs.refresh(connection);
+      context.catalogs().refresh(connection);
       connection.rollback();
     } catch (SQLException e) {
       throw new IllegalStateException("an apply connection failed: " + e.getMessage(), e);

@@ -1,14 +1,11 @@
 package org.rowship.replication.apply;
 
-import com.google.common.reflect.Reflection;
-import java.lang.reflect.InvocationTargetException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import org.rowship.platform.task.Pipeline;
 
 /**
- * Applies the chunks of one large transaction in order, and keeps its backend busy: a chunk runs up
- * to its first statement, whose parameters are then bound, while the previous chunk is written.
+ * Applies the chunks of one large transaction in order, and keeps its backend busy: a chunk runs
+ * until it first needs the connection while the previous chunk is written.
  */
 public final class ChunkPipeline implements AutoCloseable {
   /** The sum of the changes' byte counts at which a caller ends a chunk. */
@@ -20,7 +17,7 @@ public final class ChunkPipeline implements AutoCloseable {
   /** Applies one chunk, only through the transaction that it is given. */
   @FunctionalInterface
   public interface Chunk {
-    void apply(ApplyTransaction transaction) throws SQLException;
+    void apply(ApplyTransaction transaction) throws SQLException, InterruptedException;
   }
 
   /** The caller must not use {@code transaction} again before {@link #finish} or {@link #close}. */
@@ -32,11 +29,9 @@ public final class ChunkPipeline implements AutoCloseable {
     pipeline.submit(
         byteCount,
         turn -> {
-          // The checks have state, and use the connection directly.
-          if (transaction.getChecks().hasConstraints()) {
-            turn.await();
-          }
-          chunk.apply(transaction.withTurn(createOrderedConnection(turn), turn));
+          ApplyTransaction step = transaction.withTurn(turn);
+          chunk.apply(step);
+          step.awaitTurn();
         });
   }
 
@@ -47,18 +42,5 @@ public final class ChunkPipeline implements AutoCloseable {
   @Override
   public void close() {
     pipeline.close();
-  }
-
-  private Connection createOrderedConnection(Pipeline.Turn turn) {
-    return Reflection.newProxy(
-        Connection.class,
-        (proxy, method, arguments) -> {
-          turn.await();
-          try {
-            return method.invoke(transaction.getConnection(), arguments);
-          } catch (InvocationTargetException e) {
-            throw e.getTargetException();
-          }
-        });
   }
 }

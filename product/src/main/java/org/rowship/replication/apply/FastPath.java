@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
-import org.rowship.core.change.KeyOrder;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
@@ -29,7 +28,7 @@ public final class FastPath {
   /** Takes changes with distinct keys, and returns those that need the {@link SlowPath}. */
   public static List<Change> writeChanges(ApplyTransaction transaction, List<Change> changes)
       throws SQLException {
-    if (transaction.getChecks().isEvicting()) {
+    if (changes.isEmpty() || transaction.getChecks().isEvicting()) {
       return changes;
     }
     transaction.getChecks().recordWrites(changes);
@@ -55,7 +54,7 @@ public final class FastPath {
     for (Change change :
         transaction.getChecks().dependsOnRowOrder(table.id())
             ? changes
-            : KeyOrder.sortChanges(changes)) {
+            : transaction.sortByKey(changes)) {
       if (!change.base().equals(ChangeId.NONE)) {
         (change.isDelete() ? deletes : updates).add(change);
       } else {
@@ -65,10 +64,10 @@ public final class FastPath {
             .add(change);
       }
     }
-    RowStore rows = new RowStore(transaction.getConnection(), schemaVersion);
-    TombstoneStore tombstones = new TombstoneStore(transaction.getConnection(), schemaVersion);
+    RowStore rows = transaction.getRowStore(schemaVersion);
     if (!deletes.isEmpty()) {
       List<Change> skippedDeletes = rows.deleteRows(deletes);
+      TombstoneStore tombstones = transaction.getTombstoneStore(schemaVersion);
       List<Change> deleted = excludeKeys(deletes, skippedDeletes);
       if (!tryReserveAppend(transaction, deleted) || !tombstones.tryAppendTombstones(deleted)) {
         tombstones.writeTombstones(deleted);
@@ -86,7 +85,10 @@ public final class FastPath {
           isAppended ? List.of() : rows.insertRows(inserts, transaction.getArrivals());
       skipped.addAll(skippedInserts);
       skipped.addAll(
-          undoInsertsOverTombstones(rows, tombstones, excludeKeys(inserts, skippedInserts)));
+          undoInsertsOverTombstones(
+              rows,
+              transaction.getTombstoneStore(schemaVersion),
+              excludeKeys(inserts, skippedInserts)));
     }
   }
 
@@ -129,9 +131,7 @@ public final class FastPath {
     List<Change> skipped = new ArrayList<>();
     for (Map.Entry<SchemaVersion, List<Change>> group :
         transaction.groupBySchemaVersion(rows).entrySet()) {
-      skipped.addAll(
-          writer.write(
-              new RowStore(transaction.getConnection(), group.getKey()), group.getValue()));
+      skipped.addAll(writer.write(transaction.getRowStore(group.getKey()), group.getValue()));
     }
     return skipped;
   }

@@ -17,7 +17,6 @@ import org.rowship.platform.database.RetryException;
 import org.rowship.replication.constraint.TransactionChecks;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.ConflictStore;
-import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.TombstoneStore;
 
 /** Collects the differences between locked rows and their merged heads, and writes them in sets. */
@@ -103,7 +102,7 @@ final class MergeWriter {
     }
     for (Map.Entry<SchemaVersion, List<Change>> group :
         transaction.groupBySchemaVersion(deletes).entrySet()) {
-      checkWritten(getRowStore(group.getKey()).deleteRows(group.getValue()));
+      checkWritten(transaction.getRowStore(group.getKey()).deleteRows(group.getValue()));
     }
     for (Map.Entry<SchemaVersion, List<Change>> group :
         transaction.groupBySchemaVersion(tombstones).entrySet()) {
@@ -113,14 +112,18 @@ final class MergeWriter {
     for (Map.Entry<SchemaVersion, List<Change>> group :
         transaction.groupBySchemaVersion(updates).entrySet()) {
       checkWritten(
-          getRowStore(group.getKey()).updateRows(group.getValue(), transaction.getArrivals()));
+          transaction
+              .getRowStore(group.getKey())
+              .updateRows(group.getValue(), transaction.getArrivals()));
     }
     for (Map.Entry<SchemaVersion, List<Change>> group :
         transaction.groupBySchemaVersion(inserts).entrySet()) {
       new TombstoneStore(transaction.getConnection(), group.getKey())
           .deleteTombstones(group.getValue());
       checkWritten(
-          getRowStore(group.getKey()).insertRows(group.getValue(), transaction.getArrivals()));
+          transaction
+              .getRowStore(group.getKey())
+              .insertRows(group.getValue(), transaction.getArrivals()));
     }
     writeConflicts(new ConflictStore(transaction.getConnection()));
   }
@@ -139,10 +142,6 @@ final class MergeWriter {
     conflicts.deleteEntries(losers.get(LoserAction.DELETE));
     conflicts.insertMissingBases(newMissingBases);
     conflicts.deleteMissingBases(arrivedBases);
-  }
-
-  private RowStore getRowStore(SchemaVersion schemaVersion) {
-    return new RowStore(transaction.getConnection(), schemaVersion);
   }
 
   private static void checkWritten(List<Change> skipped) throws RetryException {

@@ -4,100 +4,61 @@ import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import org.rowship.core.change.Change;
-import org.rowship.core.change.KeyHashes;
-import org.rowship.core.change.RowEdit;
-import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
-import org.rowship.platform.database.RetryException;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentStore;
 import org.rowship.storage.store.Arrival;
 
 /**
- * Log entries that are applied in one transaction, beside earlier batches that are still running.
- * Keys that no such batch has are written at once, and the others after those batches end. The
- * commit follows that of each earlier batch in the same channel, so a reader sees a prefix of each
- * channel.
+ * Decodes the segments of a {@link ScheduledBatch} and passes them to the {@link ApplyPipeline}.
  */
 final class SegmentBatch implements ApplyJob {
-  /** A larger segment is streamed: it is read block by block and does not publish its keys. */
-  static final long MAX_IMAGE_BYTES = 2 << 20;
-
   private static final Arrival NO_ARRIVAL = new Arrival(0, 0);
 
-  /** Fewer edits are not worth an additional statement. */
-  private static final int MIN_STAGE_EDIT_COUNT = 32;
-
-  /**
-   * A batch that must end before this one commits, and the indexes of the edits that wait for it.
-   */
-  private record Blocker(SegmentBatch batch, BitSet sharedEdits) {}
-
   private final SegmentStore store;
-  private final List<LogEntry> entries;
-  private final VersionVector alreadyKnown;
-  private final VersionVector versionVector;
-  private final Map<Integer, ChannelPosition> channelEnds = new HashMap<>();
-  private final Map<Integer, Arrival> arrivals = new HashMap<>();
-  private final CompletableFuture<KeyHashes> keys = new CompletableFuture<>();
-  private final CompletableFuture<Boolean> committed = new CompletableFuture<>();
-  private List<SegmentBatch> predecessors;
+  private final ScheduledBatch scheduled;
+  private final BatchOrder order;
 
-  /**
-   * @param alreadyKnown what is applied or in {@code predecessors}; a segment can overlap it
-   */
+  /** What is applied or in an earlier batch. A segment can overlap it. */
+  private final VersionVector alreadyKnown;
+
+  private final VersionVector versionVector;
+  private final Map<Integer, Arrival> arrivals = new HashMap<>();
+
   SegmentBatch(
       SegmentStore store,
-      List<LogEntry> entries,
-      VersionVector alreadyKnown,
+      ScheduledBatch scheduled,
+      VersionVector applied,
       List<SegmentBatch> predecessors) {
     this.store = store;
-    this.entries = entries;
-    this.alreadyKnown = alreadyKnown;
-    this.predecessors = predecessors;
-    VersionVector.Builder builder = new VersionVector.Builder();
-    for (LogEntry entry : entries) {
-      builder.add(entry.segment().origin(), entry.segment().counters());
-      channelEnds.put(entry.segment().getChannel(), entry.end());
+    this.scheduled = scheduled;
+    order = new BatchOrder(scheduled, predecessors.stream().map(batch -> batch.order).toList());
+    VersionVector.Builder known = applied.toBuilder();
+    predecessors.forEach(predecessor -> known.add(predecessor.versionVector));
+    alreadyKnown = known.build();
+    VersionVector.Builder own = new VersionVector.Builder();
+    for (LogEntry entry : scheduled.getEntries()) {
+      own.add(entry.segment().origin(), entry.segment().counters());
       arrivals.put(
           entry.segment().getChannel(), new Arrival(entry.sourceId(), entry.end().position()));
     }
-    versionVector = builder.build();
-    if (isStreamed()) {
-      keys.complete(KeyHashes.EMPTY);
-    }
+    versionVector = own.build();
   }
 
   boolean isStreamed() {
-    return isStreamed(entries.get(0).segment());
+    return scheduled.isStreamed();
   }
 
-  static boolean isStreamed(Segment segment) {
-    return segment.chunkedPayload() != null && segment.imageBytes() > MAX_IMAGE_BYTES;
-  }
-
-  Map<Integer, ChannelPosition> getChannelEnds() {
-    return channelEnds;
-  }
-
-  /** Releases the batches that wait for this one. */
-  void finish(boolean isCommitted) {
-    predecessors = List.of();
-    keys.complete(KeyHashes.EMPTY);
-    committed.complete(isCommitted);
+  void releaseSuccessors(boolean hasCommitted) {
+    order.releaseSuccessors(hasCommitted);
   }
 
   @Override
@@ -108,7 +69,7 @@ final class SegmentBatch implements ApplyJob {
   @Override
   public DependencyVector getDependencyVector() {
     DependencyVector union = DependencyVector.EMPTY;
-    for (LogEntry entry : entries) {
+    for (LogEntry entry : scheduled.getEntries()) {
       union = union.union(entry.segment().dependencyVector());
     }
     return union;
@@ -120,113 +81,20 @@ final class SegmentBatch implements ApplyJob {
   }
 
   @Override
-  public void apply(ApplyTransaction transaction)
-      throws SQLException, InterruptedException, ExecutionException {
+  public void apply(ApplyTransaction transaction) throws SQLException, InterruptedException {
     if (isStreamed()) {
-      for (SegmentBatch predecessor : predecessors) {
-        awaitPredecessor(predecessor);
-      }
-      applyStream(transaction, entries.get(0).segment());
-      return;
+      order.awaitPredecessors();
+      applyStream(transaction, scheduled.getEntries().get(0).segment());
+    } else {
+      ApplyPipeline.applyChanges(
+          transaction, transaction.getCatalog().upgradeChanges(readChanges()), order);
     }
-    List<Change> changes = transaction.getCatalog().upgradeChanges(readChanges());
-    List<RowEdit> edits = RowEdit.groupByRow(changes);
-    keys.complete(new KeyHashes(edits));
-    List<Blocker> blockers = findBlockers(edits);
-    Set<Integer> orderedTableIds = ChangeApplier.findOrderedTableIds(transaction);
-    BitSet pending = new BitSet(edits.size());
-    for (int index = 0; index < edits.size(); index++) {
-      pending.set(
-          index,
-          orderedTableIds.isEmpty()
-              || !orderedTableIds.contains(edits.get(index).getKey().tableId()));
-    }
-    applyInStages(transaction, edits, pending, blockers);
-    if (!orderedTableIds.isEmpty()) {
-      applyOrdered(transaction, changes, orderedTableIds);
-    }
-  }
-
-  /**
-   * Writes the {@code pending} edits while it waits for {@code blockers} in turn. With skewed keys,
-   * the stage after the last blocker is the channel's serial chunk, so it gets as few edits as
-   * possible.
-   */
-  private void applyInStages(
-      ApplyTransaction transaction, List<RowEdit> edits, BitSet pending, List<Blocker> blockers)
-      throws SQLException, InterruptedException, ExecutionException {
-    int minEditCount = 1;
-    for (int index = 0; index < blockers.size(); index++) {
-      SegmentBatch next = blockers.get(index).batch();
-      if (!next.committed.isDone()) {
-        BitSet ready = (BitSet) pending.clone();
-        blockers
-            .subList(index, blockers.size())
-            .forEach(blocker -> ready.andNot(blocker.sharedEdits()));
-        if (ready.cardinality() >= minEditCount) {
-          ChangeApplier.applyEdits(transaction, selectEdits(edits, ready));
-          pending.andNot(ready);
-          minEditCount = MIN_STAGE_EDIT_COUNT;
-        }
-      }
-      awaitPredecessor(next);
-    }
-    ChangeApplier.applyEdits(transaction, selectEdits(edits, pending));
-  }
-
-  private static List<RowEdit> selectEdits(List<RowEdit> edits, BitSet indexes) {
-    List<RowEdit> selected = new ArrayList<>(indexes.cardinality());
-    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-      selected.add(edits.get(index));
-    }
-    return selected;
-  }
-
-  private static void applyOrdered(
-      ApplyTransaction transaction, List<Change> changes, Set<Integer> orderedTableIds)
-      throws SQLException {
-    // Observed changes go last, so that they do not split the others into many small groups.
-    List<Change> ordered = new ArrayList<>();
-    List<Change> observed = new ArrayList<>();
-    for (Change change : changes) {
-      if (orderedTableIds.contains(change.key().tableId())) {
-        (ChangeApplier.isObserved(transaction, change) ? observed : ordered).add(change);
-      }
-    }
-    ordered.addAll(observed);
-    ChangeApplier.applyInOrder(transaction, ordered);
-  }
-
-  private List<Blocker> findBlockers(List<RowEdit> edits)
-      throws InterruptedException, ExecutionException {
-    List<Blocker> blockers = new ArrayList<>();
-    for (SegmentBatch predecessor : predecessors) {
-      KeyHashes predecessorKeys = predecessor.keys.get();
-      BitSet sharedEdits =
-          predecessor.committed.isDone() ? new BitSet() : predecessorKeys.findMatches(edits);
-      if (sharesChannel(predecessor) || !sharedEdits.isEmpty()) {
-        blockers.add(new Blocker(predecessor, sharedEdits));
-      }
-    }
-    predecessors = List.of();
-    return blockers;
-  }
-
-  private void awaitPredecessor(SegmentBatch predecessor)
-      throws InterruptedException, ExecutionException, SQLException {
-    if (!predecessor.committed.get() && sharesChannel(predecessor)) {
-      throw new RetryException("an earlier batch of the same lane rolled back");
-    }
-  }
-
-  private boolean sharesChannel(SegmentBatch other) {
-    return !Collections.disjoint(channelEnds.keySet(), other.channelEnds.keySet());
   }
 
   private List<Change> readChanges() throws SQLException {
     List<Change> changes = new ArrayList<>();
     VersionVector.Builder known = alreadyKnown.toBuilder();
-    for (LogEntry entry : entries) {
+    for (LogEntry entry : scheduled.getEntries()) {
       Segment segment = entry.segment();
       List<Change> decoded = new ArrayList<>(segment.decodeBlock());
       if (segment.chunkedPayload() != null) {
@@ -259,7 +127,9 @@ final class SegmentBatch implements ApplyJob {
           }
         }
         List<Change> upgraded = transaction.getCatalog().upgradeChanges(chunk);
-        pipeline.submit(byteCount, step -> ChangeApplier.applyInOrder(step, upgraded));
+        pipeline.submit(
+            byteCount,
+            step -> ApplyPipeline.applyChanges(step, upgraded, ApplyPipeline.RowOrder.EXCLUSIVE));
       }
       pipeline.finish();
     }

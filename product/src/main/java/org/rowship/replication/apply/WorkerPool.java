@@ -1,22 +1,37 @@
 package org.rowship.replication.apply;
 
 import java.sql.SQLException;
-import java.util.concurrent.BlockingDeque;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.rowship.platform.task.TaskGroup;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Starts a thread with its own {@link ApplyWorker} whenever none is idle. The caller bounds them.
+ * Runs work on apply connections, starting it in submission order. Some connections stay open, so
+ * apply continues when applications have used up {@code max_connections}. Others are opened while
+ * work waits, if the server allows it, and closed when they are idle. The caller bounds the work.
  */
 final class WorkerPool {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerPool.class);
+
+  /** One for a long transaction, and one for the other channels meanwhile. */
+  private static final int RESERVED_WORKER_COUNT = 2;
+
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REFUSAL_DELAY = Duration.ofSeconds(1);
+
   @FunctionalInterface
   interface WorkerFactory {
     ApplyWorker createWorker() throws SQLException;
   }
 
-  /** Returns what to run once the worker is idle again. */
+  /** Returns what to run once the worker is available again. */
   @FunctionalInterface
   interface Work {
     Runnable run(ApplyWorker worker) throws Exception;
@@ -24,32 +39,87 @@ final class WorkerPool {
 
   private final TaskGroup tasks;
   private final WorkerFactory factory;
+  private final Queue<Work> pending = new ArrayDeque<>();
 
   /** Last in, first out: light traffic stays on one connection, whose plans are cached. */
-  private final BlockingDeque<BlockingQueue<Work>> idleInboxes = new LinkedBlockingDeque<>();
+  private final Deque<BlockingQueue<Work>> idleInboxes = new ArrayDeque<>();
+
+  private int workerCount;
+  private int connectingCount;
+  private long connectAtNanos = System.nanoTime();
 
   WorkerPool(TaskGroup tasks, WorkerFactory factory) {
     this.tasks = tasks;
     this.factory = factory;
   }
 
-  void submit(Work work) {
-    BlockingQueue<Work> idleInbox = idleInboxes.pollFirst();
-    if (idleInbox != null) {
-      idleInbox.add(work);
+  synchronized void startReservedWorkers() {
+    for (int index = 0; index < RESERVED_WORKER_COUNT; index++) {
+      connectingCount++;
+      tasks.start("apply-worker", () -> serveWork(factory.createWorker()));
+    }
+  }
+
+  synchronized void submit(Work work) {
+    if (!idleInboxes.isEmpty()) {
+      idleInboxes.pop().add(work);
       return;
     }
+    pending.add(work);
+    if (connectingCount < pending.size() && System.nanoTime() - connectAtNanos >= 0) {
+      connectingCount++;
+      tasks.start("apply-worker", this::runAdditionalWorker);
+    }
+  }
+
+  private void runAdditionalWorker() throws Exception {
+    ApplyWorker worker;
+    try {
+      worker = factory.createWorker();
+    } catch (SQLException e) {
+      // If the server is down, the open connections fail too.
+      LOG.debug("opening an additional apply connection failed", e);
+      synchronized (this) {
+        connectingCount--;
+        connectAtNanos = System.nanoTime() + REFUSAL_DELAY.toNanos();
+      }
+      return;
+    }
+    serveWork(worker);
+  }
+
+  private void serveWork(ApplyWorker worker) throws Exception {
     BlockingQueue<Work> inbox = new LinkedBlockingQueue<>();
-    inbox.add(work);
-    tasks.start(
-        "apply-worker",
-        () -> {
-          ApplyWorker worker = factory.createWorker();
-          while (true) {
-            Runnable completion = inbox.take().run(worker);
-            idleInboxes.addFirst(inbox);
-            completion.run();
-          }
-        });
+    synchronized (this) {
+      connectingCount--;
+      workerCount++;
+      requestWork(inbox);
+    }
+    try (worker) {
+      while (true) {
+        Work work = inbox.poll(IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        if (work != null) {
+          Runnable completion = work.run(worker);
+          requestWork(inbox);
+          completion.run();
+        } else if (tryRetire(inbox)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private synchronized void requestWork(BlockingQueue<Work> inbox) {
+    if (pending.isEmpty()) {
+      idleInboxes.push(inbox);
+    } else {
+      inbox.add(pending.remove());
+    }
+  }
+
+  private synchronized boolean tryRetire(BlockingQueue<Work> inbox) {
+    boolean isRetired = workerCount > RESERVED_WORKER_COUNT && idleInboxes.remove(inbox);
+    workerCount -= isRetired ? 1 : 0;
+    return isRetired;
   }
 }

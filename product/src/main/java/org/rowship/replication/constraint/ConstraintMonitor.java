@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.constraint.PendingChecks.Check;
@@ -41,7 +42,7 @@ public final class ConstraintMonitor {
 
   /** Like an apply transaction, it gives way to applications. */
   private static final String SETTINGS =
-      "SET session_replication_role = replica; SET synchronous_commit = off; SET lock_timeout = 100; SET plan_cache_mode = force_custom_plan";
+      "SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = 100; SET LOCAL plan_cache_mode = force_custom_plan";
 
   /** Lock timeouts are expected under contention, so fewer failures than this are not reported. */
   private static final int REPORTED_FAILURE_COUNT = 10;
@@ -71,22 +72,41 @@ public final class ConstraintMonitor {
     return Stream.ofNullable(failure);
   }
 
-  public void run(Connection connection) throws SQLException, InterruptedException {
-    Sql.execute(connection, SETTINGS);
-    connection.setAutoCommit(false);
+  public void run(ConnectionPool pool) throws SQLException, InterruptedException {
     while (true) {
       long pauseNanos = 0;
-      try {
-        pauseNanos = PAUSE_FACTOR * runPass(connection);
-        failureCount = 0;
-        failure = null;
-      } catch (SQLException e) {
-        recordFailure(e);
-      } finally {
-        connection.rollback();
+      if (needsRefresh() || needsPass(constraints.getDefinitions())) {
+        try (ConnectionPool.Lease lease = pool.borrow()) {
+          pauseNanos = PAUSE_FACTOR * tryPass(lease.getConnection());
+        }
       }
       Thread.sleep(Math.max(INTERVAL.toMillis(), Duration.ofNanos(pauseNanos).toMillis()));
     }
+  }
+
+  private long tryPass(Connection connection) throws SQLException {
+    connection.setAutoCommit(false);
+    try {
+      long violationNanos = runPass(connection);
+      failureCount = 0;
+      failure = null;
+      return violationNanos;
+    } catch (SQLException e) {
+      recordFailure(e);
+      return 0;
+    }
+  }
+
+  private boolean needsRefresh() {
+    return constraints.getDefinitions().catalog().getVersion() != catalogs.get().getVersion()
+        || System.nanoTime() - refreshedAtNanos > DEFINITION_LIFETIME.toNanos();
+  }
+
+  private boolean needsPass(Constraints.Definitions definitions) {
+    return hasWork
+        || !definitions.equals(checkedDefinitions)
+        || !(definitions.isEmpty() || constraints.getApplied().equals(checkedVersionVector))
+        || System.nanoTime() - checkedAtNanos >= OVERDUE_CHECK_INTERVAL.toNanos();
   }
 
   private void recordFailure(SQLException cause) {
@@ -104,20 +124,16 @@ public final class ConstraintMonitor {
 
   /** Returns the time that the open violations took, in nanoseconds. */
   private long runPass(Connection connection) throws SQLException {
-    if (System.nanoTime() - refreshedAtNanos > DEFINITION_LIFETIME.toNanos()) {
+    if (needsRefresh()) {
       refreshedAtNanos = System.nanoTime();
       constraints.refreshDefinitions(connection, catalogs.get());
     }
     VersionVector applied = constraints.getApplied();
     Constraints.Definitions definitions = constraints.getDefinitions(connection, catalogs.get());
-    boolean isCurrent =
-        (definitions.isEmpty() || applied.equals(checkedVersionVector))
-            && definitions.equals(checkedDefinitions);
-    if (isCurrent
-        && !hasWork
-        && System.nanoTime() - checkedAtNanos < OVERDUE_CHECK_INTERVAL.toNanos()) {
+    if (!needsPass(definitions)) {
       return 0;
     }
+    Sql.execute(connection, SETTINGS);
     // Evictions come first, because they queue checks of their own.
     long startNanos = System.nanoTime();
     settleViolations(connection, definitions, ViolationStore.EVICTION, applied);
@@ -232,5 +248,6 @@ public final class ConstraintMonitor {
       throw new RetryException("a table's definition changed");
     }
     connection.commit();
+    Sql.execute(connection, SETTINGS);
   }
 }

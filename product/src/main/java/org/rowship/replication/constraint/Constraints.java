@@ -103,6 +103,10 @@ public final class Constraints {
     return current;
   }
 
+  Definitions getDefinitions() {
+    return definitions;
+  }
+
   void refreshDefinitions(Connection connection, Catalog catalog) throws SQLException {
     definitions = Definitions.read(connection, catalog);
   }

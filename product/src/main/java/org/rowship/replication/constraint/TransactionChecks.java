@@ -33,13 +33,16 @@ public final class TransactionChecks {
   private static final String UNIQUE_VIOLATION = "23505";
   private static final Set<String> COLLISION_STATES = Set.of(UNIQUE_VIOLATION, "23P01");
 
+  /** Beyond 64 subtransactions in one transaction, every snapshot on the server gets slower. */
+  private static final int MAX_SAVEPOINT_COUNT = 32;
+
   private final Constraints constraints;
   private final Connection connection;
   private final Constraints.Definitions definitions;
   private final VersionVector versionVector;
   private final DependencyVector dependencyVector;
   private final Set<Integer> channels;
-  private final boolean isOrdered;
+  private final boolean expectsCollision;
   private final Map<Long, TableConstraints> deferredChecks = new HashMap<>();
   private final Map<Integer, Evictor> evictors = new HashMap<>();
 
@@ -47,6 +50,7 @@ public final class TransactionChecks {
   private Set<RowKey> evictingKeys = Set.of();
 
   private boolean hasCollided;
+  private int savepointCount;
 
   /** Applies a part of a list of changes or rows. */
   @FunctionalInterface
@@ -66,15 +70,12 @@ public final class TransactionChecks {
     this.versionVector = versionVector;
     this.dependencyVector = dependencyVector;
     channels = definitions.isEmpty() ? Set.of() : Constraints.getChannels(versionVector);
-    isOrdered = !Collections.disjoint(channels, constraints.getCollidingChannels());
+    expectsCollision = !Collections.disjoint(channels, constraints.getCollidingChannels());
   }
 
-  /**
-   * Returns whether the table's changes must be in order, as the channel's last batch met a
-   * collision.
-   */
-  public boolean isOrdered(int tableId) {
-    return isOrdered && constraints.isConstrained(tableId);
+  /** Returns whether the last attempt of one of the transaction's channels met a collision. */
+  public boolean expectsCollision() {
+    return expectsCollision;
   }
 
   public boolean hasConstraints() {
@@ -99,7 +100,10 @@ public final class TransactionChecks {
    */
   public <T> void applyBisecting(List<T> items, Function<T, RowKey> toKey, Step<T> step)
       throws SQLException {
-    if (definitions.isEmpty() || items.isEmpty()) {
+    if (items.isEmpty()) {
+      return;
+    } else if (definitions.isEmpty()
+        || (savepointCount == MAX_SAVEPOINT_COUNT && !expectsCollision && !hasCollided)) {
       step.apply(items);
       return;
     } else if (tryStep(items, step) == null) {
@@ -122,8 +126,6 @@ public final class TransactionChecks {
     Sql.execute(connection, "SAVEPOINT collision");
     try {
       step.apply(items);
-      Sql.execute(connection, "RELEASE collision");
-      return null;
     } catch (SQLException e) {
       if (!isCollision(e)) {
         throw e;
@@ -132,6 +134,15 @@ public final class TransactionChecks {
       hasCollided = true;
       return e;
     }
+    if (savepointCount < MAX_SAVEPOINT_COUNT) {
+      savepointCount++;
+      Sql.execute(connection, "RELEASE collision");
+    } else {
+      // A subtransaction that is rolled back does not count, so the step is repeated outside it.
+      Sql.execute(connection, "ROLLBACK TO collision; RELEASE collision");
+      step.apply(items);
+    }
+    return null;
   }
 
   /** Queues the checks for changes that are about to be written. */
@@ -206,7 +217,7 @@ public final class TransactionChecks {
   public void recordCommit() {
     if (!channels.isEmpty()) {
       constraints.recordCommit(channels);
-      if (isOrdered && !hasCollided) {
+      if (expectsCollision && !hasCollided) {
         constraints.getCollidingChannels().removeAll(channels);
       }
     }

@@ -138,7 +138,7 @@ public final class SnapshotReceiver {
     for (int failureCount = 0; state.awaitMergeable(); ) {
       startedAt = failureCount == 0 || startedAt == null ? Instant.now() : startedAt;
       try {
-        applier.runExclusively(job, failureCount).get();
+        applier.runExclusively(job).get();
         applied.setHasRows();
         log.raiseLogStart(job.getLogStartAddition());
         LOG.info(

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.rowship.core.change.Change;
 
 /** The replicated tables at one moment. */
@@ -16,6 +17,7 @@ public final class Catalog {
   private final SchemaVersionHistory history;
   private final String mismatchCause;
   private final ImmutableMap<Integer, Table> tablesById;
+  private final Set<Integer> observedTableIds;
   private final ImmutableMap<Integer, SchemaVersion> schemaVersionsById;
 
   Catalog(long version, SchemaVersionHistory history, String mismatchCause, List<Table> tables) {
@@ -23,6 +25,8 @@ public final class Catalog {
     this.mismatchCause = mismatchCause;
     this.version = version;
     tablesById = Maps.uniqueIndex(tables, Table::id);
+    observedTableIds =
+        Set.copyOf(Maps.filterValues(tablesById, Table::observesEachChange).keySet());
     schemaVersionsById =
         Maps.uniqueIndex(tables.stream().map(Table::schemaVersion).toList(), SchemaVersion::id);
   }
@@ -37,7 +41,11 @@ public final class Catalog {
   }
 
   public boolean observesEachChange() {
-    return getTables().stream().anyMatch(Table::observesEachChange);
+    return !observedTableIds.isEmpty();
+  }
+
+  public boolean observesEachChange(int tableId) {
+    return observesEachChange() && observedTableIds.contains(tableId);
   }
 
   /**

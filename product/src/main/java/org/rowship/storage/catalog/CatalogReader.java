@@ -19,9 +19,10 @@ public final class CatalogReader {
         EXISTS (SELECT FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
           WHERE g.tgenabled IN ('A', 'R') AND p.pronamespace <> 'rowship'::regnamespace
           AND t.relation IN (g.tgrelid, pg_partition_root(g.tgrelid))),
-        t.migration_id
+        t.migration_id, %s
       FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation ORDER BY t.table_id
-      """;
+      """
+          .formatted(WriteTraits.COLUMNS);
 
   private static final String COLUMNS =
       """
@@ -63,7 +64,8 @@ public final class CatalogReader {
                         connection, row.getInt(1), row.getInt("migration_id"), row.getString(2)),
                     row.getBoolean(3),
                     row.getString(4),
-                    row.getBoolean(5))));
+                    row.getBoolean(5),
+                    WriteTraits.read(row))));
   }
 
   private static SchemaVersion readSchemaVersion(

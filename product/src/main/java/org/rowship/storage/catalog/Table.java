@@ -12,7 +12,8 @@ public record Table(
     SchemaVersion schemaVersion,
     boolean token,
     @Nullable String tokenCondition,
-    boolean observesEachChange) {
+    boolean observesEachChange,
+    WriteTraits writeTraits) {
   public int id() {
     return schemaVersion.tableId();
   }

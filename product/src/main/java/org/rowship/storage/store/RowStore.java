@@ -1,20 +1,28 @@
 package org.rowship.storage.store;
 
+import com.google.common.base.Joiner;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.Table;
 
 /**
  * Set-based statements on one replicated table. Each takes changes of one schema version with
@@ -25,13 +33,38 @@ public final class RowStore {
   private static final String IS_BASE =
       "t._origin = u.base_origin AND t._origin_counter = u.base_counter";
 
-  private final Connection connection;
+  /** What a change does to the table. */
+  public enum Operation {
+    INSERT,
+    /** Changes none of the {@link UniqueColumns}. */
+    UPDATE,
+    UPDATE_UNIQUE,
+    DELETE
+  }
+
+  /** A stored row, with its unique columns as from {@link UniqueColumns#projectImage}. */
+  public record LockedRow(ChangeId id, ByteBuffer uniqueImage) {}
+
+  private final Supplier<Connection> connection;
   private final SchemaVersion schemaVersion;
+  private final UniqueColumns uniqueColumns;
   private final String keyMatch;
 
+  /** Creates a store whose updates assign all columns. */
   public RowStore(Connection connection, SchemaVersion schemaVersion) {
+    this(() -> connection, schemaVersion, UniqueColumns.NONE);
+  }
+
+  /** Asks for the connection only when a statement's parameters are ready. */
+  public RowStore(Supplier<Connection> connection, Table table) {
+    this(connection, table.schemaVersion(), UniqueColumns.of(table));
+  }
+
+  private RowStore(
+      Supplier<Connection> connection, SchemaVersion schemaVersion, UniqueColumns uniqueColumns) {
     this.connection = connection;
     this.schemaVersion = schemaVersion;
+    this.uniqueColumns = uniqueColumns;
     List<String> comparisons = new ArrayList<>();
     for (Column column : schemaVersion.keyColumns()) {
       String value = column.fromWire("u.k" + comparisons.size());
@@ -72,15 +105,82 @@ public final class RowStore {
             + " t WHERE "
             + keyMatch;
     return limit.query(
-        connection,
+        connection.get(),
         lock ? sql + " FOR NO KEY UPDATE OF t" : sql,
         StoredChanges::readChange,
         relation.getParameters());
   }
 
+  /** Locks the stored rows with the keys of {@code changes}. */
+  public Map<RowKey, LockedRow> lockRows(List<Change> changes) throws SQLException {
+    Map<RowKey, LockedRow> rows = new HashMap<>(changes.size() * 2);
+    if (!changes.isEmpty()) {
+      ChangeRelation relation =
+          new ChangeRelation(changes).withKeyColumns(schemaVersion.keyColumns());
+      Sql.forEachRow(
+          connection.get(),
+          "SELECT u.n, t._origin, t._origin_counter, %s FROM %s, %s t WHERE %s FOR NO KEY UPDATE OF t"
+              .formatted(
+                  uniqueColumns.getImageSql(),
+                  relation.toSql(),
+                  schemaVersion.tableName(),
+                  keyMatch),
+          row ->
+              rows.put(
+                  changes.get(row.getInt(1)).key(),
+                  new LockedRow(
+                      new ChangeId(row.getLong(2), row.getLong(3)),
+                      ByteBuffer.wrap(row.getBytes(4)))),
+          relation.getParameters());
+    }
+    return rows;
+  }
+
   public List<Change> updateRows(List<Change> changes, Function<Change, Arrival> arrivals)
       throws SQLException {
-    return updateWhere(changes, createRowRelation(changes, arrivals).withBase(), IS_BASE);
+    List<Change> remaining = changes;
+    if (!uniqueColumns.columns().isEmpty()) {
+      Map<String, String> assignments = getAssignments();
+      String condition = IS_BASE + " AND " + uniqueColumns.removeAssignments(assignments);
+      remaining =
+          updateWhere(
+              changes, createRowRelation(changes, arrivals).withBase(), assignments, condition);
+    }
+    return updateWhere(
+        remaining, createRowRelation(remaining, arrivals).withBase(), getAssignments(), IS_BASE);
+  }
+
+  /**
+   * Writes locked keys in list order, in one statement without a comparison of bases, and returns
+   * the number of rows written. A change is an insert if its key has no row.
+   */
+  public int writeInOrder(
+      List<Change> changes, Set<Operation> operations, Function<Change, Arrival> arrivals)
+      throws SQLException {
+    ChangeRelation relation =
+        createRowRelation(changes, arrivals)
+            .withNumber("is_delete", WireType.INT4, change -> change.isDelete() ? 1 : 0);
+    StringBuilder sql =
+        new StringBuilder(
+            "MERGE INTO %s t USING %s ON %s"
+                .formatted(schemaVersion.tableName(), relation.toSql(), keyMatch));
+    if (operations.contains(Operation.DELETE)) {
+      sql.append(" WHEN MATCHED AND u.is_delete = 1 THEN DELETE");
+    }
+    if (operations.contains(Operation.UPDATE) || operations.contains(Operation.UPDATE_UNIQUE)) {
+      Map<String, String> assignments = getAssignments();
+      if (!operations.contains(Operation.UPDATE_UNIQUE)) {
+        uniqueColumns.removeAssignments(assignments);
+      }
+      sql.append(" WHEN MATCHED THEN UPDATE SET ").append(joinAssignments(assignments));
+    }
+    if (operations.contains(Operation.INSERT)) {
+      Map<String, String> values = getInsertValues();
+      sql.append(
+          " WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)"
+              .formatted(String.join(", ", values.keySet()), String.join(", ", values.values())));
+    }
+    return Sql.update(connection.get(), sql.toString(), relation.getParameters());
   }
 
   /** Like {@link #updateRows}, but replaces each stored row whose change is in {@code replaced}. */
@@ -95,25 +195,30 @@ public final class RowStore {
                 isReplaced.append(
                     " WHEN %s THEN t._origin_counter <@ '%s'::int8multirange"
                         .formatted(origin, counters)));
-    return updateWhere(changes, createRowRelation(changes, arrivals), isReplaced + " END");
+    return updateWhere(
+        changes, createRowRelation(changes, arrivals), getAssignments(), isReplaced + " END");
   }
 
-  private List<Change> updateWhere(List<Change> changes, ChangeRelation relation, String condition)
+  private static String joinAssignments(Map<String, String> assignments) {
+    return Joiner.on(", ").withKeyValueSeparator(" = ").join(assignments);
+  }
+
+  private List<Change> updateWhere(
+      List<Change> changes,
+      ChangeRelation relation,
+      Map<String, String> assignments,
+      String condition)
       throws SQLException {
     if (changes.isEmpty()) {
       return List.of();
     }
-    String assignments =
-        getAssignments().entrySet().stream()
-            .map(entry -> entry.getKey() + " = " + entry.getValue())
-            .collect(Collectors.joining(", "));
     return findSkipped(
         changes,
         relation,
         "WITH written AS (UPDATE "
             + schemaVersion.tableName()
             + " t SET "
-            + assignments
+            + joinAssignments(assignments)
             + " FROM "
             + relation.toSql()
             + " WHERE "
@@ -127,19 +232,19 @@ public final class RowStore {
   public void appendRows(List<Change> changes, Function<Change, Arrival> arrivals)
       throws SQLException {
     if (RowCopy.canAppend(schemaVersion)) {
-      ValueSupport.checkValues(connection, schemaVersion, changes);
-      RowCopy.appendRows(connection, schemaVersion, changes, arrivals);
+      ValueSupport.checkValues(connection.get(), schemaVersion, changes);
+      RowCopy.appendRows(connection.get(), schemaVersion, changes, arrivals);
       return;
     }
     ChangeRelation relation = createRowRelation(changes, arrivals);
-    Sql.update(connection, getInsert(relation), relation.getParameters());
+    Sql.update(connection.get(), getInsert(relation), relation.getParameters());
   }
 
   /** Like {@link #appendRows}, but has no effect and returns false if a key is not free. */
   public boolean tryAppendRows(List<Change> changes, Function<Change, Arrival> arrivals)
       throws SQLException {
     ChangeRelation relation = createRowRelation(changes, arrivals);
-    return OptimisticInsert.tryInsert(connection, getInsert(relation), relation);
+    return OptimisticInsert.tryInsert(connection.get(), getInsert(relation), relation);
   }
 
   /** Inserts the rows whose keys are free. The caller deals with tombstones. */
@@ -156,7 +261,7 @@ public final class RowStore {
     String sql =
         "WITH written AS (%s ON CONFLICT (%s) DO NOTHING RETURNING 1) SELECT count(*) FROM written"
             .formatted(getInsert(relation), keyNames);
-    if (Sql.queryOne(connection, sql, row -> row.getInt(1), relation.getParameters())
+    if (Sql.queryOne(connection.get(), sql, row -> row.getInt(1), relation.getParameters())
         == changes.size()) {
       return List.of();
     }
@@ -197,12 +302,17 @@ public final class RowStore {
             + " RETURNING u.n) SELECT array_agg(n) FROM written");
   }
 
-  private String getInsert(ChangeRelation relation) {
+  private Map<String, String> getInsertValues() {
     Map<String, String> assignments = getAssignments();
     for (int index = 0; index < schemaVersion.keyColumns().size(); index++) {
       Column column = schemaVersion.keyColumns().get(index);
       assignments.put(column.getQuotedName(), column.fromWire("u.k" + index));
     }
+    return assignments;
+  }
+
+  private String getInsert(ChangeRelation relation) {
+    Map<String, String> assignments = getInsertValues();
     return "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s"
         .formatted(
             schemaVersion.tableName(),
@@ -213,13 +323,15 @@ public final class RowStore {
 
   private ChangeRelation createRowRelation(List<Change> changes, Function<Change, Arrival> arrivals)
       throws SQLException {
-    ValueSupport.checkValues(connection, schemaVersion, changes);
-    return new ChangeRelation(changes)
-        .withKeyColumns(schemaVersion.keyColumns())
-        .withValueColumns(schemaVersion.valueColumns())
-        .withStamp()
-        .withNumber("source", WireType.INT4, change -> arrivals.apply(change).sourceId())
-        .withNumber("position", WireType.INT8, change -> arrivals.apply(change).position());
+    ChangeRelation relation =
+        new ChangeRelation(changes)
+            .withKeyColumns(schemaVersion.keyColumns())
+            .withValueColumns(schemaVersion.valueColumns())
+            .withStamp()
+            .withNumber("source", WireType.INT4, change -> arrivals.apply(change).sourceId())
+            .withNumber("position", WireType.INT8, change -> arrivals.apply(change).position());
+    ValueSupport.checkValues(connection.get(), schemaVersion, changes);
+    return relation;
   }
 
   /** Returns the expression for each column outside the key. */
@@ -244,7 +356,7 @@ public final class RowStore {
       throws SQLException {
     BitSet written = new BitSet(changes.size());
     Sql.forEachRow(
-        connection,
+        connection.get(),
         sql,
         row -> {
           java.sql.Array indexes = row.getArray(1);

@@ -1,0 +1,116 @@
+package org.rowship.replication.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowEdit;
+import org.rowship.core.change.RowKey;
+import org.rowship.replication.constraint.TransactionChecks;
+import org.rowship.storage.catalog.Catalog;
+
+/**
+ * Takes the decoded changes of a batch, or of one chunk of a large transaction, through the stages
+ * of apply. Each concern has one owner:
+ *
+ * <ol>
+ *   <li><b>Group</b> the changes by row: {@link RowEdit}.
+ *   <li><b>Order</b> each row after the earlier batches that have it: {@link RowOrder}.
+ *   <li><b>Write</b> the rows whose base is stored: their net effect in the {@link FastPath}, or
+ *       each change in the {@link ObservedWriter} if a trigger can tell the difference.
+ *   <li><b>Merge</b> the other rows, which detects conflicts: {@link SlowPath}.
+ *   <li><b>Check</b> the constraints that span rows: {@link TransactionChecks}.
+ *   <li><b>Commit</b>, or roll back when a lock is not granted: {@link ApplyWorker}.
+ * </ol>
+ */
+final class ApplyPipeline {
+  private ApplyPipeline() {}
+
+  /** Handles edits that no earlier batch can still change. */
+  @FunctionalInterface
+  interface EditWriter {
+    void writeEdits(List<RowEdit> edits) throws SQLException;
+  }
+
+  /** The order among transactions that run at the same time. */
+  @FunctionalInterface
+  interface RowOrder {
+    RowOrder EXCLUSIVE = (edits, writer) -> writer.writeEdits(edits);
+
+    /** Passes each edit to {@code writer}, and returns when this transaction may commit. */
+    void releaseEdits(List<RowEdit> edits, EditWriter writer)
+        throws SQLException, InterruptedException;
+  }
+
+  /** Applies changes that the office does not have yet, given in their origins' order. */
+  static void applyChanges(ApplyTransaction transaction, List<Change> changes, RowOrder order)
+      throws SQLException, InterruptedException {
+    List<RowEdit> edits = RowEdit.groupByRow(changes);
+    List<Change> unobserved = new ArrayList<>(changes.size());
+    List<Change> observed = new ArrayList<>();
+    Catalog catalog = transaction.getCatalog();
+    for (Change change : changes) {
+      (catalog.observesEachChange(change.key().tableId()) ? observed : unobserved).add(change);
+    }
+    TransactionChecks checks = transaction.getChecks();
+    if (checks.expectsCollision()) {
+      // Finding a collision rolls back and splits the changes, which needs all rows at once.
+      order.releaseEdits(edits, released -> {});
+      applyBisecting(transaction, unobserved);
+      applyBisecting(transaction, observed);
+      return;
+    }
+    transaction.beginSequence(unobserved);
+    ObservedWriter observedWriter = new ObservedWriter(transaction);
+    order.releaseEdits(edits, released -> writeEdits(transaction, released, observedWriter));
+    if (!observed.isEmpty()) {
+      transaction.beginSequence(observed);
+      observedWriter.writeChanges(observed);
+    }
+  }
+
+  private static void applyBisecting(ApplyTransaction transaction, List<Change> changes)
+      throws SQLException {
+    transaction.beginSequence(changes);
+    transaction
+        .getChecks()
+        .applyBisecting(
+            changes,
+            Change::key,
+            part -> {
+              transaction.setSequencePosition(part.get(0));
+              ObservedWriter observedWriter = new ObservedWriter(transaction);
+              writeEdits(transaction, RowEdit.groupByRow(part), observedWriter);
+              if (transaction.getCatalog().observesEachChange(part.get(0).key().tableId())) {
+                observedWriter.writeChanges(part);
+              }
+            });
+  }
+
+  /** Writes the net effect of each edit, but only locks the rows that a trigger observes. */
+  private static void writeEdits(
+      ApplyTransaction transaction, List<RowEdit> edits, ObservedWriter observedWriter)
+      throws SQLException {
+    List<Change> netChanges = new ArrayList<>(edits.size());
+    List<Change> mismatches = new ArrayList<>();
+    List<RowEdit> observed = new ArrayList<>();
+    for (RowEdit edit : edits) {
+      if (transaction.getCatalog().observesEachChange(edit.getKey().tableId())) {
+        observed.add(edit);
+      } else {
+        (edit.isChain() ? netChanges : mismatches).add(edit.getLast().withBase(edit.getBase()));
+      }
+    }
+    mismatches.addAll(FastPath.writeChanges(transaction, netChanges));
+    if (!mismatches.isEmpty()) {
+      Map<RowKey, RowEdit> editsByKey = Maps.uniqueIndex(edits, RowEdit::getKey);
+      SlowPath.applyChanges(
+          transaction, mismatches, key -> requireNonNull(editsByKey.get(key)).getChanges());
+    }
+    observedWriter.lockRows(observed);
+  }
+}

@@ -1,0 +1,127 @@
+package org.rowship.replication.apply;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.rowship.core.change.KeyHashes;
+import org.rowship.core.change.RowEdit;
+import org.rowship.platform.database.RetryException;
+import org.rowship.platform.database.SqlStates;
+
+/**
+ * Orders one batch after the earlier ones that are still running. Keys that none of them has are
+ * released at once, and the others as those batches end. The commit follows that of each earlier
+ * batch in the same channel, so a reader sees a prefix of each channel.
+ */
+final class BatchOrder implements ApplyPipeline.RowOrder {
+  /** Fewer edits are not worth an additional statement. */
+  private static final int MIN_RELEASED_EDIT_COUNT = 32;
+
+  /**
+   * A batch that must end before this one commits, and the indexes of the edits that wait for it.
+   */
+  private record Blocker(BatchOrder batch, BitSet sharedEdits) {}
+
+  private final ScheduledBatch scheduled;
+  private final CountDownLatch keysPublished = new CountDownLatch(1);
+  private final CountDownLatch ended = new CountDownLatch(1);
+  private volatile KeyHashes keys = KeyHashes.EMPTY;
+  private volatile boolean isCommitted;
+  private List<BatchOrder> predecessors;
+
+  BatchOrder(ScheduledBatch scheduled, List<BatchOrder> predecessors) {
+    this.scheduled = scheduled;
+    this.predecessors = predecessors;
+    if (scheduled.isStreamed()) {
+      keysPublished.countDown();
+    }
+  }
+
+  /** Waits for every earlier batch, as a batch whose keys are unknown must. */
+  void awaitPredecessors() throws SQLException, InterruptedException {
+    for (BatchOrder predecessor : predecessors) {
+      awaitPredecessor(predecessor);
+    }
+  }
+
+  /**
+   * With skewed keys, the edits after the last blocker are the channel's serial work, so they are
+   * as few as possible.
+   */
+  @Override
+  public void releaseEdits(List<RowEdit> edits, ApplyPipeline.EditWriter writer)
+      throws SQLException, InterruptedException {
+    keys = new KeyHashes(edits);
+    keysPublished.countDown();
+    List<Blocker> blockers = findBlockers(edits);
+    BitSet pending = new BitSet(edits.size());
+    pending.set(0, edits.size());
+    int minEditCount = 1;
+    for (int index = 0; index < blockers.size(); index++) {
+      BatchOrder next = blockers.get(index).batch();
+      if (!next.hasEnded()) {
+        BitSet ready = (BitSet) pending.clone();
+        blockers
+            .subList(index, blockers.size())
+            .forEach(blocker -> ready.andNot(blocker.sharedEdits()));
+        if (ready.cardinality() >= minEditCount) {
+          writer.writeEdits(selectEdits(edits, ready));
+          pending.andNot(ready);
+          minEditCount = MIN_RELEASED_EDIT_COUNT;
+        }
+      }
+      awaitPredecessor(next);
+    }
+    writer.writeEdits(selectEdits(edits, pending));
+  }
+
+  void releaseSuccessors(boolean hasCommitted) {
+    predecessors = List.of();
+    isCommitted = hasCommitted;
+    keysPublished.countDown();
+    ended.countDown();
+  }
+
+  private boolean hasEnded() {
+    return ended.getCount() == 0;
+  }
+
+  private static List<RowEdit> selectEdits(List<RowEdit> edits, BitSet indexes) {
+    List<RowEdit> selected = new ArrayList<>(indexes.cardinality());
+    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      selected.add(edits.get(index));
+    }
+    return selected;
+  }
+
+  private List<Blocker> findBlockers(List<RowEdit> edits) throws InterruptedException {
+    List<Blocker> blockers = new ArrayList<>();
+    for (BatchOrder predecessor : predecessors) {
+      predecessor.keysPublished.await();
+      BitSet sharedEdits =
+          predecessor.hasEnded() ? new BitSet() : predecessor.keys.findMatches(edits);
+      if (scheduled.sharesChannel(predecessor.scheduled) || !sharedEdits.isEmpty()) {
+        blockers.add(new Blocker(predecessor, sharedEdits));
+      }
+    }
+    predecessors = List.of();
+    return blockers;
+  }
+
+  private void awaitPredecessor(BatchOrder predecessor) throws SQLException, InterruptedException {
+    // A batch that waits for an application's lock holds its rows like that application.
+    if (predecessor.scheduled.getLockPolicy().isQueued()
+        && !scheduled.getLockPolicy().isQueued()
+        && !predecessor.ended.await(LockPolicy.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
+      throw SqlStates.createLockTimeout(
+          "lock timeout: another office's change of the same row waits for a lock");
+    }
+    predecessor.ended.await();
+    if (!predecessor.isCommitted && scheduled.sharesChannel(predecessor.scheduled)) {
+      throw new RetryException("an earlier batch of the same channel rolled back");
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package org.rowship.storage.catalog;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Set;
+
+/**
+ * The indexes and triggers of a table, or of any of its partitions, that affect how it is written.
+ *
+ * @param uniqueColumnNames the columns whose assignment takes a {@code FOR UPDATE} row lock
+ * @param hasStatementTrigger whether a statement trigger or a transition table sees applied changes
+ */
+public record WriteTraits(Set<String> uniqueColumnNames, boolean hasStatementTrigger) {
+  /** Select list items for the replicated table {@code t}. */
+  static final String COLUMNS =
+      """
+      ARRAY(SELECT DISTINCT a.attname::text
+        FROM (SELECT t.relation UNION SELECT relid FROM pg_partition_tree(t.relation)) r
+          JOIN pg_index i ON i.indrelid = r.relation AND i.indisunique AND i.indexprs IS NULL AND i.indpred IS NULL
+          JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1])) AS unique_columns,
+      EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = t.relation AND g.tgenabled IN ('A', 'R')
+        AND (g.tgtype & 1 = 0 OR coalesce(g.tgoldtable, g.tgnewtable) IS NOT NULL)
+        AND g.tgtype & 28 <> 0 -- INSERT, DELETE or UPDATE
+        AND (SELECT pronamespace FROM pg_proc WHERE oid = g.tgfoid) <> 'rowship'::regnamespace) AS has_statement_trigger
+      """;
+
+  static WriteTraits read(ResultSet row) throws SQLException {
+    return new WriteTraits(
+        Set.of((String[]) row.getArray("unique_columns").getArray()),
+        row.getBoolean("has_statement_trigger"));
+  }
+}
