@@ -11,17 +11,17 @@ import org.rowship.core.conflict.RowHeads;
 import org.rowship.core.version.ChangeId;
 
 /** Everything that the database holds for one key. */
-final class StoredRow {
+public final class StoredRow {
   /** The row or its tombstone. */
-  @Nullable Change winner;
+  public @Nullable Change winner;
 
   /** False for a tombstone, which has values if it stands for an evicted row. */
-  boolean isInTable;
+  public boolean isInTable;
 
-  final List<Loser> losers = new ArrayList<>(0);
-  final List<Change> missingBases = new ArrayList<>(0);
+  public final List<Loser> losers = new ArrayList<>(0);
+  public final List<Change> missingBases = new ArrayList<>(0);
 
-  RowHeads toHeads() {
+  public RowHeads toHeads() {
     List<Change> heads = new ArrayList<>();
     if (winner != null) {
       heads.add(winner);

@@ -31,7 +31,7 @@ final class ViolationStore {
       """
       SELECT %s, t.is_reported, t.frontier, t.detected_at < now() - interval '1 day' FROM (
         SELECT *, sum(length(row_values)) OVER (ORDER BY key) - sum(length(row_values)) OVER (PARTITION BY key) AS preceding_bytes
-        FROM (SELECT * FROM rowship.violation t WHERE %s AND t.is_head AND %s AND t.key > ? ORDER BY t.key FETCH FIRST %s ROWS WITH TIES) t) t
+        FROM (SELECT * FROM %s t WHERE %s AND t.is_head AND %s AND t.key > ? ORDER BY t.key FETCH FIRST %s ROWS WITH TIES) t) t
       WHERE coalesce(preceding_bytes, 0) < %s ORDER BY t.key
       """;
 
@@ -55,6 +55,7 @@ final class ViolationStore {
 
   private final Connection connection;
   private final SchemaVersion schemaVersion;
+  private final String tableName;
   private final String cause;
   private final String condition;
 
@@ -62,6 +63,7 @@ final class ViolationStore {
     this.connection = connection;
     this.schemaVersion = schemaVersion;
     this.cause = cause;
+    tableName = schemaVersion.getSideSchema() + ".violation";
     condition = "t.table_id = " + schemaVersion.tableId() + " AND t.cause = '" + cause + "'";
   }
 
@@ -73,7 +75,7 @@ final class ViolationStore {
     if (!changes.isEmpty()) {
       new ConflictStore(connection)
           .insertEntries(
-              "rowship.violation",
+              tableName,
               schemaVersion,
               changes,
               Map.of("cause", "'" + cause + "'", "is_head", "true", "is_reported", "false"));
@@ -94,6 +96,7 @@ final class ViolationStore {
               connection,
               PAGE.formatted(
                   StoredChanges.LOSER_RECORD,
+                  tableName,
                   condition,
                   includesReported ? "true" : "NOT t.is_reported",
                   PAGE_SIZE,
@@ -166,13 +169,13 @@ final class ViolationStore {
 
   private void deleteEntries(List<Change> changes, String filter) throws SQLException {
     if (!changes.isEmpty()) {
-      execute("DELETE FROM rowship.violation t USING ", new ChangeRelation(changes), filter);
+      execute("DELETE FROM " + tableName + " t USING ", new ChangeRelation(changes), filter);
     }
   }
 
   private void updateEntries(ChangeRelation relation, String assignments, String filter)
       throws SQLException {
-    execute("UPDATE rowship.violation t SET " + assignments + " FROM ", relation, filter);
+    execute("UPDATE " + tableName + " t SET " + assignments + " FROM ", relation, filter);
   }
 
   private void execute(String statementStart, ChangeRelation relation, String filter)

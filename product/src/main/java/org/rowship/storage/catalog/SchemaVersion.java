@@ -50,6 +50,16 @@ public record SchemaVersion(
         Hashing.sha256().hashString(text, StandardCharsets.UTF_8).asInt() >>> 1);
   }
 
+  /** Returns the same columns in the shadow table {@code shadowName}. */
+  public SchemaVersion toShadow(String shadowName) {
+    return new SchemaVersion(id, tableId, shadowName, keyColumns, valueColumns);
+  }
+
+  /** Returns the schema of the table's tombstones and conflict entries. A shadow has its own. */
+  public String getSideSchema() {
+    return tableName.startsWith("rowship_shadow.") ? "rowship_shadow" : "rowship";
+  }
+
   public List<Column> getColumns() {
     return Stream.concat(keyColumns.stream(), valueColumns.stream()).toList();
   }

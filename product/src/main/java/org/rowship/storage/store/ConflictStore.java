@@ -35,9 +35,18 @@ public final class ConflictStore {
           "t.row_values", "CASE WHEN t.row_values IS NOT NULL THEN ''::bytea END");
 
   private final Connection connection;
+  private final String entryTable;
+  private final String missingBaseTable;
 
   public ConflictStore(Connection connection) {
+    this(connection, "rowship");
+  }
+
+  /** Uses the tables in {@code sideSchema}; see {@link SchemaVersion#getSideSchema()}. */
+  public ConflictStore(Connection connection, String sideSchema) {
     this.connection = connection;
+    entryTable = sideSchema + ".conflict_entry";
+    missingBaseTable = sideSchema + ".missing_base";
   }
 
   public static Change createMissingBase(
@@ -89,7 +98,7 @@ public final class ConflictStore {
       return List.of();
     }
     ChangeRelation relation = new ChangeRelation(changes).withRowKey();
-    return readLosers(record, relation.toLookupSql("rowship.conflict_entry", condition), relation);
+    return readLosers(record, relation.toLookupSql(entryTable, condition), relation);
   }
 
   private List<Loser> readById(String record, List<Change> changes) throws SQLException {
@@ -97,7 +106,9 @@ public final class ConflictStore {
     return readLosers(
         record,
         relation.toSql()
-            + ", LATERAL (SELECT * FROM rowship.conflict_entry t WHERE t.conflict_id = u.conflict_id"
+            + ", LATERAL (SELECT * FROM "
+            + entryTable
+            + " t WHERE t.conflict_id = u.conflict_id"
             + ID_MATCH
             + " OFFSET 0) t WHERE t.is_head",
         relation);
@@ -117,7 +128,7 @@ public final class ConflictStore {
     return Sql.query(
         connection,
         "SELECT u.n, t.origin, t.counter, t.version FROM "
-            + relation.toLookupSql("rowship.missing_base", "true"),
+            + relation.toLookupSql(missingBaseTable, "true"),
         row -> {
           Change change = changes.get(row.getInt(1));
           return createMissingBase(
@@ -134,7 +145,9 @@ public final class ConflictStore {
       ChangeRelation relation = new ChangeRelation(bases).withRowKey().withStamp();
       Sql.update(
           connection,
-          "INSERT INTO rowship.missing_base SELECT origin, counter, version, table_id, key FROM "
+          "INSERT INTO "
+              + missingBaseTable
+              + " SELECT origin, counter, version, table_id, key FROM "
               + relation.toSql(),
           relation.getParameters());
     }
@@ -145,7 +158,9 @@ public final class ConflictStore {
       ChangeRelation relation = new ChangeRelation(bases).withRowKey().withId();
       Sql.update(
           connection,
-          "DELETE FROM rowship.missing_base t USING "
+          "DELETE FROM "
+              + missingBaseTable
+              + " t USING "
               + relation.toSql()
               + ChangeRelation.KEY_MATCH
               + ID_MATCH,
@@ -154,23 +169,26 @@ public final class ConflictStore {
   }
 
   public void deleteEntries(List<Change> losers) throws SQLException {
-    updateEntries(losers, "DELETE FROM rowship.conflict_entry t USING ");
+    updateEntries(losers, "DELETE FROM " + entryTable + " t USING ");
   }
 
   public void markReported(List<Change> losers) throws SQLException {
-    updateEntries(losers, "UPDATE rowship.conflict_entry t SET is_reported = true FROM ");
+    updateEntries(losers, "UPDATE " + entryTable + " t SET is_reported = true FROM ");
   }
 
   public void markSuperseded(List<Change> losers) throws SQLException {
-    updateEntries(losers, "UPDATE rowship.conflict_entry t SET is_head = false FROM ");
+    updateEntries(losers, "UPDATE " + entryTable + " t SET is_head = false FROM ");
   }
 
   /** Logs losers of one schema version, unless they are logged already. */
   public void insertEntries(
       SchemaVersion schemaVersion, List<Change> losers, boolean isHead, boolean isReported)
       throws SQLException {
+    if (losers.isEmpty()) {
+      return;
+    }
     insertEntries(
-        "rowship.conflict_entry",
+        entryTable,
         schemaVersion,
         withConflictIds(losers),
         ImmutableMap.of(

@@ -44,9 +44,10 @@ public final class StoredChanges {
 
   /** Selects the tombstone subquery {@code t}, with values if it stands for an evicted row. */
   public static String getTombstoneRecord(SchemaVersion schemaVersion) {
-    return "coalesce((SELECT %s FROM rowship.violation e WHERE %s), %s)"
+    return "coalesce((SELECT %s FROM %s.violation e WHERE %s), %s)"
         .formatted(
             getSideRecord("e.shape_id", "e.row_values"),
+            schemaVersion.getSideSchema(),
             IS_EVICTION,
             getSideRecord(String.valueOf(schemaVersion.id()), "NULL::bytea"));
   }
