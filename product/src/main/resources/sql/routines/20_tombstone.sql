@@ -4,7 +4,7 @@
 CREATE OR REPLACE FUNCTION rowship.get_compact_key(key_image bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
 RETURN substr(key_image, CASE WHEN substr(key_image, 5, 4) = oidsend('int8'::regtype) THEN 13 ELSE 9 END);
 
-CREATE OR REPLACE FUNCTION rowship.find_tombstone(table_id int, key_image bytea)
+CREATE OR REPLACE FUNCTION rowship.find_tombstone(table_id bigint, key_image bytea)
 RETURNS TABLE (origin bigint, counter bigint, version bigint, edited_at timestamptz, token_epoch int, token_holder int)
 LANGUAGE plpgsql STABLE ROWS 1 AS $$
 BEGIN
@@ -12,4 +12,4 @@ BEGIN
     FROM rowship.tombstone_%s WHERE compact_key = $1', table_id) USING rowship.get_compact_key(key_image);
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.get_compact_key, rowship.find_tombstone FROM PUBLIC;
+REVOKE ALL ON FUNCTION rowship.get_compact_key, rowship.find_tombstone(bigint, bytea) FROM PUBLIC;

@@ -8,7 +8,8 @@ END $$;
 
 -- Returns what must be equal at all offices. It has no OIDs, expressions or locale order, which a restored dump changes.
 CREATE OR REPLACE FUNCTION rowship.describe_table(relation regclass) RETURNS jsonb
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
+  SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   tree oid[];
   types oid[];
@@ -20,7 +21,7 @@ BEGIN
   tree := ARRAY(SELECT rowship.get_table_tree(relation));
   types := ARRAY(SELECT rowship.get_used_types(relation));
   -- These are specific to the table, so a trigger that uses one elsewhere is part of its definition.
-  row_functions := ARRAY(SELECT tgfoid FROM pg_trigger WHERE tgrelid = relation AND tgname IN ('~rowship_stamp', '!rowship_capture'));
+  row_functions := ARRAY(SELECT tgfoid FROM pg_trigger WHERE tgrelid = relation AND tgfoid::regproc::text ~ '^rowship[.].*_[0-9]+$');
   RETURN jsonb_build_object(
     'name', relation::text,
     'columns', ARRAY(SELECT concat_ws(' ', attname, format_type(atttypid, atttypmod), attgenerated, attidentity)
@@ -31,7 +32,9 @@ BEGIN
         -- A restored dump can have other column numbers.
         ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = tgrelid AND attnum = ANY (tgattr) ORDER BY 1))
       FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
-      WHERE (tgrelid = ANY (tree) OR tgfoid = ANY (row_functions)) AND p.pronamespace = 'rowship'::regnamespace ORDER BY 1),
+      WHERE g.oid = ANY (ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = ANY (tree) UNION SELECT objid FROM pg_depend
+        WHERE refclassid = 'pg_proc'::regclass AND refobjid = ANY (row_functions) AND classid::regclass::text = 'pg_trigger'))
+        AND p.pronamespace = 'rowship'::regnamespace ORDER BY 1),
     'unique or exclusion constraints', ARRAY(
       -- Different expressions are counted, so an index can be replaced only by way of an exact duplicate.
       SELECT summary || ' ' || count(DISTINCT concat_ws(' ', pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid), indclass, indcollation))
@@ -56,9 +59,11 @@ CREATE OR REPLACE FUNCTION rowship.record_migration_columns() RETURNS void
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   INSERT INTO rowship.migration_column
   SELECT a.attrelid, a.attnum, coalesce(pg_get_expr(d.adbin, d.adrelid), pg_get_expr(y.typdefaultbin, 0))
-  FROM rowship.replicated_table t
-    JOIN pg_attribute a ON a.attrelid = t.relation AND a.attnum > 0 JOIN pg_type y ON y.oid = a.atttypid
+  FROM pg_attribute a JOIN pg_type y ON y.oid = a.atttypid
     LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
+  WHERE a.attnum > 0 AND age(a.xmin) <= 0 AND a.attrelid = ANY (ARRAY(
+    SELECT t.relation::oid FROM pg_locks l JOIN rowship.replicated_table t ON t.relation = l.relation
+    WHERE l.pid = pg_backend_pid() AND l.mode = 'AccessExclusiveLock'))
   ON CONFLICT DO NOTHING;
 $$;
 

@@ -1,12 +1,12 @@
--- Without it: the DDL guard is that of the previous release
+-- Without it: the DDL guard checks every replicated table after each DDL statement, which is slow
 
 CREATE OR REPLACE FUNCTION rowship.guard_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   replicated record;
   problem text;
+  relations regclass[];
 BEGIN
-  -- The comparison takes milliseconds for each table, which work on temporary tables must not pay.
   IF TG_EVENT = 'sql_drop' THEN
     IF (SELECT bool_and(is_temporary) FROM pg_event_trigger_dropped_objects() WHERE original) THEN
       RETURN;
@@ -19,7 +19,16 @@ BEGIN
     PERFORM rowship.record_migration_columns();
     RETURN;
   END IF;
-  FOR replicated IN SELECT t.relation, t.definition FROM rowship.replicated_table t WHERE t.definition IS NOT NULL LOOP
+  IF TG_EVENT = 'sql_drop' THEN
+    -- The dropped objects have left the catalog, but their tables are locked.
+    relations := ARRAY(SELECT unnest(ARRAY[l.relation::regclass, pg_partition_root(l.relation)]) FROM pg_locks l
+      WHERE l.pid = pg_backend_pid() AND l.mode = 'AccessExclusiveLock');
+  ELSE
+    SELECT rowship.find_dependent_tables(array_agg(classid), array_agg(objid)) INTO relations FROM pg_event_trigger_ddl_commands();
+  END IF;
+  FOR replicated IN
+    SELECT t.relation, t.definition FROM rowship.replicated_table t WHERE t.relation = ANY (relations) AND t.definition IS NOT NULL
+  LOOP
     -- A constraint may be added: a change that violates it waits, and the status shows the cause.
     SELECT CASE WHEN actual = '{}' THEN format('%s would drop the replicated table %s', TG_TAG, replicated.definition ->> 'name')
       ELSE format('%s would change the %s of the replicated table %s', TG_TAG, part.key, replicated.definition ->> 'name') END
@@ -38,7 +47,7 @@ BEGIN
     -- One statement can drop a column or constraint and add another with the same description.
     SELECT format('%s would drop %s', TG_TAG, d.object_identity) INTO problem
     FROM pg_event_trigger_dropped_objects() d, rowship.replicated_table t
-    WHERE CASE d.object_type WHEN 'table column' THEN d.objid = t.relation
+    WHERE t.relation = ANY (relations) AND CASE d.object_type WHEN 'table column' THEN d.objid = t.relation
       WHEN 'table constraint' THEN t.definition ->> 'name' = format('%I.%I', d.address_names[1], d.address_names[2])
         AND t.definition -> 'check or not-null constraints' ? ('constraint ' || d.address_names[3]) END;
     IF FOUND THEN

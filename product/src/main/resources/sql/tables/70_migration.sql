@@ -30,6 +30,6 @@ CREATE TABLE rowship.discarded_entry (
   edited_at timestamptz NOT NULL
 );
 
--- Has rows only inside a migration's transaction: each column, with the default that it was created with.
+-- Has rows only inside a migration's transaction: one of zeros, and each new column with the default that it was created with.
 CREATE TABLE rowship.migration_column (
   relation oid, column_number smallint, first_default text, PRIMARY KEY (relation, column_number));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -162,7 +163,7 @@ final class MigrationIT {
     cluster.execute(
         "depot-1",
         "UPDATE later SET note = 'late' WHERE id = 1; INSERT INTO fixed (id) VALUES (2)");
-    cluster.runCommand("table", "remove", "later").assertSuccess();
+    cluster.runCommand("table", "remove", "later", "--allow-offline").assertSuccess();
     cluster.healLink("depot-1");
     waitUntilEqual("fixed");
     cluster.execute(
@@ -185,6 +186,82 @@ final class MigrationIT {
     cluster.execute("head", "INSERT INTO invoice (fixed_id) VALUES (1)");
     cluster.healLink("depot-1");
     waitUntilEqual("invoice");
+  }
+
+  @Test
+  void removesATableOnlyWhenItsSavedChangesAreEverywhere() throws Exception {
+    issueScript("CREATE TABLE memo (id int PRIMARY KEY); CREATE TABLE draft (id int PRIMARY KEY)");
+    cluster.runCommand("table", "add", "memo", "draft").assertSuccess();
+    waitUntilEqual("memo");
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.execute("depot-1", "INSERT INTO memo VALUES (1); INSERT INTO draft VALUES (2)");
+    cluster.runCommand("table", "remove", "memo", "--timeout", "1s").assertFailure("depot-1");
+    cluster.execute("head", "INSERT INTO draft VALUES (3)");
+    cluster.runCommand("table", "remove", "draft", "--allow-offline").assertSuccess();
+    cluster.start("depot-1", ProcessKind.AGENT);
+    cluster.runCommand("table", "remove", "memo").assertSuccess();
+    waitUntilEqual("fixed");
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryStrings(office, "SELECT memo FROM memo")).containsExactly("(1)");
+      assertThat(cluster.queryStrings(office, "TABLE draft")).contains("3");
+      assertThat(
+              cluster.queryStrings(
+                  office,
+                  "SELECT row_values FROM rowship.discarded_value WHERE table_name = 'public.draft'"))
+          .containsExactly("{\"id\": 2}");
+    }
+  }
+
+  @Test
+  void findsTheRowsThatBlockAMigration() throws Exception {
+    issueScript("CREATE TABLE crate (id int PRIMARY KEY, code text, kg int, parent_id int)");
+    cluster.runCommand("table", "add", "crate").assertSuccess();
+    cluster.execute(
+        "head", "INSERT INTO crate SELECT n, 'c' || n, 1 FROM generate_series(10, 5000) n");
+    waitUntilEqual("crate");
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.execute(
+        "depot-1",
+        "INSERT INTO crate VALUES (1, 'C10', 1, NULL), (2, 'b', 0, NULL), (3, NULL, 1, NULL), (4, 'd', 1, 2), (5, 'e', 1, 10)");
+    cluster
+        .applyMigration(
+            """
+        ALTER TABLE crate RENAME kg TO weight;
+        ALTER TABLE crate ADD CHECK (weight > 0), ALTER code SET NOT NULL, ADD FOREIGN KEY (parent_id) REFERENCES crate;
+        CREATE UNIQUE INDEX ON crate (lower(code))
+        """,
+            "--allow-constraints")
+        .assertSuccess();
+    cluster.start("depot-1", ProcessKind.AGENT);
+    cluster.waitUntilValue("depot-1", "SELECT needs_backfill FROM rowship.migration_failure", "t");
+    try (Connection connection =
+        OfficeDirectory.open(cluster.getOffice("depot-1").getDirectory()).getDatabase().connect()) {
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(ViolatingRows.findRows(connection, 3))
+                  .extracting(row -> (int) row.key().image()[row.key().image().length - 1])
+                  .containsExactlyInAnyOrder(1, 2, 3, 4));
+    }
+    assertThat(cluster.queryLong("depot-1", "SELECT count(kg) FROM crate")).isEqualTo(4996);
+    cluster.execute("depot-1", "DELETE FROM crate WHERE id <= 4");
+    issueScript("ALTER TABLE crate DROP CONSTRAINT crate_weight_check, ALTER code DROP NOT NULL");
+    waitUntilEqual("crate");
+  }
+
+  @Test
+  void namesTheTransactionThatDelaysAMigration() throws Exception {
+    try (Connection reader = cluster.connect("hub-1")) {
+      reader.setAutoCommit(false);
+      int pid =
+          Sql.queryOne(
+              reader, "SELECT pg_backend_pid(), count(*) FROM fixed", row -> row.getInt(1));
+      issueScript("ALTER TABLE fixed ALTER amount DROP DEFAULT");
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(cluster.runCommand("status").stdout())
+                  .contains("pg_terminate_backend(" + pid + ")"));
+    }
+    waitUntilEqual("fixed");
   }
 
   @Test

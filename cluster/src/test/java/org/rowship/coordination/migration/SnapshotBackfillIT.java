@@ -35,8 +35,6 @@ final class SnapshotBackfillIT {
       ALTER TABLE parcel ADD CHECK (public.pause_at(note));
       """;
 
-  private static final String SELECT_FAILURE = "SELECT max(cause) FROM rowship.migration_failure";
-
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(TestCluster.CHAIN, "parcel: {}\ngate: {}", SCHEMA)
@@ -118,27 +116,39 @@ final class SnapshotBackfillIT {
     assertConverges();
   }
 
-  /** The state's values of the added column could not be stored before the migration. */
+  /** The snapshot's values of the added column could not be stored before the migration. */
   @Test
   @Order(4)
-  void keepsTheStateBehindAMigrationThatChangesColumns() throws Exception {
+  void defersConstraintsIfTheSnapshotNeedsTheMigrations() throws Exception {
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.execute(
         "head", "UPDATE parcel SET kg = 2 WHERE id > 1; DELETE FROM parcel WHERE id = 1");
     applyMigration("ALTER TABLE parcel ADD CHECK (kg > 1), ADD dock int");
-    cluster.execute("head", "UPDATE parcel SET dock = 4");
+    cluster.execute("head", "UPDATE parcel SET dock = id; INSERT INTO gate VALUES (2)");
+    applyMigration(
+        "ALTER TABLE parcel ALTER dock SET NOT NULL, ADD UNIQUE NULLS NOT DISTINCT (dock), ADD FOREIGN KEY (kg) REFERENCES gate");
+    applyMigration(
+        "ALTER TABLE parcel RENAME kg TO weight; ALTER TABLE parcel DROP zone, ALTER dock TYPE bigint, ADD code text DEFAULT 'a'");
     raiseLogStart("head");
     cluster.start("hub-1", ProcessKind.AGENT);
-    waitUntilStatusOfHub("changes columns or tables");
-    assertThat(cluster.queryString("hub-1", SELECT_FAILURE)).contains("is violated");
-    assertThat(cluster.queryLong("hub-1", "SELECT max(kg) FROM parcel")).isOne();
+    assertConverges();
+    String constraints =
+        "SELECT conname || pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'parcel'::regclass UNION SELECT definition::text FROM rowship.replicated_table ORDER BY 1";
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryStrings(office, constraints))
+          .isEqualTo(cluster.queryStrings("head", constraints));
+    }
   }
 
-  private static void waitUntilStatusOfHub(String expectedText) {
-    Waits.waitUntilAsserted(
-        () ->
-            assertThat(cluster.runCommand("status", "--office", "hub-1").stdout())
-                .contains(expectedText));
+  @Test
+  @Order(5)
+  void mergesTheSnapshotBeforeAUniqueIndex() throws Exception {
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.execute("head", "UPDATE parcel SET code = id");
+    applyMigration("CREATE UNIQUE INDEX ON parcel (code)");
+    raiseLogStart("head");
+    cluster.start("hub-1", ProcessKind.AGENT);
+    assertConverges();
   }
 
   private static void applyMigration(String script) throws Exception {

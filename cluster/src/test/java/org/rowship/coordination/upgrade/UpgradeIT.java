@@ -271,7 +271,13 @@ class UpgradeIT {
 
   private static void upgradeAgent(String office) throws IOException {
     cluster.kill(office, AGENT);
+    int offset = cluster.readAgentLog(office).length();
     cluster.start(office, AGENT);
+    waitUntilAsserted(
+        () ->
+            assertThat(cluster.readAgentLog(office).substring(offset))
+                .containsAnyOf("is complete", "ERROR"));
+    assertThat(cluster.readAgentLog(office).substring(offset)).contains("is complete");
     cluster.waitUntilValue(
         office,
         "SELECT release FROM rowship.office_status WHERE office = '" + office + "'",

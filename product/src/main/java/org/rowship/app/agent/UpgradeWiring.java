@@ -1,6 +1,5 @@
 package org.rowship.app.agent;
 
-import java.sql.SQLException;
 import org.rowship.coordination.migration.MigrationService;
 import org.rowship.platform.routing.Rpc;
 
@@ -9,7 +8,8 @@ final class UpgradeWiring {
 
   private UpgradeWiring() {}
 
-  static void start(OfficeContext office, Engine engine, Rpc rpc) throws SQLException {
-    MigrationService.startService(office.database, engine, rpc, office.tasks);
+  static void start(OfficeContext office, Engine engine, Rpc rpc) {
+    new MigrationService(office.database, office.pool, engine, office.tasks)
+        .start(rpc, office.scheduler);
   }
 }

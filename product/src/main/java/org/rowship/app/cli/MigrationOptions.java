@@ -2,8 +2,12 @@ package org.rowship.app.cli;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.rowship.coordination.migration.MigrationIssuer;
 import org.rowship.coordination.migration.SchemaChange;
+import org.rowship.operations.convergence.Convergence;
+import org.rowship.platform.admin.AdminClient;
+import org.rowship.platform.config.OfficeDirectory;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -39,5 +43,23 @@ final class MigrationOptions {
                     : "Migration %d (%s) would succeed at the head office. Nothing was changed.")
                 .formatted(report.version(), report.description()));
     return 0;
+  }
+
+  /**
+   * Checks {@code change}, and then waits until all offices have what was saved before the call.
+   */
+  void awaitSavedChanges(SchemaChange change, Duration timeout)
+      throws IOException, SQLException, InterruptedException {
+    if (!isDryRun) {
+      OfficeDirectory directory = office.open();
+      new MigrationIssuer(directory, new MigrationIssuer.Options(true, false, true))
+          .issueMigration(change);
+      Convergence.Result result = Convergence.tryAwait(new AdminClient(directory), timeout);
+      if (!result.converged()) {
+        throw new IllegalStateException(
+            result.formatDelays("nothing was changed, because offices may have unshipped changes")
+                + "\nRepeat the command when they have caught up.");
+      }
+    }
   }
 }

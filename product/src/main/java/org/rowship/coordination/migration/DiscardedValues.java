@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.store.StoredChanges;
 
@@ -17,7 +19,26 @@ final class DiscardedValues {
 
   private DiscardedValues() {}
 
-  static void saveColumns(
+  static void saveUnseenValues(
+      Connection connection, Migration migration, Catalog catalog, int officeId)
+      throws SQLException {
+    for (SchemaVersionStep step : migration.steps()) {
+      if (!step.droppedColumns().isEmpty()) {
+        saveColumns(
+            connection,
+            migration,
+            catalog.getTable(step.tableId()),
+            step.droppedColumns(),
+            officeId);
+      }
+    }
+    for (Table table : migration.change().findRemovedTables(connection, catalog)) {
+      List<String> names = table.schemaVersion().getColumns().stream().map(Column::name).toList();
+      saveColumns(connection, migration, table, names, officeId);
+    }
+  }
+
+  private static void saveColumns(
       Connection connection, Migration migration, Table table, List<String> names, int officeId)
       throws SQLException {
     // The lock keeps applications from saving further values before the column is dropped.

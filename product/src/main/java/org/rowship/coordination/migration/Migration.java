@@ -3,6 +3,7 @@ package org.rowship.coordination.migration;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
+import org.rowship.core.change.Change;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.catalog.SchemaVersionStep;
 
@@ -13,7 +14,8 @@ import org.rowship.storage.catalog.SchemaVersionStep;
  * @param previousId 0 for the first migration
  * @param steps the effect at the head office, which each office must reproduce
  * @param headVersionVector the changes that the head office had applied or saved
- * @param addsConstraints whether changes in {@code headVersionVector} may violate its constraints
+ * @param addsConstraints whether changes in {@code headVersionVector} must be applied first, since
+ *     they may violate its constraints or belong to a table that it removes
  */
 public record Migration(
     int version,
@@ -23,4 +25,11 @@ public record Migration(
     SchemaChange change,
     List<SchemaVersionStep> steps,
     @JsonProperty("head_knowledge") VersionVector headVersionVector,
-    boolean addsConstraints) {}
+    boolean addsConstraints) {
+  /** Returns whether it changes the replicated tables or their columns. */
+  boolean changesColumns() {
+    return !change.addedTables().isEmpty()
+        || !change.removedTables().isEmpty()
+        || steps.stream().anyMatch(step -> step.tableId() != Change.MIGRATION_TABLE_ID);
+  }
+}

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
@@ -25,7 +26,7 @@ final class MigrationExchange {
   private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final int SLOWEST_CHARACTERS_PER_SECOND = 4000;
 
-  private final Connection connection;
+  private final Runnable onArrival;
   private final Replication replication;
   private final Rpc rpc;
   private final Map<Integer, Integer> versionsByNeighbor = new HashMap<>();
@@ -35,17 +36,19 @@ final class MigrationExchange {
 
   record Reply(int lastVersion) {}
 
-  MigrationExchange(Connection connection, Replication replication, Rpc rpc) {
-    this.connection = connection;
+  MigrationExchange(Replication replication, Rpc rpc, Runnable onArrival) {
+    this.onArrival = onArrival;
     this.replication = replication;
     this.rpc = rpc;
   }
 
-  void registerEndpoint() {
-    rpc.register(ENDPOINT, this::receiveOffer);
+  void registerEndpoint(ConnectionPool pool) {
+    rpc.register(
+        ENDPOINT,
+        (senderId, offer) -> pool.call(connection -> receiveOffer(connection, senderId, offer)));
   }
 
-  synchronized void sendOffers() throws SQLException {
+  synchronized void sendOffers(Connection connection) throws SQLException {
     int lastVersion = MigrationStore.readLastVersion(connection);
     for (int neighborId : replication.getTopology().getNeighborIds(replication.getOfficeId())) {
       CompletableFuture<Reply> call = callsByNeighbor.get(neighborId);
@@ -54,7 +57,7 @@ final class MigrationExchange {
       }
       boolean hasFailed = call != null && call.isCompletedExceptionally();
       if (call != null && !hasFailed) {
-        recordVersion(neighborId, call.join().lastVersion(), lastVersion);
+        recordVersion(connection, neighborId, call.join().lastVersion(), lastVersion);
       }
       callsByNeighbor.remove(neighborId);
       Integer version = versionsByNeighbor.get(neighborId);
@@ -73,25 +76,28 @@ final class MigrationExchange {
     }
   }
 
-  private synchronized Reply receiveOffer(int senderId, Offer offer) throws SQLException {
+  private synchronized Reply receiveOffer(Connection connection, int senderId, Offer offer)
+      throws SQLException {
     if (!replication.getTopology().getNeighborIds(replication.getOfficeId()).contains(senderId)) {
       throw new IllegalArgumentException("office " + senderId + " is not a neighbor");
     }
     int lastVersion = MigrationStore.readLastVersion(connection);
     if (offer.lastVersion() <= lastVersion) {
-      checkSameHistory(senderId, offer.lastVersion(), offer.lastId());
+      checkSameHistory(connection, senderId, offer.lastVersion(), offer.lastId());
     }
     Migration migration = offer.migration();
     if (migration != null && migration.version() == lastVersion + 1) {
-      checkSameHistory(senderId, lastVersion, migration.previousId());
+      checkSameHistory(connection, senderId, lastVersion, migration.previousId());
       MigrationStore.insertMigration(connection, migration);
       lastVersion++;
+      onArrival.run();
     }
-    recordVersion(senderId, offer.lastVersion(), lastVersion);
+    recordVersion(connection, senderId, offer.lastVersion(), lastVersion);
     return new Reply(lastVersion);
   }
 
-  private void checkSameHistory(int senderId, int version, int id) throws SQLException {
+  private void checkSameHistory(Connection connection, int senderId, int version, int id)
+      throws SQLException {
     if (MigrationStore.readId(connection, version) != id) {
       String cause =
           "migration %d differs from that of %s, because a restored head office has reused the number; rebuild the offices of one side"
@@ -103,7 +109,8 @@ final class MigrationExchange {
     }
   }
 
-  private void recordVersion(int neighborId, int version, int ownVersion) throws SQLException {
+  private void recordVersion(Connection connection, int neighborId, int version, int ownVersion)
+      throws SQLException {
     versionsByNeighbor.put(neighborId, version);
     if (version <= ownVersion) {
       Sql.update(

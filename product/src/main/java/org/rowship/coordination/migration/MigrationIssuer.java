@@ -9,9 +9,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
-import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.LockBackoff;
+import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
@@ -49,26 +50,35 @@ public final class MigrationIssuer {
       StoredFormat.requireCurrent(connection);
       checkHeadOffice(connection);
       waitUntilCurrent(connection);
+      return retryMigration(connection, change);
     }
-    for (long startNanos = System.nanoTime(); ; Thread.sleep(RETRY_DELAY.toMillis())) {
+  }
+
+  private Report retryMigration(Connection monitor, SchemaChange change)
+      throws SQLException, InterruptedException {
+    LockBackoff backoff = new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT);
+    for (long startNanos = System.nanoTime(); ; backoff.waitForRetry(monitor)) {
       try (Connection connection = office.getDatabase().connect()) {
-        return tryMigration(connection, change);
+        return tryMigration(connection, change, backoff);
       } catch (SQLException e) {
         if (!SqlStates.isLockFailure(e)) {
           throw e;
         } else if (System.nanoTime() - startNanos > LOCK_TIMEOUT.toNanos()) {
           throw new IllegalStateException(
-              "other transactions have held locks on the tables for %d s; nothing was changed"
-                  .formatted(LOCK_TIMEOUT.toSeconds()),
+              "the migration has waited over %s s for the locks of %s; nothing was changed"
+                  .formatted(LOCK_TIMEOUT.toSeconds(), backoff.describeBlockers(monitor)),
               e);
         }
       }
     }
   }
 
-  private Report tryMigration(Connection connection, SchemaChange change) throws SQLException {
-    MigrationTransaction transaction = new MigrationTransaction(connection, office.getOfficeId());
-    if (MigrationStore.readPendingVersion(connection) != 0) {
+  private Report tryMigration(Connection connection, SchemaChange change, LockBackoff backoff)
+      throws SQLException {
+    MigrationTransaction transaction =
+        new MigrationTransaction(connection, office.getOfficeId(), backoff);
+    MigrationProgress progress = MigrationProgress.read(connection);
+    if (progress.minApplied() < progress.maxReceived()) {
       throw new IllegalStateException(
           "this office has not finished the earlier migrations; see 'rowship schema list'");
     }
@@ -77,7 +87,7 @@ public final class MigrationIssuer {
     int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
     List<SchemaVersionStep> steps =
         transaction.applyChange(change, version, id, options.allowsConstraints());
-    for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+    for (Table table : transaction.finishChange()) {
       TableInstaller.checkValidated(connection, table.name());
     }
     MigrationStore.insertMigration(
@@ -90,7 +100,7 @@ public final class MigrationIssuer {
             change,
             steps,
             VisibleVersionVector.readVersionVector(connection),
-            options.allowsConstraints()));
+            options.allowsConstraints() || !change.removedTables().isEmpty()));
     MigrationStore.markApplied(connection, version);
 
     List<String> warnings = DdlGuard.findLocalCascades(connection);

@@ -1,19 +1,28 @@
 package org.rowship.coordination.migration;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.rowship.core.topology.Office;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
+import org.rowship.platform.database.JobScheduler;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.task.Signal;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.PeerStatus;
+import org.rowship.storage.catalog.LockBackoff;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Exchanges migrations with the neighbors, and runs them in order until each succeeds. */
+/**
+ * Runs the migrations that this office has received, in order, and retries each until it succeeds.
+ */
 public final class MigrationService {
   private static final Logger LOG = LoggerFactory.getLogger(MigrationService.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -21,103 +30,213 @@ public final class MigrationService {
   /** The awaited changes may have been destroyed with the only offices that had them. */
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(5);
 
-  private static final long MAX_RETRY_DELAY_SECONDS = 10;
+  private static final Duration REPORT_DELAY = Duration.ofSeconds(30);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(15);
+
+  /** An attempt that fails late has held its locks for long. */
+  private static final int MIN_DELAY_TO_ATTEMPT_RATIO = 10;
 
   private final Database database;
+  private final ConnectionPool pool;
   private final Replication replication;
   private final TaskGroup tasks;
-  private int failureCount;
 
-  /** Whether the last attempt that got its locks failed for rows that a backfill can correct. */
+  /** Whether the last attempt that got its locks failed for rows that a change can correct. */
   private boolean hasViolatingRows;
 
-  private MigrationService(Database database, Replication replication, TaskGroup tasks) {
+  @FunctionalInterface
+  private interface Attempt {
+    void run(Connection connection, MigrationTransaction transaction) throws SQLException;
+  }
+
+  public MigrationService(
+      Database database, ConnectionPool pool, Replication replication, TaskGroup tasks) {
     this.database = database;
+    this.pool = pool;
     this.replication = replication;
     this.tasks = tasks;
   }
 
-  public static void startService(
-      Database database, Replication replication, Rpc rpc, TaskGroup tasks) throws SQLException {
-    Connection connection = database.connect(tasks);
-    MigrationExchange exchange = new MigrationExchange(connection, replication, rpc);
-    exchange.registerEndpoint();
-    tasks.startPeriodic("migration-exchange", POLL_INTERVAL, exchange::sendOffers);
-    MigrationService service = new MigrationService(database, replication, tasks);
-    tasks.startPeriodic("migration", POLL_INTERVAL, () -> service.runPendingMigrations(connection));
+  public void start(Rpc rpc, JobScheduler scheduler) {
+    Signal arrival = new Signal();
+    MigrationExchange exchange = new MigrationExchange(replication, rpc, arrival::notifyWaiter);
+    exchange.registerEndpoint(pool);
+    scheduler.schedule("migration-exchange", POLL_INTERVAL, exchange::sendOffers);
+    tasks.startPeriodic(
+        "migration",
+        Duration.ZERO,
+        () -> {
+          runPendingMigrations();
+          arrival.await(Duration.ofMinutes(1));
+        });
   }
 
-  private void runPendingMigrations(Connection connection)
-      throws SQLException, InterruptedException {
-    for (int version = MigrationStore.readPendingVersion(connection);
+  private void runPendingMigrations() throws SQLException, InterruptedException {
+    for (int version = pool.call(MigrationStore::readPendingVersion);
         version != 0;
-        version = MigrationStore.readPendingVersion(connection)) {
-      Migration migration = MigrationStore.readMigration(connection, version);
-      String name = "migration " + version + " (" + migration.change().description() + ")";
-      if (migration.addsConstraints()) {
-        awaitEarlierChanges(migration, name);
+        version = pool.call(MigrationStore::readPendingVersion)) {
+      runMigration(version);
+    }
+    if (!pool.call(DeferredConstraints::readTableIds).isEmpty()) {
+      createDeferredConstraints();
+    }
+  }
+
+  private void runMigration(int version) throws SQLException, InterruptedException {
+    Migration migration =
+        pool.call(connection -> MigrationStore.readMigration(connection, version));
+    String name = "migration " + version + " (" + migration.change().description() + ")";
+    if (migration.addsConstraints() || !migration.change().removedTables().isEmpty()) {
+      awaitEarlierChanges(migration, name);
+    }
+    Retries retries = new Retries(name);
+    Attempt attempt =
+        (connection, transaction) ->
+            transaction.replayMigration(migration, mustDeferConstraints(connection));
+    while (!retries.tryAttempt(attempt)) {
+      retries.waitForRetry();
+    }
+  }
+
+  /** Gives way to a new migration, which the snapshot may need or which may drop the constraint. */
+  private void createDeferredConstraints() throws SQLException, InterruptedException {
+    Retries retries = new Retries("the creation of the migrations' constraints");
+    Attempt attempt =
+        (connection, transaction) -> {
+          DeferredConstraints.createConstraints(connection);
+          transaction.finishChange();
+          MigrationStore.clearFailure(connection);
+        };
+    while (pool.call(MigrationStore::readPendingVersion) == 0) {
+      if (awaitsSnapshot()) {
+        Thread.sleep(POLL_INTERVAL.toMillis());
+      } else if (retries.tryAttempt(attempt)) {
+        return;
+      } else {
+        retries.waitForRetry();
       }
-      try (Connection own = database.connect(tasks)) {
-        new MigrationTransaction(own, replication.getOfficeId()).replayMigration(migration);
-        own.commit();
-        failureCount = 0;
-        hasViolatingRows = false;
-        LOG.info("applied {}", name);
+    }
+  }
+
+  private boolean mustDeferConstraints(Connection connection) throws SQLException {
+    return !DeferredConstraints.readTableIds(connection).isEmpty()
+        || (hasViolatingRows && awaitsSnapshot() && PendingMigrations.changeColumns(connection));
+  }
+
+  /** The attempts at one migration. */
+  private final class Retries {
+    private final String name;
+    private final LockBackoff backoff = new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT);
+    private Duration delay = MIN_RETRY_DELAY;
+    private boolean lacksLocks;
+
+    Retries(String name) {
+      this.name = name;
+      hasViolatingRows = false;
+    }
+
+    boolean tryAttempt(Attempt attempt) throws SQLException {
+      Stopwatch stopwatch = Stopwatch.createUnstarted();
+      try (Connection connection = database.connect(tasks)) {
+        MigrationTransaction transaction =
+            new MigrationTransaction(connection, replication.getOfficeId(), backoff);
+        stopwatch.start();
+        attempt.run(connection, transaction);
+        connection.commit();
+        LOG.info("completed {}", name);
+        return true;
       } catch (SQLException | IllegalArgumentException e) {
-        recordFailure(connection, name, e);
-        Thread.sleep(
-            Duration.ofSeconds(Math.min(MAX_RETRY_DELAY_SECONDS, ++failureCount)).toMillis());
+        lacksLocks = SqlStates.isLockFailure(e);
+        delay =
+            Comparators.max(delay, stopwatch.elapsed().multipliedBy(MIN_DELAY_TO_ATTEMPT_RATIO));
+        pool.run(connection -> recordFailure(connection, e));
+        return false;
       }
+    }
+
+    void waitForRetry() throws SQLException, InterruptedException {
+      if (lacksLocks) {
+        try (ConnectionPool.Lease lease = pool.borrow()) {
+          backoff.waitForRetry(lease.getConnection());
+        }
+      } else {
+        Thread.sleep(delay.toMillis());
+        delay = Comparators.min(delay.multipliedBy(2), MAX_RETRY_DELAY);
+      }
+    }
+
+    /**
+     * After a violation, a snapshot merge may hold the locks. A new cause would change the
+     * catalog's version and roll that merge back, so a lock failure only keeps another merge from
+     * starting.
+     */
+    private void recordFailure(Connection connection, Exception failure) throws SQLException {
+      boolean isViolation = ViolatingRows.isViolation(failure);
+      if (!lacksLocks) {
+        hasViolatingRows = isViolation;
+        String remedy =
+            isViolation
+                ? "; correct the rows at this office, or run 'rowship conflict set-aside' there"
+                : "";
+        recordCause(
+            connection, name + " fails and will be retried: " + failure.getMessage() + remedy);
+      } else if (!hasViolatingRows) {
+        recordCause(
+            connection, name + " waits for the locks of " + backoff.describeBlockers(connection));
+      }
+      MigrationStore.setNeedsBackfill(connection, isViolation);
+    }
+  }
+
+  private static void recordCause(Connection connection, String cause) throws SQLException {
+    if (MigrationStore.recordFailure(connection, cause)) {
+      LOG.warn(cause);
     }
   }
 
   /**
-   * After a violation, a state merge may hold the locks. A new cause would change the catalog's
-   * version and roll that merge back, so a lock failure only keeps another merge from starting.
+   * An earlier change can violate a new constraint, although the head office's rows no longer did,
+   * and is dropped once its table is removed. A first copy or the parent's snapshot has only the
+   * later rows, and is merged after an attempt at the migration: see {@link PendingMigrations}. A
+   * child's snapshot need not replace the earlier changes.
    */
-  private void recordFailure(Connection connection, String name, Exception failure)
-      throws SQLException {
-    boolean isViolation = SqlStates.isCheckOrNotNullViolation(failure);
-    if (!hasViolatingRows || !SqlStates.isLockFailure(failure)) {
-      hasViolatingRows = isViolation;
-      String cause = name + " fails and will be retried: " + failure.getMessage();
-      if (MigrationStore.recordFailure(connection, cause)) {
-        LOG.warn(cause);
-      }
-    }
-    MigrationStore.setNeedsBackfill(connection, isViolation);
-  }
-
-  /**
-   * An earlier change can violate a new constraint, although the head office's rows no longer did.
-   * A first copy or the parent's state has only the later rows, and is merged after an attempt at
-   * the migration: see {@link PendingMigrations}. A child's state need not replace the earlier
-   * changes.
-   */
-  private void awaitEarlierChanges(Migration migration, String name) throws InterruptedException {
+  private void awaitEarlierChanges(Migration migration, String name)
+      throws SQLException, InterruptedException {
     long previousCount = 0;
-    long progressNanos = System.nanoTime();
+    Stopwatch sinceStart = Stopwatch.createStarted();
+    Stopwatch sinceProgress = Stopwatch.createStarted();
     while (replication.hasRows()
-        && !matchesParent(peer -> peer.snapshotTransfer() != null)
-        && System.nanoTime() - progressNanos < STALL_TIMEOUT.toNanos()) {
+        && !awaitsSnapshot()
+        && sinceProgress.elapsed().compareTo(STALL_TIMEOUT) < 0) {
       long missingCount =
           migration.headVersionVector().subtract(replication.getAppliedVersionVector()).getCount();
       if (missingCount == 0) {
         return;
       } else if (previousCount == 0) {
         LOG.info("{} waits for up to {} earlier changes", name, missingCount);
+      } else if (sinceStart.elapsed().compareTo(REPORT_DELAY) > 0) {
+        String cause =
+            name
+                + " waits for the changes that preceded it; it runs when they have arrived, or after 5 connected minutes without one";
+        pool.run(connection -> recordCause(connection, cause));
       }
-      if (missingCount != previousCount || matchesParent(peer -> !peer.connected())) {
-        progressNanos = System.nanoTime();
+      if (missingCount != previousCount || getSources().noneMatch(PeerStatus::connected)) {
+        sinceProgress.reset().start();
       }
       previousCount = missingCount;
       Thread.sleep(POLL_INTERVAL.toMillis());
     }
   }
 
-  private boolean matchesParent(Predicate<PeerStatus> condition) {
+  private boolean awaitsSnapshot() {
+    return getSources().anyMatch(peer -> peer.snapshotTransfer() != null);
+  }
+
+  /** Returns the parent. A restored head office gets the earlier changes from its children. */
+  private Stream<PeerStatus> getSources() {
     int parentId = replication.getTopology().getParentId(replication.getOfficeId());
     return replication.getPeerStatuses().stream()
-        .anyMatch(peer -> peer.peerId() == parentId && condition.test(peer));
+        .filter(peer -> parentId == Office.NONE || peer.peerId() == parentId);
   }
 }

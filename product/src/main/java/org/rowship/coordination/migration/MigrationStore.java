@@ -71,6 +71,10 @@ public final class MigrationStore {
         connection,
         "INSERT INTO rowship.schema_version (version) SELECT ? FROM rowship.local_state WHERE has_rows",
         version);
+    clearFailure(connection);
+  }
+
+  static void clearFailure(Connection connection) throws SQLException {
     Sql.execute(connection, "DELETE FROM rowship.migration_failure");
   }
 

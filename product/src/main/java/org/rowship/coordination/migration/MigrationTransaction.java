@@ -2,8 +2,11 @@ package org.rowship.coordination.migration;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.rowship.coordination.adoption.DroppedValues;
 import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.core.change.Change;
@@ -16,99 +19,94 @@ import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.SchemaVersionHistory;
 import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.catalog.SerialColumns;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
+import org.rowship.storage.catalog.TableReader;
 import org.rowship.storage.catalog.TableRemover;
 
 /** Makes one schema change at one office. The caller commits or closes the connection. */
 final class MigrationTransaction {
-
-  /** Below PostgreSQL's default deadlock_timeout, so that an application is not the victim. */
-  private static final int LOCK_TIMEOUT_MILLIS = 400;
-
   private final Connection connection;
   private final int officeId;
+  private final LockBackoff backoff;
   private final Catalog catalog;
 
-  MigrationTransaction(Connection connection, int officeId) throws SQLException {
+  MigrationTransaction(Connection connection, int officeId, LockBackoff backoff)
+      throws SQLException {
     this.connection = connection;
     this.officeId = officeId;
+    this.backoff = backoff;
     connection.setAutoCommit(false);
-    limitLockWaits();
-    // The lock excludes other migrations, and snapshots to which a rewritten table would look
-    // empty.
+    backoff.limitLockWaits(connection);
+    // The lock excludes other migrations, and MVCC snapshots to which a rewritten table would look
+    // empty. The row tells the DDL guard that a migration runs.
     Sql.execute(
         connection,
-        "LOCK TABLE rowship.migration_column; SELECT rowship.record_migration_columns()");
+        "LOCK TABLE rowship.migration_column; INSERT INTO rowship.migration_column VALUES (0, 0)");
     catalog = CatalogReader.readCatalog(connection);
   }
 
-  /** Runs a migration that the head office has committed. */
-  void replayMigration(Migration migration) throws SQLException {
-    // The script must see the tables' own row security, and can change it.
-    FirstCopyGuard.removePolicies(connection);
-    for (SchemaVersionStep step : migration.steps()) {
-      if (!step.droppedColumns().isEmpty()) {
-        DiscardedValues.saveColumns(
-            connection,
-            migration,
-            catalog.getTable(step.tableId()),
-            step.droppedColumns(),
-            officeId);
-      }
+  /** Returns the tables as they were before the change. */
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  /**
+   * Runs a migration that the head office has committed. With {@code defersConstraints}, rows that
+   * violate its constraints stay, and those become {@link DeferredConstraints}.
+   */
+  void replayMigration(Migration migration, boolean defersConstraints) throws SQLException {
+    DiscardedValues.saveUnseenValues(connection, migration, catalog, officeId);
+    if (defersConstraints && !migration.change().script().isEmpty()) {
+      List<TableCopy> copies =
+          TableCopy.runOnEmptiedTables(connection, catalog, "", () -> reproduceChange(migration));
+      DeferredConstraints.deferConstraints(connection, copies, migration.version());
+    } else {
+      reproduceChange(migration);
     }
+    finishChange();
+    MigrationStore.markApplied(connection, migration.version());
+  }
+
+  private void reproduceChange(Migration migration) throws SQLException {
     List<SchemaVersionStep> steps =
         applyChange(migration.change(), migration.version(), migration.id(), true);
     if (!Json.MAPPER.valueToTree(steps).equals(Json.MAPPER.valueToTree(migration.steps()))) {
       throw new IllegalArgumentException(
           "its effect differs from that at the head office; an office must be installed with the schema that 'rowship init' saw");
     }
-    if (!LocalState.hasRows(connection)) {
-      FirstCopyGuard.installPolicies(connection);
-    }
-    MigrationStore.markApplied(connection, migration.version());
   }
 
   /** Returns the conversions of the tables whose schema versions have changed. */
   List<SchemaVersionStep> applyChange(
       SchemaChange change, int version, int migrationId, boolean allowsConstraints)
       throws SQLException {
-    List<TableDefinition> snapshots = new ArrayList<>();
-    for (Table table : catalog.getTables()) {
-      if (table.id() == Change.MIGRATION_TABLE_ID
-          || (!table.isInternal() && !change.script().isEmpty())) {
-        snapshots.add(TableDefinition.read(connection, table));
-      }
-    }
-    List<Long> earlierOids =
-        Sql.query(
-            connection,
-            "SELECT rowship.get_table_tree(relation)::int8 FROM rowship.replicated_table",
-            row -> row.getLong(1));
+    List<TableDefinition> definitions = new ArrayList<>();
+    definitions.add(TableDefinition.read(connection, catalog.getTable(Change.MIGRATION_TABLE_ID)));
     if (!change.script().isEmpty()) {
-      ScriptRunner.runScript(connection, change);
-      limitLockWaits();
+      definitions.addAll(runScript(change));
     }
-    Catalog changed = CatalogReader.readCatalog(connection);
+    // The replica role turns off the DDL guard, which has nothing to record in Rowship's own DDL.
+    Sql.execute(connection, "SET LOCAL session_replication_role = replica");
     List<SchemaVersionStep> steps = new ArrayList<>();
-    for (TableDefinition before : snapshots) {
-      if (changed.getTables().stream().noneMatch(table -> table.id() == before.table().id())) {
+    for (TableDefinition before : definitions) {
+      Table table = TableReader.findTable(connection, before.table().id());
+      if (table == null) {
         throw new IllegalArgumentException(
             "the migration drops " + before.table().name() + "; run 'rowship table remove' first");
       }
-      TableDefinition after =
-          TableDefinition.read(connection, changed.getTable(before.table().id()));
+      TableDefinition after = TableDefinition.read(connection, table);
       StepPlanner planner = new StepPlanner(connection, before, after, change.script());
       planner.checkStructure();
       planner.checkTokenCondition();
-      planner.checkNewPartitions(earlierOids);
+      planner.checkNewPartitions();
       if (!allowsConstraints) {
         planner.checkConstraints();
       }
-      Table table = after.table();
       if (planner.changesSchemaVersion() || table.id() == Change.MIGRATION_TABLE_ID) {
         table = renewSchemaVersion(table, migrationId);
         SchemaVersionStep step = planner.planStep(table.schemaVersion());
@@ -124,25 +122,56 @@ final class MigrationTransaction {
         CaptureTriggers.install(connection, table, officeId);
       }
     }
+    Sql.execute(connection, "SET LOCAL session_replication_role = origin");
     changeTableSet(change, version, migrationId);
-    DdlGuard.recordDefinitions(connection);
+    return steps;
+  }
+
+  /** Puts the altered and added tables under the guards again, and returns them. */
+  List<Table> finishChange() throws SQLException {
+    List<Table> tables = new ArrayList<>();
+    for (int tableId : AlteredTables.findAlteredIds(connection)) {
+      Table table = TableReader.readTable(connection, tableId);
+      DdlGuard.recordDefinition(connection, table);
+      tables.add(table);
+    }
+    if (!LocalState.hasRows(connection)) {
+      FirstCopyGuard.installPolicies(connection, tables);
+    }
     Sql.execute(
         connection,
         "DELETE FROM rowship.migration_column; INSERT INTO rowship.catalog_change DEFAULT VALUES");
-    return steps;
+    return tables;
+  }
+
+  /**
+   * Returns the earlier definitions of the tables that the script has altered. They must be read
+   * first, so the script runs again if it has altered a table that was not predicted.
+   */
+  private List<TableDefinition> runScript(SchemaChange change) throws SQLException {
+    Set<Integer> tableIds = new TreeSet<>(AlteredTables.predictIds(connection, change.script()));
+    for (Savepoint start = connection.setSavepoint(); ; connection.rollback(start)) {
+      List<TableDefinition> definitions = new ArrayList<>();
+      for (int tableId : tableIds) {
+        definitions.add(TableDefinition.read(connection, catalog.getTable(tableId)));
+      }
+      // The script must see the tables' own row security, and can change it.
+      FirstCopyGuard.removePolicies(
+          connection, definitions.stream().map(TableDefinition::table).toList());
+      ScriptRunner.runScript(connection, change);
+      backoff.limitLockWaits(connection);
+      if (!tableIds.addAll(AlteredTables.findAlteredIds(connection))) {
+        connection.releaseSavepoint(start);
+        return definitions;
+      }
+    }
   }
 
   private void changeTableSet(SchemaChange change, int version, int migrationId)
       throws SQLException {
-    for (String configuredName : change.removedTables()) {
-      String name = TableInstaller.resolveName(connection, configuredName);
-      Table table =
-          catalog.getTables().stream()
-              .filter(candidate -> candidate.name().equals(name) && !candidate.isInternal())
-              .findFirst()
-              .orElseThrow(
-                  () -> new IllegalArgumentException("table " + name + " is not replicated"));
+    for (Table table : change.findRemovedTables(connection, catalog)) {
       DiscardedValues.saveLosers(connection, version, table, officeId);
+      FirstCopyGuard.removePolicies(connection, List.of(table));
       RowStaging.restoreRows(connection, catalog, table);
       TableRemover.removeTable(connection, table);
     }
@@ -151,23 +180,13 @@ final class MigrationTransaction {
     }
   }
 
-  /**
-   * A schema version's ID includes the migration's, since a dropped column can return with the same
-   * name.
-   */
+  /** The ID includes the migration's, since a dropped column can return with the same name. */
   private Table renewSchemaVersion(Table table, int migrationId) throws SQLException {
     Sql.update(
         connection,
         "UPDATE rowship.replicated_table SET migration_id = ? WHERE table_id = ?",
         migrationId,
         table.id());
-    return CatalogReader.readCatalog(connection).getTable(table.id());
-  }
-
-  private void limitLockWaits() throws SQLException {
-    // PostgreSQL cancels a blocking autovacuum only at the waiter's deadlock check.
-    Sql.execute(
-        connection,
-        "SET LOCAL deadlock_timeout = 1; SET LOCAL lock_timeout = " + LOCK_TIMEOUT_MILLIS);
+    return TableReader.readTable(connection, table.id());
   }
 }

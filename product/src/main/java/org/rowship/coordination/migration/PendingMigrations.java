@@ -6,11 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.rowship.core.change.Change;
+import org.rowship.platform.config.Json;
+import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.SchemaVersionStep;
 
 /**
- * Decides whether a state may be merged before the migrations that an office has received and not
- * run. That is needed if the state holds the backfill for a new constraint, and possible if those
+ * Decides whether a snapshot may be merged before the migrations that an office has received and
+ * not run. That is needed if it holds the backfill for a new constraint, and possible if those
  * migrations leave the schema versions of the users' tables as they are.
  */
 public final class PendingMigrations {
@@ -48,13 +50,19 @@ public final class PendingMigrations {
         : changes.stream().map(this::downgradeChange).toList();
   }
 
+  /** Returns whether a snapshot needs one of the pending migrations. */
+  static boolean changeColumns(Connection connection) throws SQLException {
+    return Sql.query(
+            connection,
+            "SELECT encoded FROM rowship.migration WHERE applied_at IS NULL",
+            row -> Json.decode(row.getBytes(1), Migration.class).changesColumns())
+        .contains(true);
+  }
+
   private void addMigration(Migration migration) throws SQLException {
-    if (!migration.change().addedTables().isEmpty()
-        || !migration.change().removedTables().isEmpty()
-        || migration.steps().stream()
-            .anyMatch(step -> step.tableId() != Change.MIGRATION_TABLE_ID)) {
+    if (migration.changesColumns()) {
       throw new SQLException(
-          "%s; the state cannot precede migration %d, which changes columns or tables"
+          "%s; the snapshot cannot precede migration %d, which changes columns or tables"
               .formatted(REFUSAL, migration.version()));
     }
     migration

@@ -1,8 +1,15 @@
 package org.rowship.coordination.migration;
 
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.TableConfig;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TableInstaller;
 
 /**
  * What an administrator asks for.
@@ -29,5 +36,19 @@ public record SchemaChange(
       throw new IllegalArgumentException(description + " has no statements");
     }
     return new SchemaChange(description, script, role, List.of(), List.of());
+  }
+
+  List<Table> findRemovedTables(Connection connection, Catalog catalog) throws SQLException {
+    Set<Table> tables = new LinkedHashSet<>();
+    for (String configuredName : removedTables) {
+      String name = TableInstaller.resolveName(connection, configuredName);
+      tables.add(
+          catalog.getTables().stream()
+              .filter(table -> table.name().equals(name) && !table.isInternal())
+              .findFirst()
+              .orElseThrow(
+                  () -> new IllegalArgumentException("table " + name + " is not replicated")));
+    }
+    return List.copyOf(tables);
   }
 }

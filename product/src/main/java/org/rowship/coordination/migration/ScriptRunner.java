@@ -2,7 +2,10 @@ package org.rowship.coordination.migration;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.postgresql.util.PSQLException;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
@@ -17,26 +20,29 @@ final class ScriptRunner {
    */
   private static final String PARTITION_TRIGGER_FUNCTIONS =
       """
-      SELECT DISTINCT tgfoid::regprocedure::text FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
-      WHERE c.relkind = 'p' AND tgtype & 1 = 1 AND p.pronamespace = 'rowship'::regnamespace
+      SELECT DISTINCT tgfoid::regprocedure::text FROM pg_trigger
+      WHERE tgrelid = ANY (ARRAY(SELECT partrelid FROM pg_partitioned_table)) AND tgtype & 1 = 1
+        AND NOT has_function_privilege(?, tgfoid, 'EXECUTE') AND starts_with(tgfoid::regproc::text, 'rowship.')
       """;
 
   /** Only a statement that writes rows takes this lock, and it does even if no row matches. */
   private static final String WRITTEN_TABLES =
       """
-      SELECT t.relation::text FROM rowship.replicated_table t, rowship.get_table_tree(t.relation) member, pg_locks l
-      WHERE l.pid = pg_backend_pid() AND l.mode = 'RowExclusiveLock' AND l.relation = member AND t.definition IS NOT NULL
+      SELECT DISTINCT t.table_id, t.relation::text FROM pg_locks l
+        JOIN rowship.replicated_table t ON t.relation = coalesce(pg_partition_root(l.relation), l.relation)
+      WHERE l.pid = pg_backend_pid() AND l.mode = 'RowExclusiveLock' AND t.definition IS NOT NULL
       """;
 
   private ScriptRunner() {}
 
   static void runScript(Connection connection, SchemaChange change) throws SQLException {
+    String role = change.role() != null ? change.role() : findOwner(connection);
+    Set<Integer> emptiedTableIds = readWrittenTables(connection).keySet();
     List<String> functions =
-        Sql.query(connection, PARTITION_TRIGGER_FUNCTIONS, row -> row.getString(1));
+        Sql.query(connection, PARTITION_TRIGGER_FUNCTIONS, row -> row.getString(1), role);
     for (String function : functions) {
       Sql.execute(connection, "GRANT EXECUTE ON FUNCTION " + function + " TO PUBLIC");
     }
-    String role = change.role() != null ? change.role() : findOwner(connection);
     Sql.execute(
         connection,
         "SET ROLE "
@@ -49,13 +55,22 @@ final class ScriptRunner {
     }
     Sql.execute(connection, "SET CONSTRAINTS ALL IMMEDIATE; RESET ROLE");
     Database.applySettings(connection);
-    List<String> writtenTables = Sql.query(connection, WRITTEN_TABLES, row -> row.getString(1));
+    Map<Integer, String> writtenTables = readWrittenTables(connection);
+    writtenTables.keySet().removeAll(emptiedTableIds);
     if (!writtenTables.isEmpty()) {
-      throw new IllegalArgumentException(writtenTables.get(0) + ": " + WRITES_ROWS);
+      throw new IllegalArgumentException(
+          String.join(", ", writtenTables.values()) + ": " + WRITES_ROWS);
     }
     for (String function : functions) {
       Sql.execute(connection, "REVOKE EXECUTE ON FUNCTION " + function + " FROM PUBLIC");
     }
+  }
+
+  private static Map<Integer, String> readWrittenTables(Connection connection) throws SQLException {
+    Map<Integer, String> namesById = new HashMap<>();
+    Sql.forEachRow(
+        connection, WRITTEN_TABLES, row -> namesById.put(row.getInt(1), row.getString(2)));
+    return namesById;
   }
 
   /** The context of the server's message would repeat the whole script. */

@@ -75,13 +75,13 @@ final class StepPlanner {
   }
 
   /** Refuses an attached partition with rows, which no other office would get. */
-  void checkNewPartitions(List<Long> earlierOids) throws SQLException {
+  void checkNewPartitions() throws SQLException {
     for (String member : DdlGuard.getTableTree(connection, after.table().name())) {
       if (Sql.queryBoolean(
           connection,
-          "SELECT ?::regclass::int8 <> ALL (?) AND EXISTS (TABLE ONLY " + member + ")",
+          "SELECT ?::regclass::int8 <> ALL (?::int8[]) AND EXISTS (TABLE ONLY " + member + ")",
           member,
-          earlierOids.stream().mapToLong(Long::longValue).toArray())) {
+          before.memberOids())) {
         throw createRefusal(
             "the new partition " + member + " has rows; insert them after the migration");
       }
@@ -121,9 +121,7 @@ final class StepPlanner {
     return !describeColumns(before).equals(describeColumns(after));
   }
 
-  /**
-   * Returns the conversion to {@code schemaVersion}, which has the columns of the later snapshot.
-   */
+  /** Returns the conversion to {@code schemaVersion}, which has the columns after the script. */
   SchemaVersionStep planStep(SchemaVersion schemaVersion) throws SQLException {
     SchemaVersion earlier = before.table().schemaVersion();
     Map<String, String> renamedColumns = new TreeMap<>();
@@ -151,7 +149,7 @@ final class StepPlanner {
       String name = before.findName(attribute.number());
       if (name != null && !earlierNames.contains(name)) {
         throw createRefusal(
-            "changes in the earlier shape have no value for the generated column " + name);
+            "changes in the earlier schema version have no value for the generated column " + name);
       }
       sources.add(
           name == null
@@ -236,9 +234,9 @@ final class StepPlanner {
         row -> row.getBytes(1));
   }
 
-  private static List<List<Object>> describeColumns(TableDefinition snapshot) {
-    return snapshot.table().schemaVersion().getColumns().stream()
-        .map(column -> List.<Object>of(column, snapshot.getColumn(column.name()).number()))
+  private static List<List<Object>> describeColumns(TableDefinition definition) {
+    return definition.table().schemaVersion().getColumns().stream()
+        .map(column -> List.<Object>of(column, definition.getColumn(column.name()).number()))
         .toList();
   }
 

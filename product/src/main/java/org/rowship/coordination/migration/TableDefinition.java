@@ -18,6 +18,7 @@ import org.rowship.storage.catalog.Table;
  * @param columns by name
  * @param definition as the DDL guard compares it
  * @param fileNodes changes when the rows are rewritten
+ * @param memberOids the table and its partitions, as an SQL array
  */
 record TableDefinition(
     Table table,
@@ -25,7 +26,8 @@ record TableDefinition(
     List<Invariant> invariants,
     List<Constraint> constraints,
     String definition,
-    String fileNodes) {
+    String fileNodes,
+    String memberOids) {
 
   record Attribute(int number, ColumnType type, boolean isNotNull) {}
 
@@ -117,10 +119,16 @@ record TableDefinition(
     return Sql.queryOne(
         connection,
         TARGET
-            + "SELECT rowship.describe_table(relation)::text, ARRAY(SELECT pg_relation_filenode(member) FROM rowship.get_table_tree(relation) member ORDER BY 1)::text FROM target",
+            + "SELECT rowship.describe_table(relation)::text, ARRAY(SELECT pg_relation_filenode(member) FROM rowship.get_table_tree(relation) member ORDER BY 1)::text, ARRAY(SELECT rowship.get_table_tree(relation)::int8)::text FROM target",
         row ->
             new TableDefinition(
-                table, columns, invariants, constraints, row.getString(1), row.getString(2)),
+                table,
+                columns,
+                invariants,
+                constraints,
+                row.getString(1),
+                row.getString(2),
+                row.getString(3)),
         table.name());
   }
 

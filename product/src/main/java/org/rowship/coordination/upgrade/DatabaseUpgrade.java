@@ -12,7 +12,6 @@ import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.CaptureTriggers;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
-import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.Installer;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.SchemaScripts;
@@ -84,7 +83,12 @@ public final class DatabaseUpgrade {
       step.upgradeTable(connection, table);
     }
     CaptureTriggers.install(connection, table, officeId);
-    DdlGuard.recordDefinition(connection, table);
+    // The upgrade changes no partitions or indexes, so it accepts no change that a refused command
+    // left.
+    Sql.update(
+        connection,
+        "UPDATE rowship.replicated_table SET definition = definition || rowship.describe_table(relation) - 'partitions' - 'unique or exclusion constraints' WHERE table_id = ?",
+        table.id());
   }
 
   private void finishUpgrade() throws SQLException {

@@ -8,7 +8,7 @@ import org.rowship.storage.catalog.Table;
 /** A conversion from format 1 that SQL alone cannot express. It runs inside a transaction. */
 interface UpgradeStep {
   static List<UpgradeStep> listSteps() {
-    return List.of();
+    return List.of(new CaptureUpgrade());
   }
 
   /** Runs once, after the routines were replaced and in the same transaction. */

@@ -2,13 +2,14 @@ package org.rowship.replication.snapshot;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collection;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.Table;
 
 /**
  * Row security policies that keep applications from taking the empty tables of a new office for a
- * complete copy. Both methods run inside the caller's transaction.
+ * complete copy. The methods run inside the caller's transaction.
  */
 public final class FirstCopyGuard {
   /** The restrictive policy overrides the table's own, but counts only beside a permissive one. */
@@ -29,7 +30,12 @@ public final class FirstCopyGuard {
   private FirstCopyGuard() {}
 
   public static void installPolicies(Connection connection) throws SQLException {
-    for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+    installPolicies(connection, CatalogReader.readCatalog(connection).getTables());
+  }
+
+  public static void installPolicies(Connection connection, Collection<Table> tables)
+      throws SQLException {
+    for (Table table : tables) {
       if (!table.isInternal()
           && Sql.update(
                   connection,
@@ -43,15 +49,21 @@ public final class FirstCopyGuard {
 
   /** Locks the tables, so readers wait for the commit of the first copy. */
   public static void removePolicies(Connection connection) throws SQLException {
+    removePolicies(connection, CatalogReader.readCatalog(connection).getTables());
+  }
+
+  public static void removePolicies(Connection connection, Collection<Table> tables)
+      throws SQLException {
     for (String script :
         Sql.query(
             connection,
-            "WITH g AS (DELETE FROM rowship.guarded_table RETURNING *) SELECT relation::text, had_row_security, was_forced FROM g JOIN pg_class c ON c.oid = relation",
+            "WITH g AS (DELETE FROM rowship.guarded_table WHERE relation = ANY (?::regclass[]) RETURNING *) SELECT relation::text, had_row_security, was_forced FROM g JOIN pg_class c ON c.oid = relation",
             row ->
                 REMOVE.formatted(
                     row.getString(1),
                     row.getBoolean(2) ? "ENABLE" : "DISABLE",
-                    row.getBoolean(3) ? "FORCE" : "NO FORCE"))) {
+                    row.getBoolean(3) ? "FORCE" : "NO FORCE"),
+            (Object) tables.stream().map(Table::name).toArray(String[]::new))) {
       Sql.execute(connection, script);
     }
   }

@@ -27,7 +27,13 @@ public final class DdlGuard {
   public static List<String> findLocalCascades(Connection connection) throws SQLException {
     return Sql.query(
         connection,
-        "SELECT cascade, relation::text FROM rowship.replicated_table, rowship.get_local_cascades(relation) cascade",
+        """
+        SELECT cascade, relation::text FROM (
+          SELECT relation FROM rowship.replicated_table WHERE relation IN (
+            SELECT coalesce(pg_partition_root(confrelid), confrelid) FROM pg_constraint
+            WHERE contype = 'f' AND conrelid NOT IN (SELECT relation FROM rowship.replicated_table)) OFFSET 0) t,
+          rowship.get_local_cascades(relation) cascade
+        """,
         row ->
             "the foreign key %s cascades from the replicated table %s, but only at the office that makes the change; replicate both tables, or remove the ON DELETE or ON UPDATE action"
                 .formatted(row.getString(1), row.getString(2)));

@@ -18,7 +18,7 @@ public record MigrationProgress(int minApplied, int maxReceived) {
   public static MigrationProgress read(Connection connection) throws SQLException {
     return Sql.queryOne(
         connection,
-        "SELECT max(version) FILTER (WHERE applied_at IS NOT NULL), max(version) FROM rowship.migration",
+        "SELECT least(max(version) FILTER (WHERE applied_at IS NOT NULL), (SELECT min(version) - 1 FROM rowship.deferred_constraint)), max(version) FROM rowship.migration",
         row -> new MigrationProgress(row.getInt(1), row.getInt(2)));
   }
 

@@ -1,0 +1,155 @@
+package org.rowship.coordination.migration;
+
+import com.google.common.base.Throwables;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TableReader;
+
+/**
+ * Holds a table's rows in a temporary table, so that a script can add constraints which they
+ * violate. It lives inside one {@link MigrationTransaction}, so no reader sees the table empty.
+ */
+final class TableCopy {
+  /** A user-defined type is stored as text, because the script may alter it. */
+  private static final String COPIED_COLUMNS =
+      """
+      SELECT string_agg(format('t.%I::%s AS c%s', attname, CASE WHEN base_oid < 16384 THEN format_type(base_oid, -1) ELSE 'text' END, attnum), ', ')
+      FROM pg_attribute, rowship.get_base_type(atttypid, -1) WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped
+      """;
+
+  private static final String INSERT =
+      """
+      SELECT format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM ', t.relation, string_agg(quote_ident(a.attname), ', '),
+        string_agg(format('(%s)::%s', coalesce(c.attname::text, m.first_default, 'NULL'), format_type(a.atttypid, a.atttypmod)), ', '))
+      FROM rowship.replicated_table t JOIN pg_attribute a ON a.attrelid = t.relation
+        LEFT JOIN pg_attribute c ON c.attrelid = ?::regclass AND c.attname = 'c' || a.attnum
+        LEFT JOIN rowship.migration_column m ON m.relation = a.attrelid AND m.column_number = a.attnum
+      WHERE t.table_id = ? AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = '' GROUP BY t.relation
+      """;
+
+  private static final String REPLICA_TRIGGERS =
+      """
+      SELECT coalesce(string_agg(format('ALTER TABLE ONLY %s DISABLE TRIGGER %I;', member, tgname), ''), ''),
+        coalesce(string_agg(format('ALTER TABLE ONLY %s ENABLE %s TRIGGER %I;', member, CASE tgenabled WHEN 'A' THEN 'ALWAYS' ELSE 'REPLICA' END, tgname), ''), '')
+      FROM rowship.replicated_table, rowship.get_table_tree(relation) member JOIN pg_trigger ON tgrelid = member
+      WHERE table_id = ? AND tgenabled IN ('A', 'R')
+      """;
+
+  private final Connection connection;
+  private final int tableId;
+  private final String name;
+  private final List<String> constraintIds;
+
+  @FunctionalInterface
+  interface Action {
+    void run() throws SQLException;
+  }
+
+  private TableCopy(Connection connection, Table table, String orderClause) throws SQLException {
+    this.connection = connection;
+    tableId = table.id();
+    name = "pg_temp.copy_" + tableId;
+    constraintIds =
+        Sql.query(
+            connection,
+            "SELECT id FROM rowship.list_constraints(?::regclass)",
+            row -> row.getString(1),
+            table.name());
+    String columns =
+        Sql.queryOne(connection, COPIED_COLUMNS, row -> row.getString(1), table.name());
+    String script =
+        "LOCK TABLE %1$s; CREATE TEMP TABLE %2$s ON COMMIT DROP AS SELECT row_number() OVER (%3$s), %4$s AS key_image, %5$s FROM %1$s t; DELETE FROM %1$s"
+            .formatted(
+                table.name(), name, orderClause, table.schemaVersion().getKeyImage("t"), columns);
+    runWithoutTriggers(() -> Sql.execute(connection, script));
+  }
+
+  /**
+   * Creates the deferred constraints and runs {@code action}. Each table whose rows make that fail
+   * is emptied for the next attempt. {@code orderClause} numbers the rows of the alias {@code t}.
+   */
+  static List<TableCopy> runOnEmptiedTables(
+      Connection connection, Catalog catalog, String orderClause, Action action)
+      throws SQLException {
+    Map<Integer, TableCopy> copies = new LinkedHashMap<>();
+    for (List<Integer> tableIds = DeferredConstraints.readTableIds(connection); ; ) {
+      for (int tableId : tableIds) {
+        copies.put(tableId, new TableCopy(connection, catalog.getTable(tableId), orderClause));
+      }
+      Savepoint start = connection.setSavepoint();
+      try {
+        DeferredConstraints.createConstraints(connection);
+        action.run();
+        return List.copyOf(copies.values());
+      } catch (SQLException e) {
+        connection.rollback(start);
+        tableIds = findViolatingTable(connection, e);
+        if (copies.keySet().containsAll(tableIds)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  Table readCurrentTable() throws SQLException {
+    return TableReader.readTable(connection, tableId);
+  }
+
+  /** Returns the temporary table, which has the columns row_number and key_image. */
+  String getName() {
+    return name;
+  }
+
+  /** Returns the constraints that the table had with its rows. */
+  String[] getConstraintIds() {
+    return constraintIds.toArray(String[]::new);
+  }
+
+  /** Returns the statement that puts the rows back, converted to the table's current columns. */
+  String buildInsert() throws SQLException {
+    return Sql.queryOne(connection, INSERT, row -> row.getString(1), name, tableId) + name;
+  }
+
+  void restoreRows() throws SQLException {
+    runWithoutTriggers(() -> Sql.execute(connection, buildInsert()));
+  }
+
+  void runWithoutTriggers(Action action) throws SQLException {
+    List<String> scripts =
+        Sql.queryOne(
+            connection,
+            REPLICA_TRIGGERS,
+            row -> List.of(row.getString(1), row.getString(2)),
+            tableId);
+    Sql.execute(connection, "SET LOCAL session_replication_role = replica;" + scripts.get(0));
+    action.run();
+    Sql.execute(connection, scripts.get(1) + "SET LOCAL session_replication_role = origin");
+  }
+
+  /** Returns the ID of the replicated table that {@code failure} names as violating, if any. */
+  private static List<Integer> findViolatingTable(Connection connection, SQLException failure)
+      throws SQLException {
+    ServerErrorMessage error =
+        Throwables.getRootCause(failure) instanceof PSQLException cause
+            ? cause.getServerErrorMessage()
+            : null;
+    if (error == null || !ViolatingRows.isViolation(failure) || error.getTable() == null) {
+      return List.of();
+    }
+    return Sql.query(
+        connection,
+        "SELECT table_id FROM rowship.replicated_table, to_regclass(format('%I.%I', ?::text, ?::text)) member WHERE relation IN (member, pg_partition_root(member))",
+        row -> row.getInt(1),
+        error.getSchema(),
+        error.getTable());
+  }
+}

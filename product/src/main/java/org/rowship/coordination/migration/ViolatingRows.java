@@ -1,0 +1,191 @@
+package org.rowship.coordination.migration;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Longs;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.LockBackoff;
+import org.rowship.storage.catalog.MigrationProgress;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TableReader;
+import org.rowship.storage.log.VersionVectorStore;
+import org.rowship.storage.store.StoredChanges;
+
+/**
+ * Finds the rows that block a migration. It runs the script on emptied tables and inserts the rows
+ * again, so that PostgreSQL judges each kind of constraint, and then rolls back.
+ */
+public final class ViolatingRows {
+  private static final int BATCH_ROW_COUNT = 4096;
+
+  /** The replica role skips foreign key checks, so this returns a condition for each new key. */
+  private static final String ORPHAN_CONDITIONS =
+      """
+      SELECT format('%s AND NOT EXISTS (SELECT FROM %s p WHERE %s)',
+        format(CASE confmatchtype WHEN 'f' THEN 'num_nonnulls(%s) > 0' ELSE 'num_nulls(%s) = 0' END, string_agg(format('t.%I', a.attname), ', ')),
+        confrelid::regclass, string_agg(format('p.%I OPERATOR(%s.%s) t.%I', p.attname, oprnamespace::regnamespace, oprname, a.attname), ' AND '))
+      FROM pg_constraint k, unnest(conkey, confkey, conpfeqop) n (own, referenced, operator_id), pg_attribute a, pg_attribute p, pg_operator o
+      WHERE conrelid = ?::regclass AND contype = 'f' AND convalidated AND conparentid = 0 AND k.oid::text <> ALL (?)
+        AND (a.attrelid, a.attnum) = (conrelid, own) AND (p.attrelid, p.attnum) = (confrelid, referenced) AND o.oid = operator_id
+      GROUP BY k.oid
+      """;
+
+  private final Connection connection;
+  private final ListMultimap<Integer, byte[]> keysByTableId = ArrayListMultimap.create();
+
+  private ViolatingRows(Connection connection) {
+    this.connection = connection;
+  }
+
+  /**
+   * Returns the rows that block the next migration, or none if no rows do. Of rows that collide,
+   * the one that the head office had stays, or else the oldest. {@code connection} must be in
+   * auto-commit mode. The violating tables are locked while their rows are copied twice.
+   */
+  public static List<Change> findRows(Connection connection, int officeId) throws SQLException {
+    int version = MigrationStore.readPendingVersion(connection);
+    int blockedVersion = MigrationProgress.read(connection).minApplied() + 1;
+    if (MigrationStore.readFailure(connection) == null
+        || blockedVersion > MigrationStore.readLastVersion(connection)) {
+      return List.of();
+    }
+    Migration migration =
+        MigrationStore.readMigration(connection, version == 0 ? blockedVersion : version);
+    VersionVector headVector = migration.headVersionVector();
+    String isUnseen =
+        StoredChanges.getUnknownCondition(headVector, "t._origin", "t._origin_counter");
+    // The head office has corrected each violating row that it had seen. That can still arrive.
+    String filter =
+        VersionVectorStore.APPLIED.read(connection).containsAll(headVector) ? "true" : isUnseen;
+    ViolatingRows finder = new ViolatingRows(connection);
+    try {
+      finder.findKeys(
+          officeId,
+          version == 0 ? null : migration.change(),
+          "ORDER BY (%s) IS TRUE, t._edited_at".formatted(isUnseen));
+    } finally {
+      connection.rollback();
+      connection.setAutoCommit(true);
+    }
+    return finder.readRows(filter);
+  }
+
+  /** Returns whether the SQLSTATE has the class of integrity constraint violations. */
+  static boolean isViolation(Exception failure) {
+    return failure instanceof SQLException sql
+        && String.valueOf(sql.getSQLState()).startsWith("23");
+  }
+
+  private void findKeys(int officeId, @Nullable SchemaChange change, String orderClause)
+      throws SQLException {
+    LockBackoff backoff = new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT);
+    Catalog catalog = new MigrationTransaction(connection, officeId, backoff).getCatalog();
+    List<TableCopy> copies =
+        TableCopy.runOnEmptiedTables(
+            connection,
+            catalog,
+            orderClause,
+            () -> {
+              if (change != null && !change.script().isEmpty()) {
+                ScriptRunner.runScript(connection, change);
+              }
+            });
+    for (TableCopy copy : copies) {
+      copy.runWithoutTriggers(() -> insertValidRows(copy));
+    }
+    // A removed orphan can be the parent of other rows.
+    for (int keyCount = -1; keyCount < keysByTableId.size(); ) {
+      keyCount = keysByTableId.size();
+      for (TableCopy copy : copies) {
+        copy.runWithoutTriggers(() -> removeOrphans(copy));
+      }
+    }
+  }
+
+  private void insertValidRows(TableCopy copy) throws SQLException {
+    Sql.execute(connection, "CREATE INDEX ON " + copy.getName() + " (row_number)");
+    long rowCount =
+        Sql.queryOne(connection, "SELECT count(*) FROM " + copy.getName(), row -> row.getLong(1));
+    String insert = copy.buildInsert();
+    List<Long> rejected = new ArrayList<>();
+    for (long first = 1; first <= rowCount; first += BATCH_ROW_COUNT) {
+      insertRange(insert, first, Math.min(rowCount, first + BATCH_ROW_COUNT - 1), rejected);
+    }
+    keysByTableId.putAll(
+        copy.readCurrentTable().id(),
+        Sql.query(
+            connection,
+            "SELECT key_image FROM " + copy.getName() + " WHERE row_number = ANY (?)",
+            row -> row.getBytes(1),
+            (Object) Longs.toArray(rejected)));
+  }
+
+  /** Bisects a range of row numbers that fails. */
+  private void insertRange(String insert, long first, long last, List<Long> rejected)
+      throws SQLException {
+    try {
+      Sql.execute(
+          connection,
+          "SAVEPOINT batch; %s WHERE row_number BETWEEN %s AND %s; RELEASE batch"
+              .formatted(insert, first, last));
+    } catch (SQLException e) {
+      if (!ViolatingRows.isViolation(e)) {
+        throw e;
+      }
+      Sql.execute(connection, "ROLLBACK TO batch; RELEASE batch");
+      if (first == last) {
+        rejected.add(first);
+      } else {
+        long middle = (first + last) / 2;
+        insertRange(insert, first, middle, rejected);
+        insertRange(insert, middle + 1, last, rejected);
+      }
+    }
+  }
+
+  private void removeOrphans(TableCopy copy) throws SQLException {
+    Table table = copy.readCurrentTable();
+    for (String condition :
+        Sql.query(
+            connection,
+            ORPHAN_CONDITIONS,
+            row -> row.getString(1),
+            table.name(),
+            copy.getConstraintIds())) {
+      String delete =
+          "DELETE FROM %s t WHERE %s RETURNING %s"
+              .formatted(table.name(), condition, table.schemaVersion().getKeyImage("t"));
+      keysByTableId.putAll(table.id(), Sql.query(connection, delete, row -> row.getBytes(1)));
+    }
+  }
+
+  private List<Change> readRows(String filter) throws SQLException {
+    List<Change> rows = new ArrayList<>();
+    for (int tableId : keysByTableId.keySet()) {
+      SchemaVersion schemaVersion = TableReader.readTable(connection, tableId).schemaVersion();
+      String query =
+          "SELECT %s FROM %s t WHERE %s IN (SELECT unnest(?::bytea[])) AND %s"
+              .formatted(
+                  StoredChanges.getRowRecord(schemaVersion),
+                  schemaVersion.tableName(),
+                  schemaVersion.getKeyImage("t"),
+                  filter);
+      rows.addAll(
+          Sql.query(
+              connection,
+              query,
+              StoredChanges::readChange,
+              (Object) keysByTableId.get(tableId).toArray(byte[][]::new)));
+    }
+    return rows;
+  }
+}
