@@ -12,7 +12,8 @@ CREATE OR REPLACE TRIGGER redefine_has_rows AFTER UPDATE OF has_rows ON rowship.
 ALTER TABLE rowship.local_state ENABLE ALWAYS TRIGGER redefine_has_rows;
 
 -- Reads the table, because the first copy is visible slightly before the plans are invalidated.
-CREATE OR REPLACE FUNCTION rowship.check_first_copy(relation regclass) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION rowship.check_first_copy(relation regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT (SELECT has_rows FROM rowship.local_state) THEN
     RAISE object_not_in_prerequisite_state USING
@@ -27,11 +28,10 @@ RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   row_count int;
 BEGIN
-  PERFORM pg_current_xact_id();
   EXECUTE format($sql$
     WITH deleted AS (
       UPDATE rowship.tombstone_%s
-      SET (origin, counter, version, edited_at) = (rowship.get_origin(), nextval('rowship.change_counter'), version + 1, clock_timestamp())
+      SET (origin, counter, version, edited_at) = (rowship.get_origin(), rowship.draw_counter(), version + 1, clock_timestamp())
       WHERE (compact_key, origin, counter) = (rowship.get_compact_key($5), $2, $3)
       RETURNING origin, counter, version, edited_at, token_epoch, token_holder)
     INSERT INTO rowship.outbox_%s SELECT *, $1, $2, $3, $4, $5 FROM deleted $sql$,
@@ -40,40 +40,36 @@ BEGIN
   RETURN row_count > 0;
 END $$;
 
--- Raises the error for a row that failed a check. key_image is null if the key is unchanged.
-CREATE OR REPLACE FUNCTION rowship.refuse_row(relation regclass, key_image bytea, values_image bytea) RETURNS void
+CREATE OR REPLACE FUNCTION rowship.refuse_large_row(relation regclass, key_image bytea, values_image bytea) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
   IF length(key_image) > ${max_key_bytes} THEN
     RAISE program_limit_exceeded USING MESSAGE = format('a key of %s has %s bytes; Rowship replicates at most %s',
       relation, length(key_image), ${max_key_bytes});
-  ELSIF length(values_image) > ${max_image_bytes} THEN
-    RAISE program_limit_exceeded USING MESSAGE = format('a row of %s has %s bytes; Rowship replicates at most %s',
-      relation, length(values_image), ${max_image_bytes});
   END IF;
-  RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s changed or skipped the stamp of a row', relation);
+  RAISE program_limit_exceeded USING MESSAGE = format('a row of %s has %s bytes; Rowship replicates at most %s',
+    relation, length(values_image), ${max_image_bytes});
 END $$;
 
--- Corrects the stamp of a row whose key was deleted while the insert ran. The replica role suppresses
--- ordinary triggers, and restamp_triggers.sql exempts PostgreSQL's constraint checks from that.
-CREATE OR REPLACE FUNCTION rowship.restamp_row(relation regclass, key_condition text, new_row anyelement) RETURNS void
-LANGUAGE plpgsql SET session_replication_role = replica AS $$
-DECLARE
-  row_count bigint;
+-- Returns whether the stamp trigger is enabled, and is the last BEFORE trigger of each row's insert or update.
+-- A trigger's plan evaluates it once, like rowship.has_replica_triggers.
+CREATE OR REPLACE FUNCTION rowship.is_stamp_final(VARIADIC relations regclass[]) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
-  -- Only a superuser may name this parameter in the function's SET clause.
-  SET LOCAL rowship.is_restamping = on;
-  EXECUTE format('UPDATE %s t SET _version = ($1)._version, _token_holder = ($1)._token_holder,
-    _token_epoch = ($1)._token_epoch WHERE %s AND t._origin = ($1)._origin AND t._origin_counter = ($1)._origin_counter',
-    relation, key_condition) USING new_row;
-  GET DIAGNOSTICS row_count = ROW_COUNT;
-  SET LOCAL rowship.is_restamping = off;
-  IF row_count <> 1 THEN
-    RAISE triggered_data_change_violation USING
-      MESSAGE = format('a trigger changed a re-inserted row of %s while the statement that inserted it was running', relation),
-      HINT = 'Change the row in a later statement, or from a deferred trigger.';
-  END IF;
+  -- The bits of tgtype are 1 for ROW, 2 for BEFORE, 4 for INSERT and 16 for UPDATE.
+  RETURN NOT EXISTS (SELECT FROM unnest(relations) relation WHERE '~rowship_stamp' IS DISTINCT FROM (
+    SELECT tgname FROM pg_trigger WHERE tgrelid = relation AND tgtype & 3 = 3 AND tgtype & 20 <> 0 AND tgenabled IN ('O', 'A')
+    ORDER BY tgname DESC LIMIT 1));
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.redefine_has_rows, rowship.check_first_copy, 
-  rowship.capture_evicted_delete, rowship.refuse_row, rowship.restamp_row FROM PUBLIC;
+-- Returns whether an insert with this counter is likely to find a tombstone, or must not be restamped.
+CREATE OR REPLACE FUNCTION rowship.is_lookup_useful(counter bigint) RETURNS boolean LANGUAGE sql
+RETURN counter < ${first_block_counter}
+  AND (counter < pg_sequence_last_value('rowship.lookup_limit') OR current_setting('transaction_isolation') = 'serializable');
+
+-- Returns the token epoch of an insert over a tombstone. A first token outranks a concurrent unprotected insert of its key.
+CREATE OR REPLACE FUNCTION rowship.get_next_epoch(base_epoch int, base_holder int, holder int) RETURNS int LANGUAGE sql IMMUTABLE
+RETURN base_epoch + (base_holder = 0 AND holder <> 0)::int;
+
+REVOKE ALL ON FUNCTION rowship.redefine_has_rows, rowship.check_first_copy, rowship.capture_evicted_delete,
+  rowship.refuse_large_row, rowship.is_stamp_final, rowship.is_lookup_useful, rowship.get_next_epoch FROM PUBLIC;

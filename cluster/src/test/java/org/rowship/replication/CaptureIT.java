@@ -18,6 +18,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterBlocks;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.GapRule;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.log.VersionVectorStore;
@@ -128,7 +131,9 @@ class CaptureIT {
     }
     cluster.waitUntilValue("head", selectAmount(50), 2);
     Waits.waitUntilAsserted(
-        () -> assertThat(readVersionVector().getCounters(origin).getBoundCount()).isEqualTo(2));
+        () ->
+            assertThat(GapRule.findClosableGaps(readVersionVector().getCounters(origin), true))
+                .isEqualTo(CounterSet.EMPTY));
   }
 
   @Test
@@ -148,7 +153,7 @@ class CaptureIT {
   }
 
   @Test
-  void manyDeletesReplaceThePlaceholdersOfRecentInserts() throws Exception {
+  void manyReinsertsContinueFromAnotherOfficesTombstones() throws Exception {
     String count = "SELECT count(*) FROM item WHERE id BETWEEN 900001 AND 900500";
     cluster.execute("head", "INSERT INTO item SELECT generate_series(900001, 900500)");
     cluster.waitUntilValue(ORIGIN, count, 500);
@@ -241,7 +246,13 @@ class CaptureIT {
   }
 
   /** Leaves gaps until the head office knows that one of them is closed. */
-  private static void waitUntilGapIsClosed() {
+  private static void waitUntilGapIsClosed() throws SQLException {
+    // The gaps within an open transaction's counter window stay open.
+    cluster.executeAsAdmin(
+        ORIGIN,
+        "SELECT count(nextval('rowship.change_counter')) FROM generate_series(1, "
+            + CounterBlocks.SIZE
+            + ")");
     List<ChangeId> gaps = new ArrayList<>();
     Waits.waitUntilAsserted(
         () -> {

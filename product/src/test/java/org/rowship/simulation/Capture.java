@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.rowship.core.Samples;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
@@ -11,7 +12,7 @@ import org.rowship.core.change.Stamp;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
-import org.rowship.core.version.GapProof;
+import org.rowship.core.version.GapRule;
 
 /** The open transactions of one incarnation, their triggers and the segment writer. */
 final class Capture {
@@ -19,16 +20,9 @@ final class Capture {
   private final Disk disk;
   private final Environment environment;
   private final List<Transaction> transactions = new ArrayList<>();
-  private final GapProof proof = new GapProof();
-  private int transactionCount;
 
   private static final class Transaction {
-    final int id;
     final List<Change> changes = new ArrayList<>();
-
-    Transaction(int id) {
-      this.id = id;
-    }
   }
 
   Capture(long origin, Disk disk, Environment environment) {
@@ -47,7 +41,7 @@ final class Capture {
   void writeRow(RowKey key) {
     Random random = environment.random();
     if (transactions.isEmpty() || random.nextBoolean()) {
-      transactions.add(new Transaction(++transactionCount));
+      transactions.add(new Transaction());
     }
     Transaction transaction = environment.pick(transactions);
     Change base =
@@ -112,19 +106,17 @@ final class Capture {
   }
 
   void closeGaps() {
-    List<GapProof.Writer> writers =
+    Stream<Change> open =
         transactions.stream()
             .filter(transaction -> environment.fault() != Fault.CLOSE_OPEN_GAPS)
-            .map(
-                transaction ->
-                    new GapProof.Writer("" + transaction.id, "" + transaction.changes.size()))
-            .toList();
-    CounterSet ended =
-        proof.addSample(disk.logged.getCounters(origin).getGaps(), writers, disk.lastCounter);
-    if (!ended.isEmpty()) {
-      captureTransactions(Integer.MAX_VALUE);
-      appendCaptured(
-          Segment.ofChanges(origin, ended.subtract(disk.logged.getCounters(origin)), List.of()));
+            .flatMap(transaction -> transaction.changes.stream());
+    CounterSet owned =
+        Segment.collectCounters(
+            Stream.concat(open, disk.outbox.stream().flatMap(List::stream)).toList());
+    CounterSet unused =
+        GapRule.findClosableGaps(disk.logged.getCounters(origin), true).subtract(owned);
+    if (!unused.isEmpty()) {
+      appendCaptured(Segment.ofChanges(origin, unused, List.of()));
     }
   }
 

@@ -74,7 +74,7 @@ final class MigrationOrderIT {
     try (var blocker = cluster.connect("depot-1")) {
       blocker.setAutoCommit(false);
       Sql.execute(blocker, "SELECT FROM gate FOR UPDATE");
-      cluster.execute("head", "UPDATE gate SET id = id");
+      cluster.execute("head", "SET rowship.force_edit = on; UPDATE gate SET id = id");
       // A transaction of this size is not applied together with the next one.
       cluster.execute("head", "INSERT INTO weight SELECT i, -1 FROM generate_series(2, 50000) i");
       cluster.execute("head", "UPDATE weight SET kg = 1");

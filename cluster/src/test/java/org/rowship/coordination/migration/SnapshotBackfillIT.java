@@ -91,7 +91,7 @@ final class SnapshotBackfillIT {
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.execute("depot-1", "INSERT INTO parcel (id, kg, zone) VALUES (102, 1, 'east')");
     raiseLogStart("depot-1");
-    cluster.execute("head", "UPDATE gate SET id = id");
+    cluster.execute("head", "SET rowship.force_edit = on; UPDATE gate SET id = id");
     // A transaction of this size is not applied together with the next one.
     cluster.execute(
         "head", "INSERT INTO parcel (id, kg, zone) SELECT generate_series(1001, 50000), 1, ''");

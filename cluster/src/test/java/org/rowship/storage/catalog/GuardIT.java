@@ -245,7 +245,8 @@ final class GuardIT {
   void overwritesStampsThatTheApplicationSupplies() throws SQLException {
     cluster.execute(
         "depot",
-        "INSERT INTO event (id, _version, _origin, _token_epoch) VALUES (7, 99, 5, 3); UPDATE event SET _version = 50 WHERE id = 7");
+        "INSERT INTO event (id, _version, _origin, _token_epoch) VALUES (7, 99, 5, 3); UPDATE event SET _version = 50 WHERE id = 7;"
+            + " SET rowship.force_edit = on; UPDATE event SET _version = 60 WHERE id = 7");
     cluster.waitUntilValue(
         "head",
         "SELECT concat_ws(' ', _version, _origin >> 48, _token_epoch) FROM event WHERE id = 7",

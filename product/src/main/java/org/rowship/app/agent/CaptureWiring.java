@@ -12,8 +12,7 @@ final class CaptureWiring {
   private CaptureWiring() {}
 
   static void start(OfficeContext office, SegmentWriter segmentWriter) {
-    GapCloser gapCloser =
-        new GapCloser(office.officeId, office.origin, office.log, office.writer, segmentWriter);
+    GapCloser gapCloser = new GapCloser(office.officeId, office.origin, office.log, office.writer);
     office.scheduler.schedule("gap-closer", OfficeContext.REFRESH_INTERVAL, gapCloser::run);
     office.scheduler.schedule(
         "capture-maintenance",

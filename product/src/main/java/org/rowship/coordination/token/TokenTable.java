@@ -31,14 +31,13 @@ final class TokenTable {
       "(origin, counter, version, edited_at, token_epoch, token_holder, table_id, base_origin,"
           + " base_counter, shape_id, key, row_values)";
 
-  /** The row lock assigns the transaction ID before a counter is drawn, as gap closing requires. */
   private static final String ROW_TRANSFER =
       """
       WITH locked AS MATERIALIZED (
         SELECT k.*, u.n AS _counter, u.new_holder AS _token_holder, u.new_epoch AS _token_epoch, t._origin, t._origin_counter
         FROM %1$s, %2$s t WHERE %3$s AND t._token_holder = u.holder AND t._token_epoch = u.epoch
         FOR NO KEY UPDATE OF t %4$s),
-      stamped AS MATERIALIZED (SELECT *, nextval('rowship.change_counter') AS _version FROM locked),
+      stamped AS MATERIALIZED (SELECT *, rowship.draw_ordered_counter() AS _version FROM locked),
       written AS (
         UPDATE %2$s t SET _counter = k._version, _origin_counter = k._version, _origin = rowship.get_origin(),
           _source = rowship.get_office_id(), _version = t._version + 1,
@@ -57,7 +56,7 @@ final class TokenTable {
   private static final String TOMBSTONE_TRANSFER =
       """
       WITH written AS MATERIALIZED (
-        SELECT rowship.get_origin() AS origin, nextval('rowship.change_counter') AS counter, s.version + 1 AS version,
+        SELECT rowship.get_origin() AS origin, rowship.draw_ordered_counter() AS counter, s.version + 1 AS version,
           coalesce(d.edited_at, 'epoch') AS edited_at, u.new_epoch AS token_epoch, u.new_holder AS token_holder, %3$s AS table_id,
           u.n, u.key, coalesce(d.origin, 0) AS base_origin, coalesce(d.counter, 0) AS base_counter
         FROM %1$s, LATERAL (%2$s) s LEFT JOIN LATERAL (SELECT * FROM %7$s d WHERE d.compact_key = %8$s OFFSET 0) d ON true

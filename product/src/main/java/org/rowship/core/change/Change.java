@@ -23,6 +23,12 @@ public record Change(
   /** The table in which each office's migration transactions leave one row each. */
   public static final int MIGRATION_TABLE_ID = 1;
 
+  /**
+   * Marks a link, which exists only in the outbox: the change with its ID descends from its base,
+   * whose successor has at least its version and token epoch.
+   */
+  public static final int LINK_SCHEMA_VERSION_ID = 0;
+
   /** The part of {@link #getByteCount()} that stands for the stamp. */
   public static final int STAMP_BYTES = 16;
 
@@ -81,6 +87,10 @@ public record Change(
       byteCount += change.getByteCount();
     }
     return byteCount;
+  }
+
+  public boolean isLink() {
+    return schemaVersionId == LINK_SCHEMA_VERSION_ID;
   }
 
   public boolean isDelete() {

@@ -2,7 +2,9 @@ package org.rowship.core.version;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.StringJoiner;
 
 /** An immutable set of positive counters, stored as sorted ranges. */
@@ -105,6 +107,16 @@ public final class CounterSet {
     return other.isEmpty() ? this : combine(other, false);
   }
 
+  /** Returns nonempty parts with at most {@code maxRangeCount} ranges each. */
+  public List<CounterSet> split(int maxRangeCount) {
+    List<CounterSet> parts = new ArrayList<>();
+    for (int start = 0; start < bounds.length; start += 2 * maxRangeCount) {
+      int end = Math.min(bounds.length, start + 2 * maxRangeCount);
+      parts.add(new CounterSet(Arrays.copyOfRange(bounds, start, end)));
+    }
+    return parts;
+  }
+
   private int countBoundsUpTo(long counter) {
     int index = Arrays.binarySearch(bounds, counter);
     return index >= 0 ? index + 1 : -index - 1;
@@ -150,5 +162,25 @@ public final class CounterSet {
       ranges.add("[" + bounds[index] + "," + bounds[index + 1] + ")");
     }
     return ranges.toString();
+  }
+
+  /** Collects ranges that are added in the order of their first counters. They may overlap. */
+  public static final class Builder {
+    private long[] bounds = new long[2];
+    private int size;
+
+    public Builder addRange(long first, long last) {
+      if (size == 0 || first > bounds[size - 1]) {
+        bounds = size < bounds.length ? bounds : Arrays.copyOf(bounds, size * 2);
+        bounds[size] = first;
+        size += 2;
+      }
+      bounds[size - 1] = Math.max(bounds[size - 1], last + 1);
+      return this;
+    }
+
+    public CounterSet build() {
+      return ofBounds(Arrays.copyOf(bounds, size));
+    }
   }
 }

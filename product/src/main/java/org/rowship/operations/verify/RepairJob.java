@@ -250,7 +250,7 @@ final class RepairJob implements ApplyJob {
     ChangeId id =
         Sql.queryOne(
             connection,
-            "SELECT rowship.get_origin(), nextval('rowship.change_counter')",
+            "SELECT rowship.get_origin(), rowship.draw_counter()",
             row -> new ChangeId(row.getLong(1), row.getLong(2)));
     Stamp old = change.stamp();
     return new Change(

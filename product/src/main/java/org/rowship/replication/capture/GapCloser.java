@@ -6,70 +6,71 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.CounterSet;
-import org.rowship.core.version.GapProof;
-import org.rowship.platform.database.Sql;
+import org.rowship.core.version.GapRule;
 import org.rowship.storage.log.LogWriter;
 import org.rowship.storage.log.SegmentLog;
+import org.rowship.storage.store.OutboxStore;
 
 /**
- * Closes the counter gaps that rollbacks leave, so that version vector stays small. An open gap
- * delays nothing. Only the current origin's gaps are closed: after a restore, a gap of an earlier
- * one can be a transaction that was open in the backup and then committed and shipped.
+ * Closes the gaps that unused counters leave, so that version vectors stay small. An open gap
+ * delays nothing. A counter is unused if no open transaction may own it, the outbox lacks it and
+ * the log lacks it, checked in this order.
  */
 public final class GapCloser {
-  /**
-   * nextval locks the sequence until the transaction ends. A prepared transaction has no process,
-   * and is idle for good.
-   */
-  private static final String WRITERS =
-      """
-      WITH lock AS MATERIALIZED (TABLE pg_locks)
-      SELECT x.transactionid::text,
-        CASE WHEN x.pid IS NULL THEN 'prepared' WHEN a.state LIKE 'idle in %' THEN a.state_change::text END
-      FROM lock s JOIN lock x USING (virtualtransaction) LEFT JOIN pg_stat_activity a ON a.pid = x.pid
-      WHERE s.relation = 'rowship.change_counter'::regclass AND s.mode = 'RowExclusiveLock'
-        AND s.database = (SELECT oid FROM pg_database WHERE datname = current_database())
-        AND x.locktype = 'transactionid' AND x.mode = 'ExclusiveLock'
-      """;
+  private static final int RUNS_PER_INCARNATION_CHECK = 100;
+  private static final int MAX_SEGMENT_RANGE_COUNT = 100_000;
+
+  /** A large outbox takes long to scan, so the next run waits this many times as long. */
+  private static final int PAUSE_FACTOR = 4;
 
   private final int officeId;
-  private final long origin;
+  private final long currentOrigin;
   private final SegmentLog log;
   private final LogWriter writer;
-  private final SegmentWriter segmentWriter;
+  private final CounterOwners owners = new CounterOwners();
 
-  private final GapProof proof = new GapProof();
   private CompletableFuture<Void> closing = CompletableFuture.completedFuture(null);
+  private long runCount;
+  private long nextRunNanos = System.nanoTime();
 
-  public GapCloser(
-      int officeId, long origin, SegmentLog log, LogWriter writer, SegmentWriter segmentWriter) {
+  public GapCloser(int officeId, long currentOrigin, SegmentLog log, LogWriter writer) {
     this.officeId = officeId;
-    this.origin = origin;
+    this.currentOrigin = currentOrigin;
     this.log = log;
     this.writer = writer;
-    this.segmentWriter = segmentWriter;
   }
 
-  /** Advances the proof by one step, without waiting. */
+  /** Runs one pass on an auto-commit connection. */
   public void run(Connection connection) throws SQLException {
-    CounterSet gaps = log.getLogged().getCounters(origin).getGaps();
-    if (!closing.isDone() || gaps.isEmpty()) {
+    owners.recordPreparedTransactions(connection);
+    long startNanos = System.nanoTime();
+    if (!closing.isDone() || startNanos - nextRunNanos < 0) {
       return;
     }
-    List<GapProof.Writer> writers =
-        Sql.query(
-            connection, WRITERS, row -> new GapProof.Writer(row.getString(1), row.getString(2)));
-    long lastCounter =
-        Sql.queryOne(
-            connection, "SELECT last_value FROM rowship.change_counter", row -> row.getLong(1));
-    CounterSet ended = proof.addSample(gaps, writers, lastCounter);
-    if (!ended.isEmpty()) {
-      closing = segmentWriter.writeMarker(connection).thenCompose(unused -> closeUncaptured(ended));
+    for (long origin :
+        runCount++ % RUNS_PER_INCARNATION_CHECK == 0
+            ? log.getLogged().filterOffice(officeId).asMap().keySet()
+            : List.of(currentOrigin)) {
+      closeGaps(connection, origin);
     }
+    nextRunNanos = startNanos + (PAUSE_FACTOR + 1) * (System.nanoTime() - startNanos);
   }
 
-  private CompletableFuture<Void> closeUncaptured(CounterSet ended) {
-    CounterSet dead = ended.subtract(log.getLogged().getCounters(origin));
-    return writer.appendDurably(officeId, Segment.ofChanges(origin, dead, List.of()));
+  private void closeGaps(Connection connection, long origin) throws SQLException {
+    CounterSet gaps =
+        GapRule.findClosableGaps(log.getLogged().getCounters(origin), origin == currentOrigin);
+    if (!gaps.isEmpty()) {
+      gaps = gaps.subtract(CounterOwners.readOpenCounters(connection));
+    }
+    if (!gaps.isEmpty()) {
+      gaps =
+          gaps.subtract(
+                  OutboxStore.readChangeIds(connection, gaps.getBound(0), gaps.getMax())
+                      .getCounters(origin))
+              .subtract(log.getLogged().getCounters(origin));
+    }
+    for (CounterSet part : gaps.split(MAX_SEGMENT_RANGE_COUNT)) {
+      closing = writer.appendDurably(officeId, Segment.ofChanges(origin, part, List.of()));
+    }
   }
 }

@@ -13,13 +13,24 @@ import org.rowship.storage.log.ChunkWriter;
 final class LargeTransaction {
   private final ChunkWriter chunkWriter;
   private final Set<Integer> tableIds = new HashSet<>();
+  private final BacklogGaps backlogGaps;
+  private final OrderCheck orderCheck = new OrderCheck();
   private long origin;
   private CounterSet counters = CounterSet.EMPTY;
   private long rowCount;
   private long imageBytes;
 
-  LargeTransaction(ChunkWriter chunkWriter) {
+  LargeTransaction(ChunkWriter chunkWriter, BacklogGaps backlogGaps) {
+    this.backlogGaps = backlogGaps;
     this.chunkWriter = chunkWriter;
+  }
+
+  ChunkWriter getChunkWriter() {
+    return chunkWriter;
+  }
+
+  boolean mayBreakChain() {
+    return orderCheck.mayBreakChain();
   }
 
   Set<Integer> getTableIds() {
@@ -29,7 +40,8 @@ final class LargeTransaction {
   /** Appends {@code changes}, which must not be empty, as one block. */
   void writeBlock(List<Change> changes) throws InterruptedException {
     origin = changes.get(0).id().origin();
-    counters = counters.union(Segment.collectCounters(changes));
+    counters = counters.union(backlogGaps.collectCounters(changes));
+    orderCheck.addRows(changes);
     rowCount += changes.size();
     imageBytes += Change.sumByteCounts(changes);
     changes.forEach(change -> tableIds.add(change.key().tableId()));

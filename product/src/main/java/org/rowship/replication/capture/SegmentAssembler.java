@@ -1,5 +1,8 @@
 package org.rowship.replication.capture;
 
+import static java.util.Objects.requireNonNull;
+
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,9 +13,12 @@ import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.DependencyVector;
+import org.rowship.core.version.VersionVector;
 import org.rowship.replication.constraint.Constraints;
+import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.ChunkWriter;
 import org.rowship.storage.log.LogWriter;
+import org.rowship.storage.log.SegmentStore;
 
 /**
  * Packs committed transactions into segments, in bounded memory. Small transactions wait for the
@@ -28,7 +34,9 @@ final class SegmentAssembler {
 
   private final int officeId;
   private final LogWriter writer;
+  private final SegmentStore store;
   private final Constraints constraints;
+  private final BacklogGaps backlogGaps;
   private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_SEGMENT_COUNT);
 
   /** The unencoded part of the transaction that is being read. */
@@ -42,7 +50,14 @@ final class SegmentAssembler {
 
   private long committedBytes;
 
-  SegmentAssembler(int officeId, LogWriter writer, Constraints constraints) {
+  SegmentAssembler(
+      int officeId,
+      LogWriter writer,
+      SegmentStore store,
+      Constraints constraints,
+      BacklogGaps backlogGaps) {
+    this.store = store;
+    this.backlogGaps = backlogGaps;
     this.constraints = constraints;
     this.officeId = officeId;
     this.writer = writer;
@@ -56,7 +71,7 @@ final class SegmentAssembler {
     }
   }
 
-  void commitTransaction() throws InterruptedException {
+  void commitTransaction() throws SQLException, InterruptedException {
     LargeTransaction large = largeTransaction;
     if (large != null) {
       if (!transaction.isEmpty()) {
@@ -65,6 +80,7 @@ final class SegmentAssembler {
       largeTransaction = null;
       commitLargeTransaction(large);
     } else if (!transaction.isEmpty()) {
+      sortSmallTransaction();
       if (!canShareSegment()) {
         queueSlots.acquire();
         appendAfterCommitted(List.of()).thenRun(queueSlots::release);
@@ -73,14 +89,14 @@ final class SegmentAssembler {
     }
   }
 
-  void commitLargeTransaction(LargeTransaction large) throws InterruptedException {
-    Segment segment = large.finish();
+  void commitLargeTransaction(LargeTransaction large) throws SQLException, InterruptedException {
+    Segment segment = large.mayBreakChain() ? sortLargeTransaction(large.finish()) : large.finish();
     boolean isConstrained = large.getTableIds().stream().anyMatch(constraints::isConstrained);
     appendAfterCommitted(List.of(segment.withDependencyVector(getDependencyVector(isConstrained))));
   }
 
-  ChunkWriter createChunkWriter() {
-    return new ChunkWriter(writer, officeId);
+  LargeTransaction createLargeTransaction() {
+    return new LargeTransaction(new ChunkWriter(writer, officeId), backlogGaps);
   }
 
   /** Completes once each committed transaction, and then {@code segments}, are in the log. */
@@ -93,7 +109,7 @@ final class SegmentAssembler {
     if (!committed.isEmpty()) {
       Segment segment =
           Segment.ofChanges(
-                  committed.get(0).id().origin(), Segment.collectCounters(committed), committed)
+                  committed.get(0).id().origin(), backlogGaps.collectCounters(committed), committed)
               .withDependencyVector(getDependencyVector(isConstrained(committed)));
       if (segment.block().length > MAX_MESSAGE_BYTES) {
         segment =
@@ -102,6 +118,34 @@ final class SegmentAssembler {
       writer.append(officeId, List.of(), List.of(segment));
       committed.clear();
       committedBytes = 0;
+    }
+  }
+
+  private void sortSmallTransaction() throws InterruptedException {
+    OrderCheck check = new OrderCheck();
+    check.addRows(transaction);
+    if (check.isUnsorted()) {
+      try (TransactionOrder order =
+          new TransactionOrder(
+              VersionVector.of(
+                  transaction.get(0).id().origin(), Segment.collectCounters(transaction)))) {
+        order.addRows(transaction);
+        transaction.clear();
+        order.emitBlocks(transaction::addAll);
+      }
+    }
+  }
+
+  /** The unsorted payload is later deleted as abandoned. */
+  private Segment sortLargeTransaction(Segment unsorted) throws SQLException, InterruptedException {
+    try (TransactionOrder order = new TransactionOrder(unsorted.getVersionVector())) {
+      ChunkReader reader = new ChunkReader(store, requireNonNull(unsorted.chunkedPayload()));
+      while (reader.hasNextBlock()) {
+        order.addRows(reader.readBlock());
+      }
+      LargeTransaction sorted = createLargeTransaction();
+      order.emitBlocks(sorted::writeBlock);
+      return sorted.finish();
     }
   }
 
@@ -133,7 +177,7 @@ final class SegmentAssembler {
 
   private void writeLargeBlock() throws InterruptedException {
     if (largeTransaction == null) {
-      largeTransaction = new LargeTransaction(createChunkWriter());
+      largeTransaction = createLargeTransaction();
     }
     largeTransaction.writeBlock(transaction);
     transaction.clear();

@@ -40,6 +40,7 @@ public final class SegmentWriter {
 
   private final SegmentLog log;
   private final LogFlusher flusher;
+  private final BacklogGaps backlogGaps = new BacklogGaps();
   private final SegmentAssembler assembler;
   private final Map<Long, CompletableFuture<Void>> markers = new ConcurrentHashMap<>();
 
@@ -47,13 +48,14 @@ public final class SegmentWriter {
       int officeId, SegmentLog log, LogWriter writer, LogFlusher flusher, Constraints constraints) {
     this.flusher = flusher;
     this.log = log;
-    assembler = new SegmentAssembler(officeId, writer, constraints);
+    assembler = new SegmentAssembler(officeId, writer, log.getStore(), constraints, backlogGaps);
     writer.setBeforeCommit(assembler::flush);
   }
 
   /** Replaces the slot if it was lost, and starts capturing in a new thread. */
   public void start(Database database, Connection connection, TaskGroup tasks) throws Exception {
     Connection replication = database.connectForReplication(tasks);
+    boolean isFragmented = backlogGaps.readUnusedCounters(connection, log.getLogged());
     if (!ReplicationSlot.isIntact(connection)) {
       new OutboxRecovery(log.getLogged(), assembler).replaceSlot(connection, replication);
     }
@@ -62,6 +64,11 @@ public final class SegmentWriter {
         new StreamedTransactions(database, tasks, log.getStore(), assembler);
     VersionVector capturedBefore = log.getLogged();
     tasks.start("sealer", () -> captureStream(stream, streamed, capturedBefore));
+    if (isFragmented) {
+      // Until then, each reader of the visible version vector would hold all of the backlog's gaps.
+      writeMarker(connection).get();
+      backlogGaps.clear();
+    }
   }
 
   /**

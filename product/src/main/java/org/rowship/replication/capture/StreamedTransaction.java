@@ -49,10 +49,10 @@ final class StreamedTransaction {
   /** The number of leading blocks that are not preceded by transaction IDs. */
   private int plainBlockCount;
 
-  StreamedTransaction(int transactionId, ChunkWriter chunkWriter) {
+  StreamedTransaction(int transactionId, LargeTransaction large) {
     this.transactionId = transactionId;
-    this.chunkWriter = chunkWriter;
-    large = new LargeTransaction(chunkWriter);
+    this.large = large;
+    chunkWriter = large.getChunkWriter();
   }
 
   boolean hasSubtransactions() {
@@ -84,7 +84,7 @@ final class StreamedTransaction {
   }
 
   /** Passes the rows that did not roll back to {@code assembler}. It must be suspended. */
-  void resealCommittedRows(Connection connection, SegmentStore store, SegmentAssembler assembler)
+  void recaptureCommittedRows(Connection connection, SegmentStore store, SegmentAssembler assembler)
       throws SQLException, InterruptedException {
     ChunkReader reader = new ChunkReader(store, chunkWriter.finish());
     for (int blockIndex = 0; reader.hasNextBlock(); blockIndex++) {

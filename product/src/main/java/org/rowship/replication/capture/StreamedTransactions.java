@@ -35,7 +35,7 @@ final class StreamedTransactions {
   void addChange(int transactionId, int writerId, Change change) throws InterruptedException {
     transactions
         .computeIfAbsent(
-            transactionId, id -> new StreamedTransaction(id, assembler.createChunkWriter()))
+            transactionId, id -> new StreamedTransaction(id, assembler.createLargeTransaction()))
         .addChange(writerId, change);
   }
 
@@ -53,7 +53,7 @@ final class StreamedTransactions {
       return;
     }
     if (transaction.hasSubtransactions()) {
-      transaction.resealCommittedRows(getConnection(), store, assembler);
+      transaction.recaptureCommittedRows(getConnection(), store, assembler);
       transaction.deletePayload(getConnection());
     } else {
       assembler.commitLargeTransaction(transaction.getLargeTransaction());

@@ -5,30 +5,50 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
+import org.rowship.core.version.CounterBlocks;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlTemplate;
 
 /** Generates the stamp and capture triggers. */
 public final class CaptureTriggers {
-  /** A key must fit an index entry of the conflict log at every office. */
-  private static final int MAX_KEY_BYTES = 2500;
-
   /** Detects an insert that sets the first stamp column but not all, as a list of values does. */
   private static final String POSITION_GUARD =
       """
-      IF NEW._counter IS DISTINCT FROM %d AND NEW._edited_at = now() AND TG_OP = 'INSERT' THEN
-            RAISE feature_not_supported USING MESSAGE = format(
-              'INSERT INTO %%s needs a column list, because its added columns follow the stamp columns', TG_RELID::regclass);
-          END IF;"""
+      IF (NEW._counter OPERATOR(pg_catalog.=) %s) IS NOT TRUE AND NEW._edited_at OPERATOR(pg_catalog.=) pg_catalog.now()
+          AND OLD._version IS NULL THEN
+        RAISE feature_not_supported USING MESSAGE = pg_catalog.format(
+          'INSERT INTO %%I.%%I needs a column list, because its added columns follow the stamp columns', TG_TABLE_SCHEMA, TG_TABLE_NAME);
+      END IF;"""
           .formatted(StampColumns.UNSET_COUNTER);
 
-  private static final String IS_ROW_INVALID =
-      "NEW._origin <> rowship.get_origin() OR NEW._counter <> NEW._origin_counter OR length(values_image) > "
-          + Change.MAX_IMAGE_BYTES;
+  private static final long MIN_BLOCK_OFFSET = Long.MIN_VALUE / 2;
+
+  /** Triggers fire in the byte order of their names. */
+  private static final String STAMP_TRIGGER =
+      """
+      CREATE OR REPLACE TRIGGER "~rowship_stamp" BEFORE INSERT OR UPDATE ON %1$s
+        FOR EACH ROW EXECUTE FUNCTION rowship.stamp_%2$s();
+      """;
+
+  private static final String STATEMENT_TRIGGERS =
+      """
+      CREATE OR REPLACE TRIGGER "!rowship_capture" AFTER INSERT ON %1$s
+        REFERENCING NEW TABLE new_rows EXECUTE FUNCTION rowship.capture_%2$s();
+      CREATE OR REPLACE TRIGGER "!rowship_capture_update" AFTER UPDATE ON %1$s
+        REFERENCING OLD TABLE old_rows NEW TABLE new_rows EXECUTE FUNCTION rowship.capture_%2$s();
+      CREATE OR REPLACE TRIGGER "!rowship_capture_delete" AFTER DELETE ON %1$s
+        REFERENCING OLD TABLE old_rows EXECUTE FUNCTION rowship.capture_%2$s();
+      """;
+
+  /** A row that MERGE moves to another partition can be in no transition table. */
+  private static final String ROW_TRIGGER =
+      """
+      CREATE OR REPLACE TRIGGER "!rowship_capture" AFTER INSERT OR UPDATE OR DELETE ON %1$s
+        FOR EACH ROW EXECUTE FUNCTION rowship.capture_%2$s();
+      """;
 
   /**
    * PostgreSQL's triggers that check foreign keys, and deferrable unique or exclusion constraints.
@@ -40,46 +60,69 @@ public final class CaptureTriggers {
 
   /** Returns the variables of the capture functions that all tables share. */
   static Map<String, Object> getSupportVariables() {
-    return Map.of("max_key_bytes", MAX_KEY_BYTES, "max_image_bytes", Change.MAX_IMAGE_BYTES);
+    return Map.of(
+        "max_key_bytes", CaptureSql.MAX_KEY_BYTES,
+        "max_image_bytes", Change.MAX_IMAGE_BYTES,
+        "block_size", CounterBlocks.SIZE,
+        "first_block_counter", CounterBlocks.FIRST_COUNTER,
+        "counter_lock_prefix", CounterBlocks.LOCK_PREFIX,
+        "max_counter", CounterBlocks.MAX_COUNTER,
+        "min_block_offset", MIN_BLOCK_OFFSET,
+        "max_block_offset", MIN_BLOCK_OFFSET + CounterBlocks.SIZE - 1);
   }
 
   /** Creates or replaces the triggers of {@code table}. */
   public static void install(Connection connection, Table table, int officeId) throws SQLException {
     SchemaVersion schemaVersion = table.schemaVersion();
-    Map<String, Object> variables = new HashMap<>();
+    boolean isPartitioned =
+        Sql.queryBoolean(
+            connection, "SELECT relkind = 'p' FROM pg_class WHERE oid = ?::regclass", table.name());
+    TombstoneTable tombstones = new TombstoneTable(schemaVersion);
+    Map<String, Object> variables =
+        new HashMap<>(new CaptureSql(table, isPartitioned).getVariables());
     variables.put("suffix", table.id());
     variables.put("table", table.name());
     variables.put("table_id", table.id());
-    variables.put("shape_id", schemaVersion.id());
+    variables.put(
+        "relations",
+        DdlGuard.getTableTree(connection, table.name()).stream()
+            .map(CaptureTriggers::toRegclass)
+            .collect(Collectors.joining(", ")));
+    variables.put("tombstones", tombstones.getName());
+    variables.put("new_compact_key", tombstones.getCompactKey("NEW"));
     variables.put("office_id", officeId);
     variables.put("position_guard", hasColumnAfterStamp(connection, table) ? POSITION_GUARD : "");
-    variables.put("max_key_bytes", MAX_KEY_BYTES);
-    variables.put("is_row_invalid", IS_ROW_INVALID);
+    variables.put(
+        "stamp_settings",
+        table.tokenCondition() == null ? "" : "SET search_path = pg_catalog, pg_temp");
     variables.put("key_settings", getSettings(schemaVersion.keyColumns()));
     variables.put("value_settings", getSettings(schemaVersion.getColumns()));
-    variables.put("is_same_key", matchKey(schemaVersion, name -> "NEW." + name + " = OLD." + name));
     variables.put(
-        "key_condition",
-        Sql.quoteLiteral(matchKey(schemaVersion, name -> "t." + name + " = ($1)." + name)));
-    variables.put("old_compact_key", new TombstoneTable(schemaVersion).getCompactKey("OLD"));
-    variables.put("new_compact_key", new TombstoneTable(schemaVersion).getCompactKey("NEW"));
+        "is_same_key",
+        joinColumns(
+            schemaVersion.keyColumns(), "NEW.%1$s OPERATOR(pg_catalog.=) OLD.%1$s", " AND "));
     variables.put(
-        "append_delete",
-        getOutboxAppend(
-            "base.origin, base.counter, base.version, base.edited_at, base.token_epoch, base.token_holder, %s, OLD._origin, OLD._origin_counter, %s, %s, NULL"
-                .formatted(table.id(), schemaVersion.id(), schemaVersion.getKeyImage("OLD"))));
-    variables.put("new_key", schemaVersion.getKeyImage("NEW"));
-    variables.put("new_values", schemaVersion.getValuesImage("NEW"));
-    variables.put("append_update", getRowAppend(schemaVersion, "OLD._origin, OLD._origin_counter"));
-    variables.put("append_insert", getRowAppend(schemaVersion, "base.origin, base.counter"));
+        "has_same_values",
+        "pg_catalog.record_image_eq(ROW(%s), ROW(%s))"
+            .formatted(
+                joinColumns(schemaVersion.valueColumns(), "NEW.%s", ", "),
+                joinColumns(schemaVersion.valueColumns(), "OLD.%s", ", ")));
     variables.putAll(TokenSql.install(connection, table, officeId, variables));
-    Sql.execute(connection, SqlTemplate.render("capture.sql", variables));
+    Sql.execute(connection, SqlTemplate.render("capture/functions.sql", variables));
+    Sql.execute(
+        connection,
+        (STAMP_TRIGGER + (isPartitioned ? ROW_TRIGGER : STATEMENT_TRIGGERS))
+            .formatted(table.name(), table.id()));
     for (String prefix : CONSTRAINT_TRIGGER_PREFIXES) {
       variables.put("prefix", prefix);
-      Sql.execute(connection, SqlTemplate.render("restamp_triggers.sql", variables));
+      Sql.execute(connection, SqlTemplate.render("capture/restamp_triggers.sql", variables));
     }
     DdlGuard.installStatementTriggers(connection, table.name());
     grantFunctionsToPartitionOwner(connection, table);
+  }
+
+  static String toRegclass(String tableName) {
+    return Sql.quoteLiteral(tableName) + "::pg_catalog.regclass";
   }
 
   /**
@@ -110,11 +153,10 @@ public final class CaptureTriggers {
         table.name());
   }
 
-  private static String matchKey(SchemaVersion schemaVersion, Function<String, String> comparison) {
-    return schemaVersion.keyColumns().stream()
-        .map(Column::getQuotedName)
-        .map(comparison)
-        .collect(Collectors.joining(" AND "));
+  private static String joinColumns(List<Column> columns, String format, String separator) {
+    return columns.stream()
+        .map(column -> format.formatted(column.getQuotedName()))
+        .collect(Collectors.joining(separator));
   }
 
   /** Each setting costs time for every row, so only tables that need them get them. */
@@ -125,22 +167,5 @@ public final class CaptureTriggers {
     return Database.TEXT_FORMAT_SETTINGS.entrySet().stream()
         .map(setting -> "SET " + setting.getKey() + " = " + Sql.quoteLiteral(setting.getValue()))
         .collect(Collectors.joining(" "));
-  }
-
-  private static String getRowAppend(SchemaVersion schemaVersion, String baseId) {
-    return getOutboxAppend(
-        "NEW._origin, NEW._origin_counter, NEW._version, NEW._edited_at, NEW._token_epoch, NEW._token_holder, %s, %s, %s, key_image, values_image"
-            .formatted(schemaVersion.tableId(), baseId, schemaVersion.id()));
-  }
-
-  /** A CASE statement would look up the type of its variable in each call. */
-  private static String getOutboxAppend(String values) {
-    return """
-        outbox_index := pg_sequence_last_value('rowship.outbox_index');
-          IF outbox_index = 0 THEN INSERT INTO rowship.outbox_0 VALUES (%1$s);
-          ELSIF outbox_index = 1 THEN INSERT INTO rowship.outbox_1 VALUES (%1$s);
-          ELSE INSERT INTO rowship.outbox_2 VALUES (%1$s);
-          END IF;"""
-        .formatted(values);
   }
 }

@@ -201,7 +201,7 @@ public final class Installer {
   private static ChangeId drawChangeId(Connection connection) throws SQLException {
     return Sql.queryOne(
         connection,
-        "SELECT rowship.get_origin(), nextval('rowship.change_counter')",
+        "SELECT rowship.get_origin(), rowship.draw_counter()",
         row -> new ChangeId(row.getLong(1), row.getLong(2)));
   }
 

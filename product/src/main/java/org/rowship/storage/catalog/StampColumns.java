@@ -22,10 +22,14 @@ public final class StampColumns {
   /** The default of {@code _counter} in an insert, before the trigger stamps the row. */
   public static final long UNSET_COUNTER = -Long.MAX_VALUE;
 
+  private static final int MAX_UNCHECKED_ROW_BYTES = 7800;
+  private static final String PROGRAM_LIMIT_EXCEEDED = "54000";
+
   private StampColumns() {}
 
   /**
    * Adds the columns without rewriting the table. The existing rows get the change ID {@code seed}.
+   * The columns allow nulls, because a staging table that is made with LIKE copies no defaults.
    *
    * @param tokenHolder the first holder of the existing rows, or 0 if they are not protected
    */
@@ -35,10 +39,10 @@ public final class StampColumns {
         connection,
         """
         ALTER TABLE %1$s
-          ADD _counter bigint NOT NULL DEFAULT %3$s, ADD _origin bigint NOT NULL DEFAULT %2$s,
-          ADD _origin_counter bigint NOT NULL DEFAULT %3$s, ADD _version bigint NOT NULL DEFAULT 1,
-          ADD _edited_at timestamptz NOT NULL DEFAULT now(), ADD _token_epoch int NOT NULL DEFAULT 0,
-          ADD _token_holder smallint NOT NULL DEFAULT %4$s, ADD _source smallint NOT NULL DEFAULT %5$s;
+          ADD _counter bigint DEFAULT %3$s, ADD _origin bigint DEFAULT %2$s,
+          ADD _origin_counter bigint DEFAULT %3$s, ADD _version bigint DEFAULT 1,
+          ADD _edited_at timestamptz DEFAULT now(), ADD _token_epoch int DEFAULT 0,
+          ADD _token_holder smallint DEFAULT %4$s, ADD _source smallint DEFAULT %5$s;
         ALTER TABLE %1$s ALTER _counter SET DEFAULT %6$s
         """
             .formatted(
@@ -48,5 +52,40 @@ public final class StampColumns {
                 tokenHolder,
                 seed.getOfficeId(),
                 UNSET_COUNTER));
+  }
+
+  /**
+   * Refuses a table with a row that no longer fits a heap page once its stamp is stored. Only a
+   * table whose values can fill a page after TOAST has moved them is read.
+   */
+  static void checkRoom(Connection connection, String tableName) throws SQLException {
+    if (!Sql.queryBoolean(
+        connection,
+        """
+        SELECT sum(CASE WHEN attlen > 0 THEN attlen + 8 WHEN attstorage = 'p' THEN 8192 ELSE 32 END) > ?
+        FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0
+        """,
+        MAX_UNCHECKED_ROW_BYTES,
+        tableName)) {
+      return;
+    }
+    try {
+      Sql.execute(
+          connection,
+          """
+          SAVEPOINT stamp_room; SET LOCAL session_replication_role = replica;
+          UPDATE %s t SET _version = _version WHERE pg_column_size(t.*) > %s;
+          ROLLBACK TO stamp_room; RELEASE stamp_room
+          """
+              .formatted(tableName, MAX_UNCHECKED_ROW_BYTES));
+    } catch (SQLException e) {
+      if (!PROGRAM_LIMIT_EXCEEDED.equals(e.getSQLState())) {
+        throw e;
+      }
+      throw new IllegalArgumentException(
+          "a row of %s has no room for the 48 bytes of the stamp columns in its page; move some columns to another table"
+              .formatted(tableName),
+          e);
+    }
   }
 }

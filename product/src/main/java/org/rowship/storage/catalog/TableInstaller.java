@@ -56,7 +56,7 @@ public final class TableInstaller {
         SET LOCAL session_replication_role = replica;
         WITH stamped AS (
           UPDATE %s t SET (_counter, _origin_counter) = (
-            SELECT n, n FROM (SELECT nextval('rowship.change_counter') AS n WHERE t._version = 1) drawn),
+            SELECT n, n FROM (SELECT rowship.draw_counter() AS n WHERE t._version = 1) drawn),
             _token_holder = CASE WHEN _token_holder = 0 THEN 0 ELSE (SELECT id FROM rowship.office WHERE parent_id = 0) END
           RETURNING _origin, _origin_counter, _version, _edited_at, _token_epoch, _token_holder, %s, 0, 0, %s, %s, %s)
         INSERT INTO rowship.outbox_%s TABLE stamped;
@@ -95,6 +95,7 @@ public final class TableInstaller {
     Table table = CatalogReader.readCatalog(connection).getTable(tableId);
     TokenSql.protectSeededRows(connection, table);
     checkRowSizes(connection, table);
+    StampColumns.checkRoom(connection, name);
     checkValidated(connection, name);
     new TombstoneTable(table.schemaVersion()).create(connection);
     CaptureTriggers.install(connection, table, seed.getOfficeId());

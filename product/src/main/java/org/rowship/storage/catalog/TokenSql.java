@@ -18,31 +18,15 @@ public final class TokenSql {
 
   private static final String WRITE_GUARD =
       """
-      IF OLD._token_holder <> 0 AND NOT (OLD._token_holder = %1$s
-          AND rowship.is_token_usable(OLD._origin, OLD._origin_counter)) THEN
-          PERFORM rowship.raise_token_error(%2$s, %3$s, OLD._token_holder);
-        END IF;""";
+      PERFORM rowship.raise_token_error(%2$s, n.key_json, n.token_holder) FROM %1$s n
+      WHERE n.token_holder <> 0 AND NOT (n.token_holder = rowship.get_office_id() AND rowship.is_token_usable(n.origin, n.counter));""";
 
   private static final String INSERT_GUARD =
       """
-      IF base.token_holder <> 0 THEN
-            IF base.token_holder <> %1$s OR NOT rowship.is_token_usable(base.origin, base.counter) THEN
-              PERFORM rowship.raise_token_error(%2$s, %3$s, base.token_holder);
-            END IF;
-          ELSIF %4$s AND NOT rowship.may_create_token(%5$s) THEN
-            PERFORM rowship.raise_token_error(%2$s, %3$s, rowship.get_first_holder(%5$s));
-          END IF;
-      """;
-
-  /** A first token raises the epoch, so it outranks a concurrent unprotected insert of its key. */
-  private static final String INSERT_ASSIGNMENT =
-      """
-      IF NOT %2$s THEN
-            %3$stoken_holder := 0;
-          ELSE
-            %3$stoken_epoch := %3$stoken_epoch + (%3$stoken_holder = 0)::int;
-            %3$stoken_holder := %1$s;
-          END IF;""";
+      PERFORM rowship.raise_token_error(%2$s, n.key_json, coalesce(nullif(d.token_holder, 0), rowship.get_first_holder(%3$s, n.home_key)))
+      FROM %1$s WHERE CASE
+        WHEN d.token_holder <> 0 THEN d.token_holder <> rowship.get_office_id() OR NOT rowship.is_token_usable(d.origin, d.counter)
+        WHEN n.token_holder <> 0 THEN NOT rowship.may_create_token(%3$s, n.home_key) END;""";
 
   private static final String TOKEN_QUERY =
       """
@@ -105,15 +89,35 @@ public final class TokenSql {
                 }));
   }
 
-  /**
-   * Creates the table's token functions and returns the token variables of {@code capture.sql}.
-   * They are empty for a table without tokens.
-   */
+  /** Returns the columns of {@code row} that the guards need, each after a comma. */
+  static String getGuardColumns(Table table, String row) {
+    return table.token()
+        ? ", %s AS key_json, %s AS home_key"
+            .formatted(
+                getKeyJson(table.schemaVersion(), row), getHomeKey(table.schemaVersion(), row))
+        : "";
+  }
+
+  /** Returns a statement that refuses to update or delete {@code oldRows} without their tokens. */
+  static String getWriteGuard(Table table, String oldRows) {
+    return table.token()
+        ? WRITE_GUARD.formatted(oldRows, CaptureTriggers.toRegclass(table.name()))
+        : "";
+  }
+
+  /** {@code pairs} joins the inserted rows {@code n} to their tombstones {@code d}. */
+  static String getInsertGuard(Table table, String pairs) {
+    return table.token()
+        ? INSERT_GUARD.formatted(pairs, CaptureTriggers.toRegclass(table.name()), table.id())
+        : "";
+  }
+
+  /** Creates the table's token functions and returns the token variables of its stamp trigger. */
   static Map<String, String> install(
       Connection connection, Table table, int officeId, Map<String, Object> triggerVariables)
       throws SQLException {
     if (!table.token()) {
-      return Map.of("token_write_guard", "", "token_insert_guard", "", "token_insert_stamp", "");
+      return Map.of("first_token_holder", "0::smallint", "first_token_epoch", "0");
     }
     SchemaVersion schemaVersion = table.schemaVersion();
     Map<String, Object> variables = new HashMap<>(triggerVariables);
@@ -128,30 +132,23 @@ public final class TokenSql {
             schemaVersion, ", ", column -> column.getQuotedName() + " " + column.declaredType()));
     Sql.execute(connection, SqlTemplate.render("token_table.sql", variables));
 
-    String relation = "coalesce(pg_partition_root(TG_RELID), TG_RELID)";
     String isProtected =
         table.tokenCondition() == null ? "true" : "rowship.is_protected_" + table.id() + "(NEW)";
     return Map.of(
-        "token_write_guard",
-        WRITE_GUARD.formatted(officeId, relation, getKeyJson(schemaVersion, "OLD")),
-        "token_insert_guard",
-        INSERT_GUARD.formatted(
-                officeId,
-                relation,
-                getKeyJson(schemaVersion, "NEW"),
-                isProtected,
-                table.id() + ", " + getHomeKey(schemaVersion, "NEW"))
-            + INSERT_ASSIGNMENT.formatted(officeId, isProtected, "base."),
-        "token_insert_stamp",
-        INSERT_ASSIGNMENT.formatted(officeId, isProtected, "NEW._"));
+        "first_token_holder",
+        "CASE WHEN %s THEN %s ELSE 0 END".formatted(isProtected, officeId),
+        "first_token_epoch",
+        "least(NEW._token_holder, 1)");
   }
 
-  /** Returns a select list that computes the virtual columns, which a trigger's row lacks. */
+  /**
+   * Returns a select list that computes the generated columns, which a BEFORE trigger's row lacks.
+   */
   private static String readRowColumns(Connection connection, Table table) throws SQLException {
     return Sql.queryOne(
         connection,
         """
-        SELECT CASE WHEN bool_or(attgenerated = 'v') THEN string_agg(CASE WHEN attgenerated = 'v'
+        SELECT CASE WHEN bool_or(attgenerated <> '') THEN string_agg(CASE WHEN attgenerated <> ''
           THEN format('(%s)::%s %s AS %I', pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod),
             'COLLATE ' || nullif(attcollation, 0)::regcollation, attname)
           ELSE quote_ident(attname) END, ', ' ORDER BY attnum) ELSE '*' END

@@ -59,7 +59,8 @@ public final class TombstoneTable {
 
   public void create(Connection connection) throws SQLException {
     Sql.execute(
-        connection, SqlTemplate.render("tombstone_table.sql", Map.of("tombstones", getName())));
+        connection,
+        SqlTemplate.render("capture/tombstone_table.sql", Map.of("tombstones", getName())));
   }
 
   /** Returns SQL for the key image of the tombstone with the alias {@code tombstone}. */

@@ -46,6 +46,9 @@ public final class TombstoneStore {
    * caller reads the rows and tombstones again afterwards.
    */
   public void lockKeys(List<Change> changes) throws SQLException {
+    if (!changes.isEmpty() && table.getName().equals(new TombstoneTable(schemaVersion).getName())) {
+      FillerRows.lockKeys(connection, schemaVersion, changes);
+    }
     ChangeRelation relation = createKeyRelation(changes);
     update(
         changes,

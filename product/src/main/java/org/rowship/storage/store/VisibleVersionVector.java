@@ -2,7 +2,6 @@ package org.rowship.storage.store;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.log.VersionVectorStore;
@@ -11,14 +10,6 @@ import org.rowship.storage.log.VersionVectorStore;
  * Opens a snapshot together with the version vector that describes it, uncaptured changes included.
  */
 public final class VisibleVersionVector {
-  private static final String OUTBOX_RANGES =
-      """
-      SELECT origin, min(counter), max(counter) FROM (
-        SELECT origin, counter, counter - row_number() OVER (PARTITION BY origin ORDER BY counter) AS run
-        FROM rowship.outbox WHERE table_id <> 0) o
-      GROUP BY origin, run ORDER BY 1, 2
-      """;
-
   private VisibleVersionVector() {}
 
   /** Starts a repeatable read transaction on an auto-commit connection. */
@@ -38,13 +29,7 @@ public final class VisibleVersionVector {
 
   /** The outbox is read first, so that a change that is captured meanwhile is not missed. */
   public static VersionVector readVersionVector(Connection connection) throws SQLException {
-    VersionVector.Builder versionVector = new VersionVector.Builder();
-    Sql.forEachRow(
-        connection,
-        OUTBOX_RANGES,
-        row ->
-            versionVector.add(row.getLong(1), CounterSet.ofRange(row.getLong(2), row.getLong(3))));
-    versionVector.add(VersionVectorStore.APPLIED.read(connection));
-    return versionVector.build();
+    return OutboxStore.readChangeIds(connection, 1, Long.MAX_VALUE)
+        .union(VersionVectorStore.APPLIED.read(connection));
   }
 }

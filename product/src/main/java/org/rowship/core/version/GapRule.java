@@ -1,0 +1,41 @@
+package org.rowship.core.version;
+
+/**
+ * Decides which of an office's own counter gaps may be closed once no transaction owns them.
+ *
+ * <p>After a restore, a gap of an earlier incarnation can be a transaction that was open in the
+ * backup and then committed and shipped. So those gaps stay open, unless there are too many to
+ * keep. The newest stay open even then, and anti-entropy delivers a change that an older one has
+ * hidden.
+ */
+public final class GapRule {
+  /** An origin with more ranges is fragmented. */
+  public static final int MAX_RANGE_COUNT = 4096;
+
+  private static final int KEPT_COUNTER_COUNT = 2 * CounterBlocks.SIZE;
+  private static final CounterSet BLOCKS =
+      CounterSet.ofRange(CounterBlocks.FIRST_COUNTER, CounterBlocks.MAX_COUNTER);
+
+  private GapRule() {}
+
+  public static CounterSet findClosableGaps(CounterSet logged, boolean isCurrentOrigin) {
+    if (!isCurrentOrigin && !isFragmented(logged)) {
+      return CounterSet.EMPTY;
+    }
+    long lastCounter = getLastClosableCounter(logged.subtract(BLOCKS).getMax(), isCurrentOrigin);
+    return CounterSet.ofRange(1, lastCounter)
+        .union(
+            CounterSet.ofRange(
+                CounterBlocks.FIRST_COUNTER,
+                getLastClosableCounter(logged.getMax(), isCurrentOrigin)))
+        .subtract(logged);
+  }
+
+  public static long getLastClosableCounter(long lastCounter, boolean isCurrentOrigin) {
+    return isCurrentOrigin ? lastCounter : lastCounter - KEPT_COUNTER_COUNT;
+  }
+
+  public static boolean isFragmented(CounterSet counters) {
+    return counters.getBoundCount() > 2 * MAX_RANGE_COUNT;
+  }
+}

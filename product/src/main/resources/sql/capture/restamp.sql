@@ -1,0 +1,15 @@
+-- Makes each row that stands beside its key's tombstone the successor of that tombstone.
+IF EXISTS (SELECT FROM ${rows} n, ${stored_pair}) THEN
+  ${append_links}
+  -- The replica role suppresses ordinary triggers, and restamp_triggers.sql exempts constraint checks from that.
+  SET LOCAL session_replication_role = replica;
+  SET LOCAL rowship.is_restamping = on;
+  WITH removed AS (
+    DELETE FROM ${tombstones} r USING ${rows} n, ${stored_pair}
+    WHERE r.compact_key = ANY (ARRAY[n.compact_key]) RETURNING r.version, r.token_epoch, r.token_holder, t.relation, t.tid)
+  UPDATE ${table} t SET _version = greatest(t._version, d.version + 1),
+    _token_epoch = greatest(t._token_epoch, rowship.get_next_epoch(d.token_epoch, d.token_holder, t._token_holder))
+  FROM removed d WHERE t.ctid = ANY (ARRAY[d.tid]) AND t.tableoid = ANY (ARRAY[d.relation]);
+  SET LOCAL rowship.is_restamping = off;
+  SET LOCAL session_replication_role = origin;
+END IF;

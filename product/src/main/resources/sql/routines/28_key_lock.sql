@@ -1,0 +1,45 @@
+-- How the agent and local inserts exclude each other from a key that has neither a row nor a tombstone.
+-- Where it can, the agent inserts and deletes a filler row, so the primary key is the lock and inserts pay nothing.
+-- Otherwise each insert also writes a placeholder to the table's tombstones.
+
+-- Returns a literal that the type accepts, or null.
+CREATE OR REPLACE FUNCTION rowship.find_filler_value(type_oid oid) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT CASE
+    WHEN typtype = 'e' THEN (SELECT min(enumlabel::text) FROM pg_enum WHERE enumtypid = type_oid)
+    WHEN typnamespace <> 'pg_catalog'::regnamespace THEN NULL
+    WHEN typcategory IN ('B', 'N', 'T') OR typname IN ('json', 'jsonb') THEN '0'
+    WHEN typcategory = 'S' OR typname = 'bytea' THEN ''
+    WHEN typcategory = 'A' THEN '{}'
+    WHEN typcategory = 'D' THEN '2000-01-01 00:00+00'
+    WHEN typname = 'uuid' THEN repeat('0', 32) END
+  FROM pg_type WHERE oid = type_oid);
+
+-- The next functions are IMMUTABLE so that a trigger's plan evaluates them once.
+-- A change of any table that the plan names as a constant invalidates it.
+CREATE OR REPLACE FUNCTION rowship.has_replica_triggers(VARIADIC relations regclass[]) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid JOIN pg_namespace s ON s.oid = p.pronamespace
+    WHERE g.tgrelid = ANY (relations) AND g.tgenabled IN ('A', 'R') AND s.nspname NOT IN ('rowship', 'rowship_shadow'));
+END $$;
+
+-- Returns whether a filler row could be refused or observed. A concurrent index build waits for all writers before its
+-- index is ready. So inserts, which count such an index, write placeholders before the agent relies on them.
+CREATE OR REPLACE FUNCTION rowship.needs_placeholders(root regclass, counts_unready_indexes boolean)
+RETURNS boolean LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  RETURN rowship.has_replica_triggers(root)
+    OR EXISTS (SELECT FROM pg_class c WHERE c.oid = root AND (c.relkind = 'p'
+      OR c.relnamespace IN (SELECT pnnspid FROM pg_publication_namespace)))
+    OR EXISTS (SELECT FROM pg_publication WHERE puballtables)
+    OR EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = root)
+    OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'c')
+    OR EXISTS (SELECT FROM pg_index WHERE indrelid = root AND NOT indisprimary AND (indisready OR counts_unready_indexes)
+      AND (indisunique OR indisexclusion OR indexprs IS NOT NULL OR indpred IS NOT NULL))
+    OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
+      AND (attgenerated <> '' OR attnotnull AND rowship.find_filler_value(atttypid) IS NULL
+        OR (SELECT typtype = 'd' FROM pg_type WHERE oid = atttypid)))
+    OR EXISTS (SELECT FROM rowship.replicated_table WHERE relation = root AND token);
+END $$;
+
+REVOKE ALL ON FUNCTION rowship.find_filler_value, rowship.has_replica_triggers, rowship.needs_placeholders FROM PUBLIC;

@@ -1,0 +1,1 @@
+DROP FUNCTION rowship.refuse_row, rowship.restamp_row;
