@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.operations.comparison.ComparisonProtocol;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
@@ -168,8 +169,8 @@ class VerifyIT {
   void closesTheSnapshotOfAKilledCommand() throws Exception {
     new AdminClient(OfficeDirectory.open(cluster.getOffice("head").getDirectory()))
         .call(
-            VerifyProtocol.OPEN,
-            new VerifyProtocol.Target(1, 1, 60_000, VerifyProtocol.Mode.FOREGROUND));
+            ComparisonProtocol.OPEN,
+            new ComparisonProtocol.Target(1, 1, 60_000, ComparisonProtocol.Mode.FOREGROUND));
     assertThat(cluster.queryLong("head", LOCKING_SNAPSHOTS)).isOne();
     cluster.waitUntilValue("head", LOCKING_SNAPSHOTS, 0);
   }

@@ -1,8 +1,8 @@
 package org.rowship.app.agent;
 
 import org.rowship.coordination.recovery.HistoryGuard;
-import org.rowship.operations.verify.AntiEntropy;
-import org.rowship.operations.verify.VerifyService;
+import org.rowship.operations.antientropy.AntiEntropy;
+import org.rowship.operations.comparison.ComparisonService;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.replication.progress.Replication;
@@ -23,7 +23,7 @@ final class EntropyWiring {
   }
 
   static void start(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin) {
-    new VerifyService(
+    new ComparisonService(
             office.database,
             engine,
             office.catalogs::get,

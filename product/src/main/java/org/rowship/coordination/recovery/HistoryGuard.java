@@ -2,17 +2,13 @@ package org.rowship.coordination.recovery;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
-import org.rowship.core.codec.Decoder;
 import org.rowship.core.segment.Mark;
-import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.version.ChangeId;
@@ -30,20 +26,12 @@ import org.rowship.storage.log.SegmentLog;
  */
 public final class HistoryGuard {
 
-  private static final int WITNESS_COUNT = 8;
   private static final int MAX_ORIGIN_COUNT = 16;
 
-  private static final int PAGE_SEGMENT_COUNT = 200;
-
-  /** Witnesses from where the log of a peer that went back in time ends, for {@code peerOrigin}. */
-  private record OlderWitnesses(long peerOrigin, List<History.Witness> witnesses) {
-    static final OlderWitnesses NONE = new OlderWitnesses(0, List.of());
-  }
-
-  private final Map<Integer, OlderWitnesses> olderWitnesses = new ConcurrentHashMap<>();
   private final long origin;
   private final SegmentLog log;
   private final ConnectionPool pool;
+  private final WitnessSelector witnesses;
   private final Supplier<CompletableFuture<?>> captureCommitted;
 
   public HistoryGuard(
@@ -54,6 +42,7 @@ public final class HistoryGuard {
     this.origin = origin;
     this.log = log;
     this.pool = pool;
+    witnesses = new WitnessSelector(log, pool);
     this.captureCommitted = captureCommitted;
   }
 
@@ -66,12 +55,7 @@ public final class HistoryGuard {
 
   /** Returns what this office remembers of {@code peerId}. */
   public History readHistory(int peerId) throws SQLException {
-    List<History.Witness> witnesses = new ArrayList<>();
-    for (Map.Entry<Long, Segment> entry : readSegments(peerId, Long.MAX_VALUE, WITNESS_COUNT)) {
-      witnesses.add(Witnesses.createWitness(log.getStore(), entry.getValue()));
-    }
-    witnesses.addAll(olderWitnesses.getOrDefault(peerId, OlderWitnesses.NONE).witnesses());
-    return new History(witnesses, readSupersededOrigins(peerId), List.of());
+    return new History(witnesses.selectWitnesses(peerId), readSupersededOrigins(peerId), List.of());
   }
 
   /**
@@ -116,7 +100,7 @@ public final class HistoryGuard {
           "two copies of office " + peerId + " are running; the older one is refused");
     }
     pool.run(connection -> recordOrigin(connection, peerId, hello.origin()));
-    prepareOlderWitnesses(peerId, hello);
+    witnesses.prepareOlderWitnesses(peerId, hello, readSupersededOrigins(peerId));
     pool.run(
         connection ->
             recordUnprovenChanges(
@@ -152,79 +136,6 @@ public final class HistoryGuard {
     }
     history.stageRows(
         claimed, own.union(VersionVector.of(origin, CounterSet.ofRange(1, Long.MAX_VALUE - 1))));
-  }
-
-  /**
-   * A peer that lacks changes of an earlier incarnation was restored, or rolled back and then
-   * restarted. It cannot check the newest witnesses, so the link is reopened with ones that it can.
-   */
-  private void prepareOlderWitnesses(int peerId, Message.Hello hello) throws SQLException {
-    if (olderWitnesses.getOrDefault(peerId, OlderWitnesses.NONE).peerOrigin() == hello.origin()) {
-      return;
-    }
-    VersionVector lost = log.getLogged().filterOffice(peerId).subtract(hello.logged());
-    List<Long> superseded = readSupersededOrigins(peerId);
-    VersionVector candidates =
-        hello
-            .logged()
-            .filterOrigins(
-                earlier -> superseded.contains(earlier) && !lost.getCounters(earlier).isEmpty());
-    List<History.Witness> witnesses = findWitnesses(peerId, candidates);
-    VersionVector unwitnessed =
-        candidates.filterOrigins(
-            earlier ->
-                witnesses.stream()
-                    .noneMatch(
-                        witness ->
-                            witness
-                                .id()
-                                .equals(
-                                    new ChangeId(
-                                        earlier, candidates.getCounters(earlier).getMax()))));
-    if (!unwitnessed.isEmpty()) {
-      witnesses.addAll(
-          pool.call(connection -> Witnesses.findStoredWitnesses(connection, unwitnessed)));
-    }
-    olderWitnesses.put(peerId, new OlderWitnesses(hello.origin(), witnesses));
-    if (!witnesses.isEmpty()) {
-      throw new LinkException(
-          "office " + peerId + " went back in time; reconnecting to compare its earlier changes");
-    }
-  }
-
-  private List<History.Witness> findWitnesses(int channel, VersionVector candidates)
-      throws SQLException {
-    List<History.Witness> witnesses = new ArrayList<>();
-    long position = Long.MAX_VALUE;
-    while (!candidates.isEmpty() && witnesses.size() < WITNESS_COUNT) {
-      List<Map.Entry<Long, Segment>> page = readSegments(channel, position, PAGE_SEGMENT_COUNT);
-      if (page.isEmpty()) {
-        break;
-      }
-      for (Map.Entry<Long, Segment> entry : page) {
-        position = entry.getKey();
-        Segment segment = entry.getValue();
-        if (witnesses.size() < WITNESS_COUNT) {
-          Witnesses.findWitness(log.getStore(), segment, candidates.getCounters(segment.origin()))
-              .ifPresent(witnesses::add);
-        }
-      }
-    }
-    return witnesses;
-  }
-
-  /** Returns the segments before {@code endPosition} with their positions, newest first. */
-  private List<Map.Entry<Long, Segment>> readSegments(int channel, long endPosition, int maxCount)
-      throws SQLException {
-    return pool.call(
-        connection ->
-            Sql.query(
-                connection,
-                "SELECT position, encoded FROM rowship.segment WHERE lane = ? AND position < ? ORDER BY position DESC LIMIT ?",
-                row -> Map.entry(row.getLong(1), Segment.decode(new Decoder(row.getBytes(2)))),
-                channel,
-                endPosition,
-                maxCount));
   }
 
   /**

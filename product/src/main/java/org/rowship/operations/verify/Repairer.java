@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.verify.RowCopy;
+import org.rowship.operations.comparison.ComparisonProtocol;
+import org.rowship.operations.comparison.RowDifference;
+import org.rowship.operations.comparison.SnapshotSet;
 
 /** Chooses the source of each differing row, and has the other offices copy the row from it. */
 final class Repairer {
@@ -83,9 +86,9 @@ final class Repairer {
     return snapshots
         .call(
             route.receiver(),
-            VerifyProtocol.REPAIR,
+            ComparisonProtocol.REPAIR,
             target ->
-                new VerifyProtocol.Repair(
+                new ComparisonProtocol.Repair(
                     target, target.withOffice(route.source().id()), expected, null))
         .texts();
   }

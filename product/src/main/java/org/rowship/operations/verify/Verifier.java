@@ -12,7 +12,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
-import org.rowship.operations.verify.VerifyProtocol.TableVersion;
+import org.rowship.operations.comparison.ComparisonProtocol;
+import org.rowship.operations.comparison.ComparisonProtocol.TableVersion;
+import org.rowship.operations.comparison.RowDifference;
+import org.rowship.operations.comparison.SchemaComparison;
+import org.rowship.operations.comparison.SnapshotSet;
+import org.rowship.operations.comparison.TableComparison;
+import org.rowship.operations.comparison.Transport;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
@@ -134,10 +140,10 @@ public final class Verifier {
     AdminClient client = new AdminClient(office);
     return new SnapshotSet(
         Transport.createForCommand(client),
-        client.call(VerifyProtocol.GET_NETWORK, new Json.Empty()).offices().stream()
+        client.call(ComparisonProtocol.GET_NETWORK, new Json.Empty()).offices().stream()
             .filter(isCompared)
             .toList(),
-        VerifyProtocol.Mode.FOREGROUND,
+        ComparisonProtocol.Mode.FOREGROUND,
         Comparators.max(
             timeout,
             timeout.compareTo(DEFAULT_TIMEOUT) < 0 ? MIN_SCAN_TIMEOUT : DEFAULT_SCAN_TIMEOUT));
@@ -219,7 +225,9 @@ public final class Verifier {
     List<String> texts =
         snapshots
             .call(
-                office, VerifyProtocol.FORMAT_KEYS, target -> new VerifyProtocol.Keys(target, keys))
+                office,
+                ComparisonProtocol.FORMAT_KEYS,
+                target -> new ComparisonProtocol.Keys(target, keys))
             .texts();
     for (int index = 0; index < texts.size(); index++) {
       namedDifferences.add(

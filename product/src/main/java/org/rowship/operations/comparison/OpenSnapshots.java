@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.verify.TimeBudget;
 import org.rowship.core.version.VersionVector;
-import org.rowship.operations.verify.VerifyProtocol.Mode;
-import org.rowship.operations.verify.VerifyProtocol.Target;
+import org.rowship.operations.comparison.ComparisonProtocol.Mode;
+import org.rowship.operations.comparison.ComparisonProtocol.Target;
 import org.rowship.platform.database.Database;
 import org.rowship.replication.progress.Replication;
 import org.rowship.storage.catalog.Catalog;
@@ -44,7 +44,7 @@ final class OpenSnapshots implements AutoCloseable {
   }
 
   /** Replaces any snapshot with the same ID. */
-  VerifyProtocol.Snapshot openSnapshot(Target target) throws SQLException {
+  ComparisonProtocol.Snapshot openSnapshot(Target target) throws SQLException {
     if (!replication.hasRows()) {
       throw new IllegalStateException("the office does not have its first copy of the rows");
     }
@@ -56,7 +56,7 @@ final class OpenSnapshots implements AutoCloseable {
     try {
       OfficeSnapshot snapshot = new OfficeSnapshot(connection, target, catalogs.get());
       closeEntry(entries.put(target.snapshotId(), new Entry(snapshot, target, System.nanoTime())));
-      VerifyProtocol.Snapshot summary = snapshot.getSummary(checked);
+      ComparisonProtocol.Snapshot summary = snapshot.getSummary(checked);
       return target.mode() == null ? Format1Comparison.convertSummary(summary) : summary;
     } catch (SQLException | RuntimeException e) {
       connection.close();
@@ -83,7 +83,7 @@ final class OpenSnapshots implements AutoCloseable {
     }
   }
 
-  <Q extends VerifyProtocol.Request, R> R handleRequest(Q request, Handler<Q, R> handler)
+  <Q extends ComparisonProtocol.Request, R> R handleRequest(Q request, Handler<Q, R> handler)
       throws Exception {
     OfficeSnapshot snapshot = renewLease(request.target());
     synchronized (snapshot) {
@@ -112,9 +112,9 @@ final class OpenSnapshots implements AutoCloseable {
     return entry.snapshot();
   }
 
-  VerifyProtocol.Closed closeSnapshot(long snapshotId) throws SQLException {
+  ComparisonProtocol.Closed closeSnapshot(long snapshotId) throws SQLException {
     closeEntry(entries.remove(snapshotId));
-    return new VerifyProtocol.Closed(budget.getDelay(System.nanoTime()).toMillis());
+    return new ComparisonProtocol.Closed(budget.getDelay(System.nanoTime()).toMillis());
   }
 
   void closeExpiredSnapshots() throws SQLException {

@@ -1,17 +1,22 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.antientropy;
 
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
+import org.rowship.operations.comparison.ComparisonProtocol;
+import org.rowship.operations.comparison.SnapshotSet;
+import org.rowship.operations.comparison.Transport;
 import org.rowship.operations.status.AntiEntropyStatus;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.ConnectionPool;
@@ -144,19 +149,25 @@ public final class AntiEntropy {
         new AntiEntropyStatus(
             store.readRepairedRowCount(),
             neighbors.stream()
-                .map(
-                    neighbor -> {
-                      Run run = runs.get(neighbor.peerId());
-                      return new AntiEntropyStatus.Neighbor(
-                          topology.getName(neighbor.peerId()),
-                          neighbor.isDue(),
-                          neighbor.ageSeconds(),
-                          neighbor.lastResult().differingRowCount(),
-                          neighbor.lastResult().differences(),
-                          run == null ? null : run.lastError);
-                    })
+                .map(neighbor -> describeNeighbor(neighbor, topology.getName(neighbor.peerId())))
                 .toList());
     return neighbors;
+  }
+
+  private AntiEntropyStatus.Neighbor describeNeighbor(
+      ComparisonStore.Neighbor neighbor, String name) {
+    Run run = runs.get(neighbor.peerId());
+    Set<String> differences = new LinkedHashSet<>(neighbor.lastResult().differences());
+    if (run != null) {
+      differences.addAll(run.comparison.listDifferences());
+    }
+    return new AntiEntropyStatus.Neighbor(
+        name,
+        neighbor.isDue(),
+        neighbor.ageSeconds(),
+        neighbor.lastResult().differingRowCount(),
+        List.copyOf(differences),
+        run == null ? null : run.lastError);
   }
 
   private boolean isExpedited(Run run) {
@@ -195,7 +206,9 @@ public final class AntiEntropy {
         new SnapshotSet(
             Transport.createForAgent(rpc),
             offices,
-            isExpedited(run) ? VerifyProtocol.Mode.EXPEDITED : VerifyProtocol.Mode.BACKGROUND,
+            isExpedited(run)
+                ? ComparisonProtocol.Mode.EXPEDITED
+                : ComparisonProtocol.Mode.BACKGROUND,
             REQUEST_TIMEOUT);
     Duration retryDelay = Duration.ZERO;
     try (snapshots) {

@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
@@ -15,11 +15,11 @@ import org.rowship.core.topology.Office;
 import org.rowship.storage.catalog.SchemaDescription;
 
 /** Names the differences between the schemas of offices. */
-final class SchemaComparison {
+public final class SchemaComparison {
   private SchemaComparison() {}
 
   /** Returns the value that occurs most often in {@code values}, and of several the first. */
-  static <T> Optional<T> findMostFrequent(Collection<T> values) {
+  public static <T> Optional<T> findMostFrequent(Collection<T> values) {
     return Multisets.copyHighestCountFirst(LinkedHashMultiset.create(values)).stream().findFirst();
   }
 
@@ -27,7 +27,7 @@ final class SchemaComparison {
    * Compares each office with the most frequent schema. It omits offices of format 1, and those
    * that have run other migrations than most.
    */
-  static List<String> findDifferences(SnapshotSet snapshots) throws InterruptedException {
+  public static List<String> findDifferences(SnapshotSet snapshots) throws InterruptedException {
     int migrationId =
         findMostFrequent(
                 snapshots.getOffices().stream()
@@ -42,7 +42,7 @@ final class SchemaComparison {
                         snapshots.getSnapshot(office).extension() != null
                             && snapshots.getSnapshot(office).findMigrationId() == migrationId)
                 .toList(),
-            VerifyProtocol.DESCRIBE);
+            ComparisonProtocol.DESCRIBE);
     List<String> differences = new ArrayList<>();
     findMostFrequent(schemas.values())
         .ifPresent(
@@ -61,15 +61,16 @@ final class SchemaComparison {
    * Returns the tables that all offices have with the same columns. Rowship's own come first, since
    * its resolutions decide which losers are compared.
    */
-  static List<VerifyProtocol.TableVersion> findCommonTables(SnapshotSet snapshots) {
+  public static List<ComparisonProtocol.TableVersion> findCommonTables(SnapshotSet snapshots) {
     return snapshots.getOffices().stream()
         .map(office -> Set.copyOf(snapshots.getSnapshot(office).tables()))
         .reduce((left, right) -> Sets.intersection(left, right).immutableCopy())
         .orElse(Set.of())
         .stream()
         .sorted(
-            Comparator.comparing((VerifyProtocol.TableVersion table) -> !table.belongsToRowship())
-                .thenComparing(VerifyProtocol.TableVersion::name))
+            Comparator.comparing(
+                    (ComparisonProtocol.TableVersion table) -> !table.belongsToRowship())
+                .thenComparing(ComparisonProtocol.TableVersion::name))
         .toList();
   }
 }

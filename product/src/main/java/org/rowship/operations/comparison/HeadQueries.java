@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
 import com.google.common.primitives.Longs;
 import java.sql.Connection;
@@ -31,7 +31,7 @@ import org.rowship.storage.store.StoredChanges;
  */
 final class HeadQueries {
   static final String BUCKET =
-      "(hash_array_extended(ARRAY[h.key], 0) & " + (VerifyProtocol.BUCKET_COUNT - 1) + ")::int";
+      "(hash_array_extended(ARRAY[h.key], 0) & " + (ComparisonProtocol.BUCKET_COUNT - 1) + ")::int";
 
   /**
    * A record's hash is linear in its columns, so it is mixed once more, as a seed. Otherwise two
@@ -74,7 +74,8 @@ final class HeadQueries {
   }
 
   static HeadQueries createForScan(
-      Connection connection, SchemaVersion table, VerifyProtocol.Scan scan) throws SQLException {
+      Connection connection, SchemaVersion table, ComparisonProtocol.Scan scan)
+      throws SQLException {
     String visibleHash = null;
     if (scan.detailed()) {
       String columns =

@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.antientropy;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;

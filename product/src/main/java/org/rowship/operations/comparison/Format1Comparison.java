@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
 import java.time.Duration;
 import java.util.Set;
@@ -19,8 +19,8 @@ final class Format1Comparison {
   private Format1Comparison() {}
 
   /** It refuses an office that lists another table than its own release has. */
-  static VerifyProtocol.Snapshot convertSummary(VerifyProtocol.Snapshot summary) {
-    return new VerifyProtocol.Snapshot(
+  static ComparisonProtocol.Snapshot convertSummary(ComparisonProtocol.Snapshot summary) {
+    return new ComparisonProtocol.Snapshot(
         summary.versionVector(),
         summary.tables().stream()
             .filter(table -> !table.belongsToRowship() || INTERNAL_TABLES.contains(table.name()))

@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
@@ -16,14 +16,14 @@ import org.rowship.storage.catalog.SchemaDescription;
  * in Base64. Keys are hashed into buckets, and consecutive buckets form a group. An office of
  * format 1 has no {@link Extension}, and gets only the requests up to {@link #REPAIR}.
  */
-final class VerifyProtocol {
+public final class ComparisonProtocol {
   static final int GROUP_COUNT = 256;
   static final int BUCKETS_PER_GROUP = 256;
   static final int BUCKET_COUNT = GROUP_COUNT * BUCKETS_PER_GROUP;
 
-  static final Endpoint<Json.Empty, Network> GET_NETWORK =
+  public static final Endpoint<Json.Empty, Network> GET_NETWORK =
       new Endpoint<>("verify/network", Json.Empty.class, Network.class);
-  static final Endpoint<Target, Snapshot> OPEN =
+  public static final Endpoint<Target, Snapshot> OPEN =
       new Endpoint<>("verify/open", Target.class, Snapshot.class);
   static final Endpoint<Target, Closed> CLOSE =
       new Endpoint<>("verify/close", Target.class, Closed.class);
@@ -41,7 +41,7 @@ final class VerifyProtocol {
       new Endpoint<>("verify/sums", Indexes.class, Sums.class);
 
   /** Opens a cursor over the digests in the given buckets. */
-  static final Endpoint<Indexes, Json.Empty> SELECT =
+  public static final Endpoint<Indexes, Json.Empty> SELECT =
       new Endpoint<>("verify/select", Indexes.class, Json.Empty.class);
 
   /** Returns the digests in the given buckets, which are the next ones of the cursor. */
@@ -49,7 +49,7 @@ final class VerifyProtocol {
       new Endpoint<>("verify/fetch", Indexes.class, Digests.class);
 
   /** Returns keys of the scanned table as JSON. */
-  static final Endpoint<Keys, Texts> FORMAT_KEYS =
+  public static final Endpoint<Keys, Texts> FORMAT_KEYS =
       new Endpoint<>("verify/format-keys", Keys.class, Texts.class);
 
   /** Returns the heads of the first of the given keys, with their values. */
@@ -59,11 +59,11 @@ final class VerifyProtocol {
   /**
    * Copies keys of the scanned table from the source office, and returns those that it replaced.
    */
-  static final Endpoint<Repair, Texts> REPAIR =
+  public static final Endpoint<Repair, Texts> REPAIR =
       new Endpoint<>("verify/repair", Repair.class, Texts.class);
 
   /** Like {@link #REPAIR}, but merges the source's heads into the receiver's. */
-  static final Endpoint<Repair, Texts> MERGE =
+  public static final Endpoint<Repair, Texts> MERGE =
       new Endpoint<>("verify/merge", Repair.class, Texts.class);
 
   /** Extends the snapshot's lease. */
@@ -77,15 +77,15 @@ final class VerifyProtocol {
   static final Endpoint<Target, SchemaDescription> DESCRIBE =
       new Endpoint<>("verify/describe", Target.class, SchemaDescription.class);
 
-  private VerifyProtocol() {}
+  private ComparisonProtocol() {}
 
   /** A request that the local agent forwards. */
-  interface Request {
+  public interface Request {
     Target target();
   }
 
   /** Who opens a snapshot. */
-  enum Mode {
+  public enum Mode {
     /** A user waits for the result, so scans are parallel, and migrations wait for the snapshot. */
     FOREGROUND,
     /** The snapshot holds no lock between requests, and its work counts against the time budget. */
@@ -99,7 +99,7 @@ final class VerifyProtocol {
   /**
    * {@code mode} is null if the caller has format 1, and so does not renew the snapshot's lease.
    */
-  record Target(int officeId, long snapshotId, long timeoutMillis, @Nullable Mode mode)
+  public record Target(int officeId, long snapshotId, long timeoutMillis, @Nullable Mode mode)
       implements Request {
     @Override
     public Target target() {
@@ -110,25 +110,25 @@ final class VerifyProtocol {
       return mode == Mode.BACKGROUND || mode == Mode.EXPEDITED;
     }
 
-    Target withOffice(int otherOfficeId) {
+    public Target withOffice(int otherOfficeId) {
       return new Target(otherOfficeId, snapshotId, timeoutMillis, mode);
     }
   }
 
-  record Network(List<Office> offices) {}
+  public record Network(List<Office> offices) {}
 
-  record TableVersion(int id, String name, @JsonProperty("shape_id") int schemaVersionId) {
-    boolean belongsToRowship() {
+  public record TableVersion(int id, String name, @JsonProperty("shape_id") int schemaVersionId) {
+    public boolean belongsToRowship() {
       return name.startsWith("rowship.");
     }
   }
 
-  record Snapshot(
+  public record Snapshot(
       @JsonProperty("knowledge") VersionVector versionVector,
       List<TableVersion> tables,
       @Nullable Extension extension) {
     /** Returns an ID that is equal at offices that have run the same migrations. */
-    int findMigrationId() {
+    public int findMigrationId() {
       return tables.stream()
           .filter(table -> table.name().equals("rowship.schema_version"))
           .findAny()
@@ -143,10 +143,10 @@ final class VerifyProtocol {
    * @param checked whether the evictions that its changes cause or end are visible too
    * @param unproven the change IDs that may have been reused
    */
-  record Extension(boolean checked, VersionVector unproven) {}
+  public record Extension(boolean checked, VersionVector unproven) {}
 
   /** The office's time budget allows the next background snapshot after {@code delayMillis}. */
-  record Closed(long delayMillis) {}
+  public record Closed(long delayMillis) {}
 
   /** A null {@code range} is the whole table. */
   record Scan(
@@ -159,7 +159,7 @@ final class VerifyProtocol {
 
   record ScanResult(long rowCount, List<String> keysInTransit, long elapsedMillis) {}
 
-  record Keys(Target target, List<String> keys) implements Request {}
+  public record Keys(Target target, List<String> keys) implements Request {}
 
   record Indexes(Target target, List<Integer> indexes) implements Request {}
 
@@ -169,13 +169,13 @@ final class VerifyProtocol {
 
   record Sums(List<Sum> sums) {}
 
-  record Texts(List<String> texts) {}
+  public record Texts(List<String> texts) {}
 
   record ReadHeads(Target target, List<String> keys, int offset) implements Request {}
 
   record HeadSlice(int keyCount, byte[] bytes, boolean last) {}
 
-  record Repair(
+  public record Repair(
       Target target,
       Target source,
       Map<String, List<HeadDigest>> expected,

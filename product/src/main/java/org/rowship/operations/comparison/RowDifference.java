@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,16 +10,17 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.verify.RowCopy;
+import org.rowship.operations.verify.VerifyReport;
 
 /**
  * The copies of one key.
  *
  * @param variants offices with equal heads, the largest group first
  */
-record RowDifference(String key, Map<Office, RowCopy> copies, List<Variant> variants) {
-  record Variant(RowCopy copy, List<Office> offices) {}
+public record RowDifference(String key, Map<Office, RowCopy> copies, List<Variant> variants) {
+  public record Variant(RowCopy copy, List<Office> offices) {}
 
-  static RowDifference compare(String key, Map<Office, RowCopy> copies) {
+  public static RowDifference compare(String key, Map<Office, RowCopy> copies) {
     Map<List<HeadDigest>, Variant> variants = new LinkedHashMap<>();
     copies.forEach(
         (office, copy) ->
@@ -42,12 +43,12 @@ record RowDifference(String key, Map<Office, RowCopy> copies, List<Variant> vari
   }
 
   /** Returns an office of the largest variant, or null if two variants are the largest. */
-  @Nullable Office findMajority() {
+  public @Nullable Office findMajority() {
     List<Office> largest = variants.get(0).offices();
     return largest.size() > variants.get(1).offices().size() ? largest.get(0) : null;
   }
 
-  List<VerifyReport.Copy> describeCopies() {
+  public List<VerifyReport.Copy> describeCopies() {
     return variants.stream()
         .map(
             variant ->

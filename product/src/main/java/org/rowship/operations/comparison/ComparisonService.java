@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +16,7 @@ import org.rowship.replication.progress.Replication;
 import org.rowship.storage.catalog.Catalog;
 
 /** Answers the requests of comparisons, and forwards those of a local command. */
-public final class VerifyService {
+public final class ComparisonService {
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(1);
 
   private final Replication replication;
@@ -26,7 +26,7 @@ public final class VerifyService {
   private final AdminServer admin;
   private final TaskGroup tasks;
 
-  public VerifyService(
+  public ComparisonService(
       Database database,
       Replication replication,
       Supplier<Catalog> catalogs,
@@ -46,45 +46,48 @@ public final class VerifyService {
     tasks.register(snapshots);
     tasks.register(
         admin.register(
-            VerifyProtocol.GET_NETWORK,
-            request -> new VerifyProtocol.Network(replication.getTopology().getActiveOffices())));
-    serveEndpoint(VerifyProtocol.OPEN, (senderId, target) -> snapshots.openSnapshot(target));
+            ComparisonProtocol.GET_NETWORK,
+            request ->
+                new ComparisonProtocol.Network(replication.getTopology().getActiveOffices())));
+    serveEndpoint(ComparisonProtocol.OPEN, (senderId, target) -> snapshots.openSnapshot(target));
     serveEndpoint(
-        VerifyProtocol.CLOSE, (senderId, target) -> snapshots.closeSnapshot(target.snapshotId()));
+        ComparisonProtocol.CLOSE,
+        (senderId, target) -> snapshots.closeSnapshot(target.snapshotId()));
     serveEndpoint(
-        VerifyProtocol.RENEW,
+        ComparisonProtocol.RENEW,
         (senderId, target) -> {
           snapshots.renewLease(target);
           return new Json.Empty();
         });
-    serveSnapshot(VerifyProtocol.DESCRIBE, (snapshot, target) -> snapshot.describeSchema());
-    serveSnapshot(VerifyProtocol.SCAN, OfficeSnapshot::scanTable);
-    serveSnapshot(VerifyProtocol.EXTRACT, (snapshot, request) -> snapshot.extract(request.keys()));
+    serveSnapshot(ComparisonProtocol.DESCRIBE, (snapshot, target) -> snapshot.describeSchema());
+    serveSnapshot(ComparisonProtocol.SCAN, OfficeSnapshot::scanTable);
     serveSnapshot(
-        VerifyProtocol.GET_SUMS, (snapshot, request) -> snapshot.getSums(request.indexes()));
+        ComparisonProtocol.EXTRACT, (snapshot, request) -> snapshot.extract(request.keys()));
     serveSnapshot(
-        VerifyProtocol.SELECT,
+        ComparisonProtocol.GET_SUMS, (snapshot, request) -> snapshot.getSums(request.indexes()));
+    serveSnapshot(
+        ComparisonProtocol.SELECT,
         (snapshot, request) -> {
           snapshot.selectBuckets(request.indexes());
           return new Json.Empty();
         });
     serveSnapshot(
-        VerifyProtocol.FETCH, (snapshot, request) -> snapshot.fetchBuckets(request.indexes()));
+        ComparisonProtocol.FETCH, (snapshot, request) -> snapshot.fetchBuckets(request.indexes()));
     serveSnapshot(
-        VerifyProtocol.LOOK_UP,
+        ComparisonProtocol.LOOK_UP,
         (snapshot, request) ->
-            new VerifyProtocol.Digests(
+            new ComparisonProtocol.Digests(
                 snapshot
                     .getQueries()
                     .withoutRange()
                     .readDigests(snapshot.getConnection(), request.keys())));
     serveSnapshot(
-        VerifyProtocol.FORMAT_KEYS,
+        ComparisonProtocol.FORMAT_KEYS,
         (snapshot, request) ->
-            new VerifyProtocol.Texts(
+            new ComparisonProtocol.Texts(
                 snapshot.getQueries().formatKeys(snapshot.getConnection(), request.keys())));
-    serveSnapshot(VerifyProtocol.READ_HEADS, RepairService::readHeads);
-    for (var endpoint : List.of(VerifyProtocol.REPAIR, VerifyProtocol.MERGE)) {
+    serveSnapshot(ComparisonProtocol.READ_HEADS, RepairService::readHeads);
+    for (var endpoint : List.of(ComparisonProtocol.REPAIR, ComparisonProtocol.MERGE)) {
       serveEndpoint(
           endpoint,
           (senderId, request) ->
@@ -94,7 +97,7 @@ public final class VerifyService {
     tasks.startPeriodic("verify-expiry", EXPIRY_INTERVAL, snapshots::closeExpiredSnapshots);
   }
 
-  private <Q extends VerifyProtocol.Request, R> void serveEndpoint(
+  private <Q extends ComparisonProtocol.Request, R> void serveEndpoint(
       Endpoint<Q, R> endpoint, Rpc.Handler<Q, R> handler) {
     rpc.register(endpoint, handler);
     tasks.register(
@@ -109,7 +112,7 @@ public final class VerifyService {
             }));
   }
 
-  private <Q extends VerifyProtocol.Request, R> void serveSnapshot(
+  private <Q extends ComparisonProtocol.Request, R> void serveSnapshot(
       Endpoint<Q, R> endpoint, OpenSnapshots.Handler<Q, R> handler) {
     serveEndpoint(endpoint, (senderId, request) -> snapshots.handleRequest(request, handler));
   }

@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
 import com.google.common.collect.Maps;
 import java.io.ByteArrayOutputStream;
@@ -11,10 +11,10 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
-import org.rowship.operations.verify.VerifyProtocol.HeadSlice;
-import org.rowship.operations.verify.VerifyProtocol.ReadHeads;
-import org.rowship.operations.verify.VerifyProtocol.Repair;
-import org.rowship.operations.verify.VerifyProtocol.Texts;
+import org.rowship.operations.comparison.ComparisonProtocol.HeadSlice;
+import org.rowship.operations.comparison.ComparisonProtocol.ReadHeads;
+import org.rowship.operations.comparison.ComparisonProtocol.Repair;
+import org.rowship.operations.comparison.ComparisonProtocol.Texts;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.routing.RpcException;
 import org.rowship.replication.apply.Applier;
@@ -67,7 +67,7 @@ final class RepairService {
         slice =
             rpc.call(
                 request.source().officeId(),
-                VerifyProtocol.READ_HEADS,
+                ComparisonProtocol.READ_HEADS,
                 read,
                 Duration.ofMillis(request.source().timeoutMillis()));
         block.writeBytes(slice.bytes());
@@ -90,7 +90,6 @@ final class RepairService {
   private void runJob(RepairJob job) throws InterruptedException, SQLException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-
         applier.runExclusively(job).get();
         return;
       } catch (ExecutionException e) {

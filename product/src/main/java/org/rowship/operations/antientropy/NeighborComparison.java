@@ -1,18 +1,23 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.antientropy;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rowship.operations.comparison.ComparisonProtocol;
+import org.rowship.operations.comparison.KeyRange;
+import org.rowship.operations.comparison.SchemaComparison;
+import org.rowship.operations.comparison.SnapshotSet;
+import org.rowship.operations.comparison.TableComparison;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.SchemaVersion;
@@ -59,14 +64,12 @@ final class NeighborComparison {
         > 1) {
       throw new IOException("the offices have not run the same migrations yet");
     }
-    List<String> differences =
-        new ArrayList<>(
-            schemaDifferences != null
-                ? schemaDifferences
-                : SchemaComparison.findDifferences(snapshots));
-    snapshots.requireAllOffices();
-    schemaDifferences = List.copyOf(differences);
-    for (VerifyProtocol.TableVersion table : SchemaComparison.findCommonTables(snapshots)) {
+    if (schemaDifferences == null) {
+      List<String> differences = SchemaComparison.findDifferences(snapshots);
+      snapshots.requireAllOffices();
+      schemaDifferences = differences;
+    }
+    for (ComparisonProtocol.TableVersion table : SchemaComparison.findCommonTables(snapshots)) {
       while (!completedTableIds.contains(table.id())) {
         compareNextRange(snapshots, catalog.getTable(table.id()).schemaVersion());
         if (hasStaleSnapshots || stopwatch.elapsed().compareTo(STEP_DURATION) > 0) {
@@ -74,10 +77,16 @@ final class NeighborComparison {
         }
       }
     }
-    differences.addAll(0, tableDifferences.values());
-    return Optional.of(
-        new ComparisonStore.Result(
-            differingRowCount, differences.stream().limit(MAX_DIFFERENCE_COUNT).toList()));
+    return Optional.of(new ComparisonStore.Result(differingRowCount, listDifferences()));
+  }
+
+  /** Returns the differences that it has found so far. */
+  List<String> listDifferences() {
+    return Stream.concat(
+            tableDifferences.values().stream(),
+            Stream.ofNullable(schemaDifferences).flatMap(List::stream))
+        .limit(MAX_DIFFERENCE_COUNT)
+        .toList();
   }
 
   private void compareNextRange(SnapshotSet snapshots, SchemaVersion table)

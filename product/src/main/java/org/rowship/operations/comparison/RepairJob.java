@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,6 +1,6 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
-import static org.rowship.operations.verify.VerifyProtocol.BUCKETS_PER_GROUP;
+import static org.rowship.operations.comparison.ComparisonProtocol.BUCKETS_PER_GROUP;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -16,19 +16,19 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.verify.RowCopy;
-import org.rowship.operations.verify.VerifyProtocol.Digests;
-import org.rowship.operations.verify.VerifyProtocol.Indexes;
-import org.rowship.operations.verify.VerifyProtocol.Keys;
-import org.rowship.operations.verify.VerifyProtocol.ScanResult;
-import org.rowship.operations.verify.VerifyProtocol.Sum;
-import org.rowship.operations.verify.VerifyProtocol.Sums;
+import org.rowship.operations.comparison.ComparisonProtocol.Digests;
+import org.rowship.operations.comparison.ComparisonProtocol.Indexes;
+import org.rowship.operations.comparison.ComparisonProtocol.Keys;
+import org.rowship.operations.comparison.ComparisonProtocol.ScanResult;
+import org.rowship.operations.comparison.ComparisonProtocol.Sum;
+import org.rowship.operations.comparison.ComparisonProtocol.Sums;
 
 /**
  * Finds the differing rows of one table or key range. Keys with a change in transit are compared
  * one by one and removed from the bucket sums, so equal copies need one scan, also under live
  * traffic.
  */
-final class TableComparison {
+public final class TableComparison {
   private static final int PAGE_KEY_COUNT = 5000;
   private static final int PAGE_GROUP_COUNT = 32;
 
@@ -40,38 +40,39 @@ final class TableComparison {
 
   /** Receives a page of differences, and returns whether to look for more. */
   @FunctionalInterface
-  interface Consumer {
+  public interface Consumer {
     boolean accept(List<RowDifference> differences) throws IOException, InterruptedException;
   }
 
   /** A null {@code range} is the whole table. */
-  TableComparison(SnapshotSet snapshots, @Nullable KeyRange range) {
+  public TableComparison(SnapshotSet snapshots, @Nullable KeyRange range) {
     this.snapshots = snapshots;
     this.range = range;
   }
 
   /** Returns the duration of the slowest office's scan. */
-  long getScanMillis() {
+  public long getScanMillis() {
     return scanMillis;
   }
 
-  long getRowCount() {
+  public long getRowCount() {
     return rowCount;
   }
 
-  int getInTransitRowCount() {
+  public int getInTransitRowCount() {
     return keysInTransit.size();
   }
 
   /** Returns false if {@code consumer} stopped it before the last difference. */
-  boolean compare(int tableId, Consumer consumer) throws IOException, InterruptedException {
+  public boolean compare(int tableId, Consumer consumer) throws IOException, InterruptedException {
     var inTransit = snapshots.getChangesInTransit();
     boolean isDetailed = snapshots.isExtended();
     for (ScanResult result :
         snapshots
             .callAll(
-                VerifyProtocol.SCAN,
-                target -> new VerifyProtocol.Scan(target, tableId, inTransit, range, isDetailed))
+                ComparisonProtocol.SCAN,
+                target ->
+                    new ComparisonProtocol.Scan(target, tableId, inTransit, range, isDetailed))
             .values()) {
       rowCount = Math.max(rowCount, result.rowCount());
       scanMillis = Math.max(scanMillis, result.elapsedMillis());
@@ -82,7 +83,7 @@ final class TableComparison {
       continues &=
           consumer.accept(
               findDifferences(
-                  snapshots.callAll(VerifyProtocol.EXTRACT, target -> new Keys(target, keys)),
+                  snapshots.callAll(ComparisonProtocol.EXTRACT, target -> new Keys(target, keys)),
                   Set.of()));
     }
     Map<Integer, Long> sizeByBucket = findDifferingBuckets();
@@ -90,7 +91,8 @@ final class TableComparison {
       return true;
     }
     snapshots.callAll(
-        VerifyProtocol.SELECT, target -> new Indexes(target, List.copyOf(sizeByBucket.keySet())));
+        ComparisonProtocol.SELECT,
+        target -> new Indexes(target, List.copyOf(sizeByBucket.keySet())));
     for (List<Integer> buckets : splitIntoPages(sizeByBucket)) {
       if (!continues) {
         return false;
@@ -98,7 +100,8 @@ final class TableComparison {
       continues =
           consumer.accept(
               findDifferences(
-                  snapshots.callAll(VerifyProtocol.FETCH, target -> new Indexes(target, buckets)),
+                  snapshots.callAll(
+                      ComparisonProtocol.FETCH, target -> new Indexes(target, buckets)),
                   keysInTransit));
     }
     return true;
@@ -122,7 +125,9 @@ final class TableComparison {
   /** Returns the largest count of each sum on which the offices disagree, by its index. */
   private Map<Integer, Long> findDifferingSums(List<Integer> groups) throws InterruptedException {
     Collection<Sums> responses =
-        snapshots.callAll(VerifyProtocol.GET_SUMS, target -> new Indexes(target, groups)).values();
+        snapshots
+            .callAll(ComparisonProtocol.GET_SUMS, target -> new Indexes(target, groups))
+            .values();
     Map<Integer, Long> sizes = new TreeMap<>();
     List<Sum> expected = responses.stream().findFirst().map(Sums::sums).orElse(List.of());
     for (Sums response : responses) {
@@ -171,7 +176,7 @@ final class TableComparison {
         : compareKeys(
             keys,
             snapshots.callAll(
-                VerifyProtocol.LOOK_UP, target -> new Keys(target, List.copyOf(keys))));
+                ComparisonProtocol.LOOK_UP, target -> new Keys(target, List.copyOf(keys))));
   }
 
   private List<RowDifference> compareKeys(Set<String> keys, Map<Office, Digests> responses) {

@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.antientropy;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,6 +9,9 @@ import java.util.Objects;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.verify.RowCopy;
+import org.rowship.operations.comparison.ComparisonProtocol;
+import org.rowship.operations.comparison.RowDifference;
+import org.rowship.operations.comparison.SnapshotSet;
 import org.rowship.platform.routing.RpcException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,8 +65,8 @@ final class RangeRepair {
         snapshots
             .call(
                 first,
-                VerifyProtocol.FORMAT_KEYS,
-                target -> new VerifyProtocol.Keys(target, namedKeys))
+                ComparisonProtocol.FORMAT_KEYS,
+                target -> new ComparisonProtocol.Keys(target, namedKeys))
             .texts();
     return "rows of %s differ between %s and %s, such as %s; %s"
         .formatted(tableName, first.name(), second.name(), String.join(", ", keys), remedy);
@@ -89,9 +92,9 @@ final class RangeRepair {
           snapshots
               .call(
                   receiver,
-                  VerifyProtocol.MERGE,
+                  ComparisonProtocol.MERGE,
                   target ->
-                      new VerifyProtocol.Repair(
+                      new ComparisonProtocol.Repair(
                           target,
                           target.withOffice(source.id()),
                           expected,

@@ -1,8 +1,8 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
-import static org.rowship.operations.verify.VerifyProtocol.BUCKETS_PER_GROUP;
-import static org.rowship.operations.verify.VerifyProtocol.BUCKET_COUNT;
-import static org.rowship.operations.verify.VerifyProtocol.GROUP_COUNT;
+import static org.rowship.operations.comparison.ComparisonProtocol.BUCKETS_PER_GROUP;
+import static org.rowship.operations.comparison.ComparisonProtocol.BUCKET_COUNT;
+import static org.rowship.operations.comparison.ComparisonProtocol.GROUP_COUNT;
 
 import com.google.common.base.Stopwatch;
 import java.sql.Connection;
@@ -19,12 +19,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.version.VersionVector;
-import org.rowship.operations.verify.VerifyProtocol.Digests;
-import org.rowship.operations.verify.VerifyProtocol.ScanResult;
-import org.rowship.operations.verify.VerifyProtocol.Snapshot;
-import org.rowship.operations.verify.VerifyProtocol.Sum;
-import org.rowship.operations.verify.VerifyProtocol.Sums;
-import org.rowship.operations.verify.VerifyProtocol.TableVersion;
+import org.rowship.operations.comparison.ComparisonProtocol.Digests;
+import org.rowship.operations.comparison.ComparisonProtocol.ScanResult;
+import org.rowship.operations.comparison.ComparisonProtocol.Snapshot;
+import org.rowship.operations.comparison.ComparisonProtocol.Sum;
+import org.rowship.operations.comparison.ComparisonProtocol.Sums;
+import org.rowship.operations.comparison.ComparisonProtocol.TableVersion;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
@@ -63,7 +63,7 @@ final class OfficeSnapshot {
   private boolean hasCursor;
 
   /** {@code cachedCatalog} is used if it is the snapshot's. */
-  OfficeSnapshot(Connection connection, VerifyProtocol.Target target, Catalog cachedCatalog)
+  OfficeSnapshot(Connection connection, ComparisonProtocol.Target target, Catalog cachedCatalog)
       throws SQLException {
     this.connection = connection;
     isBackground = target.belongsToAntiEntropy();
@@ -123,7 +123,7 @@ final class OfficeSnapshot {
         catalog.getTables().stream()
             .map(table -> new TableVersion(table.id(), table.name(), table.schemaVersion().id()))
             .toList(),
-        new VerifyProtocol.Extension(checked.containsAll(versionVector), unproven));
+        new ComparisonProtocol.Extension(checked.containsAll(versionVector), unproven));
   }
 
   SchemaVersion getScannedSchemaVersion() {
@@ -137,7 +137,7 @@ final class OfficeSnapshot {
     return queries;
   }
 
-  ScanResult scanTable(VerifyProtocol.Scan scan) throws SQLException {
+  ScanResult scanTable(ComparisonProtocol.Scan scan) throws SQLException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     queries =
         HeadQueries.createForScan(

@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -7,17 +7,17 @@ import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 
 /** Delivers a request to the office that its target names, within the target's timeout. */
-interface Transport {
+public interface Transport {
   Duration FORWARDING_MARGIN = Duration.ofSeconds(10);
 
-  <Q extends VerifyProtocol.Request, R> R call(Endpoint<Q, R> endpoint, Q request)
+  <Q extends ComparisonProtocol.Request, R> R call(Endpoint<Q, R> endpoint, Q request)
       throws IOException, InterruptedException;
 
   /** For a command, which sends through its office's agent. */
   static Transport createForCommand(AdminClient client) {
     return new Transport() {
       @Override
-      public <Q extends VerifyProtocol.Request, R> R call(Endpoint<Q, R> endpoint, Q request)
+      public <Q extends ComparisonProtocol.Request, R> R call(Endpoint<Q, R> endpoint, Q request)
           throws IOException {
         return client.call(
             endpoint, request, FORWARDING_MARGIN.plusMillis(request.target().timeoutMillis()));
@@ -28,9 +28,9 @@ interface Transport {
   static Transport createForAgent(Rpc rpc) {
     return new Transport() {
       @Override
-      public <Q extends VerifyProtocol.Request, R> R call(Endpoint<Q, R> endpoint, Q request)
+      public <Q extends ComparisonProtocol.Request, R> R call(Endpoint<Q, R> endpoint, Q request)
           throws IOException, InterruptedException {
-        VerifyProtocol.Target target = request.target();
+        ComparisonProtocol.Target target = request.target();
         return rpc.call(
             target.officeId(), endpoint, request, Duration.ofMillis(target.timeoutMillis()));
       }

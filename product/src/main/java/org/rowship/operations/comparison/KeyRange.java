@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,14 +16,14 @@ import org.rowship.storage.catalog.TombstoneTable;
  * @param after the exclusive lower bound
  * @param last the inclusive upper bound
  */
-record KeyRange(Index index, @Nullable List<String> after, @Nullable List<String> last) {
+public record KeyRange(Index index, @Nullable List<String> after, @Nullable List<String> last) {
   /** The indexes order keys differently, so each has its own ranges. */
-  enum Index {
+  public enum Index {
     ROWS,
     TOMBSTONES,
     LOSERS;
 
-    @Nullable Index getNext() {
+    public @Nullable Index getNext() {
       return switch (this) {
         case ROWS -> TOMBSTONES;
         case TOMBSTONES -> LOSERS;
@@ -35,7 +35,7 @@ record KeyRange(Index index, @Nullable List<String> after, @Nullable List<String
   /**
    * Returns the range of up to {@code entryCount} entries that follow {@code after} at this office.
    */
-  static KeyRange findRange(
+  public static KeyRange findRange(
       Connection connection,
       SchemaVersion table,
       Index index,

@@ -1,4 +1,4 @@
-package org.rowship.operations.verify;
+package org.rowship.operations.comparison;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,21 +20,22 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
-import org.rowship.operations.verify.VerifyProtocol.Request;
-import org.rowship.operations.verify.VerifyProtocol.Snapshot;
-import org.rowship.operations.verify.VerifyProtocol.Target;
+import org.rowship.operations.comparison.ComparisonProtocol.Request;
+import org.rowship.operations.comparison.ComparisonProtocol.Snapshot;
+import org.rowship.operations.comparison.ComparisonProtocol.Target;
+import org.rowship.operations.verify.VerifyReport;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.task.ThreadPools;
 
 /** One snapshot at each office. An office that fails a request leaves the set with a problem. */
-final class SnapshotSet implements AutoCloseable {
+public final class SnapshotSet implements AutoCloseable {
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
   private static final long MAX_POLL_INTERVAL_MILLIS = 2000;
 
   private final Transport transport;
-  private final VerifyProtocol.Mode mode;
+  private final ComparisonProtocol.Mode mode;
   private final Duration requestTimeout;
   private final long snapshotId = ThreadLocalRandom.current().nextLong();
   private final ExecutorService executor =
@@ -45,10 +46,10 @@ final class SnapshotSet implements AutoCloseable {
   private Duration budgetDelay = Duration.ZERO;
   private Map<Office, Snapshot> snapshots = Map.of();
 
-  SnapshotSet(
+  public SnapshotSet(
       Transport transport,
       List<Office> offices,
-      VerifyProtocol.Mode mode,
+      ComparisonProtocol.Mode mode,
       Duration requestTimeout) {
     this.transport = transport;
     this.offices = new ArrayList<>(offices);
@@ -62,7 +63,7 @@ final class SnapshotSet implements AutoCloseable {
     try {
       while (true) {
         Thread.sleep(RENEWAL_INTERVAL.toMillis());
-        startCalls(openedOffices, VerifyProtocol.RENEW, target -> target, RENEWAL_INTERVAL);
+        startCalls(openedOffices, ComparisonProtocol.RENEW, target -> target, RENEWAL_INTERVAL);
       }
     } catch (InterruptedException | RejectedExecutionException e) {
       Thread.currentThread().interrupt();
@@ -70,25 +71,28 @@ final class SnapshotSet implements AutoCloseable {
   }
 
   /** Opens snapshots of what each office has now. {@code timeout} also limits their lock waits. */
-  void openSnapshots(Duration timeout) throws InterruptedException {
+  public void openSnapshots(Duration timeout) throws InterruptedException {
     openedOffices = getOffices();
     snapshots =
         callEach(
-            offices, VerifyProtocol.OPEN, target -> target, Comparators.min(timeout, OPEN_TIMEOUT));
+            offices,
+            ComparisonProtocol.OPEN,
+            target -> target,
+            Comparators.min(timeout, OPEN_TIMEOUT));
   }
 
   /** A snapshot that cannot be closed expires, so failures are ignored. */
-  void closeSnapshots() {
+  public void closeSnapshots() {
     List<Office> receivers = openedOffices;
     openedOffices = List.of();
     budgetDelay =
         Duration.ofMillis(
-            startCalls(receivers, VerifyProtocol.CLOSE, target -> target, CLOSE_TIMEOUT)
+            startCalls(receivers, ComparisonProtocol.CLOSE, target -> target, CLOSE_TIMEOUT)
                 .values()
                 .stream()
                 .mapToLong(
                     call ->
-                        call.thenApply(VerifyProtocol.Closed::delayMillis)
+                        call.thenApply(ComparisonProtocol.Closed::delayMillis)
                             .exceptionally(failure -> 0L)
                             .join())
                 .max()
@@ -99,7 +103,7 @@ final class SnapshotSet implements AutoCloseable {
    * Opens snapshots that hold each change that any office had at the call. Without that, a change
    * that an office can never apply would pass as being in transit.
    */
-  void openCurrentSnapshots(Duration timeout) throws InterruptedException {
+  public void openCurrentSnapshots(Duration timeout) throws InterruptedException {
     long startNanos = System.nanoTime();
     openSnapshots(timeout);
     VersionVector saved = getUnion();
@@ -126,25 +130,25 @@ final class SnapshotSet implements AutoCloseable {
   }
 
   /** Returns the longest delay that an office's time budget needed when its snapshot was closed. */
-  Duration getBudgetDelay() {
+  public Duration getBudgetDelay() {
     return budgetDelay;
   }
 
-  void requireAllOffices() throws IOException {
+  public void requireAllOffices() throws IOException {
     if (!problems.isEmpty()) {
       throw new IOException(problems.get(0).office() + ": " + problems.get(0).cause());
     }
   }
 
-  List<Office> getOffices() {
+  public List<Office> getOffices() {
     return List.copyOf(offices);
   }
 
-  List<VerifyReport.Problem> getProblems() {
+  public List<VerifyReport.Problem> getProblems() {
     return problems;
   }
 
-  Snapshot getSnapshot(Office office) {
+  public Snapshot getSnapshot(Office office) {
     return requireNonNull(snapshots.get(office));
   }
 
@@ -153,7 +157,7 @@ final class SnapshotSet implements AutoCloseable {
   }
 
   /** Returns whether each office understands key ranges and the details of digests. */
-  boolean isExtended() {
+  public boolean isExtended() {
     return offices.stream().allMatch(office -> getSnapshot(office).extension() != null);
   }
 
@@ -161,17 +165,17 @@ final class SnapshotSet implements AutoCloseable {
    * Returns whether the snapshots have the same changes, and all evictions that follow from them.
    */
   boolean hasFinalEvictions() {
-    return getExtensions().allMatch(VerifyProtocol.Extension::checked)
+    return getExtensions().allMatch(ComparisonProtocol.Extension::checked)
         && getChangesInTransit().isEmpty();
   }
 
-  VersionVector getUnprovenChanges() {
+  public VersionVector getUnprovenChanges() {
     return getExtensions()
-        .map(VerifyProtocol.Extension::unproven)
+        .map(ComparisonProtocol.Extension::unproven)
         .reduce(VersionVector.EMPTY, VersionVector::union);
   }
 
-  private Stream<VerifyProtocol.Extension> getExtensions() {
+  private Stream<ComparisonProtocol.Extension> getExtensions() {
     return offices.stream().flatMap(office -> Stream.ofNullable(getSnapshot(office).extension()));
   }
 
@@ -189,7 +193,7 @@ final class SnapshotSet implements AutoCloseable {
     return union.build();
   }
 
-  void removeOffice(Office office, String cause) {
+  public void removeOffice(Office office, String cause) {
     offices.remove(office);
     problems.add(new VerifyReport.Problem(office.name(), cause));
   }
@@ -204,7 +208,8 @@ final class SnapshotSet implements AutoCloseable {
     return callEach(receivers, endpoint, target -> target, requestTimeout);
   }
 
-  <Q extends Request, R> R call(Office office, Endpoint<Q, R> endpoint, Function<Target, Q> request)
+  public <Q extends Request, R> R call(
+      Office office, Endpoint<Q, R> endpoint, Function<Target, Q> request)
       throws IOException, InterruptedException {
     return call(office, endpoint, request, requestTimeout);
   }

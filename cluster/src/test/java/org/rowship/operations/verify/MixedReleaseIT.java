@@ -1,0 +1,51 @@
+package org.rowship.operations.verify;
+
+import org.junit.jupiter.api.Test;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.testing.TestCluster;
+
+class MixedReleaseIT {
+  @Test
+  void verifiesWithEitherReleaseAndRepairsEachOfficeAtItsUpgrade() throws Exception {
+    try (TestCluster cluster =
+        new TestCluster(
+                "head: {id: 1}\ndepot: {id: 2, parent: head}",
+                "item: {}",
+                "CREATE TABLE item (id int PRIMARY KEY, name text)")
+            .withSeed("INSERT INTO item SELECT n, 'seed' FROM generate_series(1, 3000) n")
+            .withExpectedDamage()
+            .startReleased()) {
+      cluster.execute("head", "DELETE FROM item WHERE id = 3");
+      cluster.waitUntilConverged();
+      cluster.executeAsAdmin(
+          "depot", "SET session_replication_role = replica; DELETE FROM public.item WHERE id = 1");
+      cluster.executeAsAdmin(
+          "head", "SET session_replication_role = replica; DELETE FROM public.item WHERE id = 2");
+      cluster.runCommand("verify").assertFailure("Differing rows: 2.");
+
+      upgradeOffice(cluster, "depot");
+      cluster.waitUntilValue("depot", "SELECT count(*) FROM item", 2999);
+      cluster.waitUntilValue(
+          "depot",
+          "SELECT count(*) FROM rowship.status_problem WHERE message LIKE '%head gets the changes that it lacks once it is upgraded'",
+          1);
+      for (String office : cluster.getOfficeNames()) {
+        cluster
+            .runCommand("verify", "--office", office)
+            .assertFailure("Differing rows: 1. Offices not compared: none.");
+      }
+      cluster
+          .runReleasedCommand("verify")
+          .assertFailure("Differing rows: 1. Offices not compared: none.");
+
+      upgradeOffice(cluster, "head");
+      cluster.waitUntilValue("head", "SELECT count(*) FROM item", 2999);
+      cluster.runCommand("verify").assertSuccess();
+    }
+  }
+
+  private static void upgradeOffice(TestCluster cluster, String office) throws Exception {
+    cluster.kill(office, ProcessKind.AGENT);
+    cluster.start(office, ProcessKind.AGENT);
+  }
+}
