@@ -1,0 +1,161 @@
+package org.rowship.coordination.migration;
+
+import org.rowship.testing.TestCluster;
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.nio.file.Path;
+import java.util.Map;
+import org.rowship.cluster.ProcessKind;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.rowship.testing.CommandResult;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.flywaydb.core.Flyway;
+import org.flywaydb.core.api.configuration.FluentConfiguration;
+
+/** The recipes in docs/schema-changes.md. */
+final class MigrationRecipesIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              "head: {id: 1}\ndepot: {id: 2, parent: head}",
+              "shipment: {}",
+              "CREATE TABLE shipment (id int PRIMARY KEY, kilograms int)")
+          .withSeed("INSERT INTO shipment SELECT generate_series(1, 300), 1");
+
+  @TempDir Path project;
+
+  @Test
+  void backfillHidesNoOfflineEdit() throws Exception {
+    String backfill = "BEGIN; SET LOCAL rowship.backfill = on; UPDATE shipment SET grams = kilograms * 1000 WHERE grams IS NULL; COMMIT";
+    String convergedAt = cluster.queryString("head", "SELECT now()");
+    cluster.kill("depot", ProcessKind.AGENT);
+    cluster.execute("depot", "UPDATE shipment SET kilograms = 2 WHERE id <= 100; DELETE FROM shipment WHERE id > 290");
+    cluster.applyMigration("ALTER TABLE shipment ADD grams int").assertSuccess();
+    cluster.execute("head", backfill);
+    cluster.start("depot", ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    cluster.execute("head", "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE table_name::regclass = 'shipment'::regclass AND state = 'open' AND losing_edited_at < '%1$s' AND detected_at > '%1$s'".formatted(convergedAt));
+    cluster.execute("head", backfill);
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryStrings("depot", "SELECT concat_ws(' ', kilograms, grams, count(*)) FROM shipment GROUP BY kilograms, grams"))
+        .containsExactlyInAnyOrder("2 2000 100", "1 1000 190");
+    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM rowship.conflict WHERE state = 'open'")).isZero();
+  }
+
+  @Test
+  void flywayKeepsItsHistory() throws Exception {
+    writeFile("V1__create.sql", "CREATE TABLE truck (id int PRIMARY KEY)");
+    for (String office : cluster.getOfficeNames()) {
+      configureFlyway(office).baselineOnMigrate(true).baselineVersion("0").load().migrate();
+    }
+    replicateHistory("flyway_schema_history", "truck");
+    Path schemaChange = writeFile("V2__add_axles.sql", "ALTER TABLE truck ADD axles int NOT NULL DEFAULT 2;");
+    writeFile("V3__insert.sql", "INSERT INTO truck (id, axles) VALUES (1, 5);");
+
+    cluster.runCommand("schema", "apply", schemaChange.toString()).assertSuccess();
+    configureFlyway("head").target("2").skipExecutingMigrations(true).load().migrate();
+    configureFlyway("head").target("3").load().migrate();
+
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      Flyway flyway = configureFlyway(office).load();
+      flyway.validate();
+      assertThat(flyway.info().current().getVersion()).hasToString("3");
+      assertThat(flyway.migrate().migrationsExecuted).isZero();
+      assertThat(cluster.queryLong(office, "SELECT axles FROM truck")).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void djangoKeepsItsHistory() throws Exception {
+    createDjangoProject();
+    writeDjangoMigration(1, "CreateModel('Dock', [('id', BigAutoField(primary_key=True)), ('name', CharField(max_length=5))])");
+    for (String office : cluster.getOfficeNames()) {
+      runDjango(office, "migrate").assertSuccess();
+    }
+    replicateHistory("django_migrations", "yard_dock");
+    writeDjangoMigration(2, "AddField('Dock', 'width', PositiveIntegerField(default=3, db_index=True)), AlterField('Dock', 'name', CharField(max_length=50))");
+    writeDjangoMigration(3, "RunPython(lambda apps, _: apps.get_model('yard.Dock').objects.create(name='north dock'))");
+    writeDjangoMigration(4, "AlterModelOptions('Dock', {'ordering': ['id']})");
+    writeDjangoMigration(5, "RenameField('Dock', 'name', 'label'), AddField('Dock', 'next', ForeignKey('yard.Dock', CASCADE, null=True))");
+    assertThat(runDjango("depot", "migrate", "--check").exitCode()).isNotZero();
+
+    runDjango("head", "rowship_migrate").assertSuccess();
+    // The state after an interruption between the schema change and its history row.
+    cluster.execute("head", "DELETE FROM django_migrations WHERE name = '0005'");
+    runDjango("head", "rowship_migrate").assertSuccess();
+
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      runDjango(office, "migrate", "--check").assertSuccess();
+      assertThat(cluster.queryLong(office, "SELECT count(*) FROM django_migrations")).isEqualTo(5);
+      assertThat(cluster.queryString(office, "SELECT label || width FROM yard_dock")).isEqualTo("north dock3");
+    }
+  }
+
+  private static void replicateHistory(String historyTable, String table) throws Exception {
+    cluster.execute("depot", "DELETE FROM " + historyTable);
+    cluster.runCommand("table", "add", historyTable, table).assertSuccess();
+  }
+
+  private FluentConfiguration configureFlyway(String office) {
+    URI url = URI.create(cluster.getOffice(office).getServer().getApplicationUrl());
+    List<String> login = Splitter.on(':').splitToList(url.getUserInfo());
+    return Flyway.configure()
+        .dataSource("jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath(), login.get(0), login.get(1))
+        .locations("filesystem:" + project);
+  }
+
+  private void createDjangoProject() throws IOException {
+    writeFile("settings.py",
+        """
+        import os, urllib.parse
+        url = urllib.parse.urlparse(os.environ['DATABASE_URL'])
+        DATABASES = {'default': {'ENGINE': 'django.db.backends.postgresql', 'NAME': url.path[1:],
+            'USER': url.username, 'PASSWORD': url.password, 'HOST': url.hostname, 'PORT': url.port}}
+        INSTALLED_APPS = ['yard']
+        DEFAULT_AUTO_FIELD = 'django.db.models.BigAutoField'
+        SECRET_KEY = 'test'
+        """);
+    writeFile("yard/migrations/__init__.py", "");
+    writeFile("yard/management/commands/rowship_migrate.py", Files.readString(Path.of("examples/django/rowship_migrate.py")));
+    String command = String.join("' '", CommandResult.createRowshipBuilder().command());
+    Files.setPosixFilePermissions(writeFile("bin/rowship", "#!/bin/sh\nexec '" + command + "' \"$@\"\n"), PosixFilePermissions.fromString("rwx------"));
+  }
+
+  private void writeDjangoMigration(int number, String operations) throws IOException {
+    writeFile("yard/migrations/000" + number + ".py",
+        """
+        from django.db.migrations import *
+        from django.db.models import *
+        class Migration(Migration):
+            dependencies = [%s]
+            operations = [%s]
+        """.formatted(number == 1 ? "" : "('yard', '000" + (number - 1) + "')", operations));
+  }
+
+  private CommandResult runDjango(String office, String... arguments) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(System.getenv().getOrDefault("ROWSHIP_PYTHON", "/usr/bin/python3"), "-m", "django");
+    builder.command().addAll(List.of(arguments));
+    builder.environment().putAll(Map.of(
+        "PYTHONPATH", project.toString(),
+        "DJANGO_SETTINGS_MODULE", "settings",
+        "DATABASE_URL", cluster.getOffice(office).getServer().getApplicationUrl(),
+        "ROWSHIP_DIRECTORY", cluster.getDirectory().toString(),
+        "PATH", project.resolve("bin") + ":" + System.getenv("PATH")));
+    return CommandResult.runProcess(builder);
+  }
+
+  private Path writeFile(String name, String text) throws IOException {
+    Path file = project.resolve(name);
+    Files.createDirectories(file.getParent());
+    return Files.writeString(file, text);
+  }
+}
