@@ -114,6 +114,9 @@ class UpgradeIT {
     Path settingsFile = cluster.getOffice("depot-2").getDirectory().resolve("office.yaml");
     Files.writeString(settingsFile, "# A comment.\r\n", StandardOpenOption.APPEND);
     String settings = Files.readString(settingsFile);
+    for (String view : List.of("conflict", "office_status", "token_wait", "discarded_value")) {
+      cluster.execute("depot-2", "CREATE VIEW own_%1$s AS TABLE rowship.%1$s".formatted(view));
+    }
 
     upgradeAgent("depot-2");
 
@@ -206,8 +209,22 @@ class UpgradeIT {
 
   @Test
   @Order(5)
-  void upgradedSchemaEqualsAFreshOne() throws Exception {
+  void halfReceivedSnapshotOutlastsTheUpgradeOfBothEnds() throws Exception {
+    cluster.execute("head", "INSERT INTO event (day, remark) SELECT 9, string_agg(gen_random_uuid()::text, '') FROM generate_series(1, 200000) n GROUP BY n % 1000");
+    cluster.runCommand("wait").assertSuccess();
+    cluster.deleteDisk("depot-2");
+    cluster.slowLink("depot-2", 0, 1);
+    cluster.runReleasedCommand("cluster", "start", "depot-2").assertSuccess();
+    cluster.waitUntilValue("depot-2", "SELECT NOT has_rows AND EXISTS (TABLE rowship.part) FROM rowship.local_state", "t");
+    upgradeAgent("depot-2");
     upgradeAgent("hub-1");
+    cluster.healLink("depot-2");
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  @Order(6)
+  void upgradedSchemaEqualsAFreshOne() throws Exception {
     for (String office : cluster.getOfficeNames()) {
       cluster.waitUntilValue(office, "SELECT rowship.get_outdated_offices()", "{}");
     }
@@ -223,7 +240,7 @@ class UpgradeIT {
   }
 
   @Test
-  @Order(6)
+  @Order(7)
   void restoredDumpIsUpgraded() throws Exception {
     new Backups(cluster, "depot-2").restoreDump(dump);
     cluster.execute("depot-2", "UPDATE item SET name = 'restored' WHERE id = 106");
@@ -234,7 +251,7 @@ class UpgradeIT {
   }
 
   @Test
-  @Order(7)
+  @Order(8)
   void newerFormatIsRefused() throws Exception {
     cluster.kill("depot-2", AGENT);
     cluster.executeAsAdmin("depot-2", "UPDATE rowship.local_state SET format_version = 3");
@@ -328,7 +345,7 @@ class UpgradeIT {
     String definitions = CommandResult.runProcess(builder).assertSuccess().stdout();
     return Files.writeString(
         Files.createTempFile(cluster.getDirectory(), "_schema-", ".sql"),
-        definitions.replaceAll("(?m)^\\\\(un)?restrict .*", "")
+        definitions.replaceAll("(?m)^\\\\(un)?restrict .*|(?<= _origin bigint DEFAULT )'\\d+'", "")
             + String.join(
                 "\n",
                 cluster.queryStrings(

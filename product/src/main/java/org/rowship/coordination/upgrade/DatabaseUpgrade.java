@@ -101,7 +101,7 @@ public final class DatabaseUpgrade {
           name)) {
         // The table is empty, so no row gets this change ID.
         TableInstaller.enableTable(
-            connection, new TableConfig(name, false, null), new ChangeId(origin, 0));
+            connection, new TableConfig(name, false, null), new ChangeId(origin, 1));
       }
     }
     Sql.execute(connection, "DROP TABLE rowship.pending_upgrade");
