@@ -1,23 +1,23 @@
 package org.rowship.coordination.migration;
 
-import org.rowship.testing.TestCluster;
-import com.google.common.base.Splitter;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Map;
-import org.rowship.cluster.ProcessKind;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.rowship.testing.CommandResult;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
 import org.flywaydb.core.Flyway;
 import org.flywaydb.core.api.configuration.FluentConfiguration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.testing.CommandResult;
+import org.rowship.testing.TestCluster;
 
 /** The recipes in docs/schema-changes.md. */
 final class MigrationRecipesIT {
@@ -33,20 +33,33 @@ final class MigrationRecipesIT {
 
   @Test
   void backfillHidesNoOfflineEdit() throws Exception {
-    String backfill = "BEGIN; SET LOCAL rowship.backfill = on; UPDATE shipment SET grams = kilograms * 1000 WHERE grams IS NULL; COMMIT";
+    String backfill =
+        "BEGIN; SET LOCAL rowship.backfill = on; UPDATE shipment SET grams = kilograms * 1000 WHERE grams IS NULL; COMMIT";
+    cluster.waitUntilValue("head", "SELECT count(*) FROM rowship.migration_sync", 1);
     String convergedAt = cluster.queryString("head", "SELECT now()");
     cluster.kill("depot", ProcessKind.AGENT);
-    cluster.execute("depot", "UPDATE shipment SET kilograms = 2 WHERE id <= 100; DELETE FROM shipment WHERE id > 290");
+    cluster.execute(
+        "depot",
+        "UPDATE shipment SET kilograms = 2 WHERE id <= 100; DELETE FROM shipment WHERE id > 290");
     cluster.applyMigration("ALTER TABLE shipment ADD grams int").assertSuccess();
     cluster.execute("head", backfill);
     cluster.start("depot", ProcessKind.AGENT);
     cluster.waitUntilConverged();
-    cluster.execute("head", "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE table_name::regclass = 'shipment'::regclass AND state = 'open' AND losing_edited_at < '%1$s' AND detected_at > '%1$s'".formatted(convergedAt));
+    cluster.execute(
+        "head",
+        "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE table_name::regclass = 'shipment'::regclass AND state = 'open' AND losing_edited_at < '%1$s' AND detected_at > '%1$s'"
+            .formatted(convergedAt));
     cluster.execute("head", backfill);
     cluster.waitUntilConverged();
-    assertThat(cluster.queryStrings("depot", "SELECT concat_ws(' ', kilograms, grams, count(*)) FROM shipment GROUP BY kilograms, grams"))
+    assertThat(
+            cluster.queryStrings(
+                "depot",
+                "SELECT concat_ws(' ', kilograms, grams, count(*)) FROM shipment GROUP BY kilograms, grams"))
         .containsExactlyInAnyOrder("2 2000 100", "1 1000 190");
-    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM rowship.conflict WHERE state = 'open'")).isZero();
+    assertThat(
+            cluster.queryLong(
+                "depot", "SELECT count(*) FROM rowship.conflict WHERE state = 'open'"))
+        .isZero();
   }
 
   @Test
@@ -56,7 +69,8 @@ final class MigrationRecipesIT {
       configureFlyway(office).baselineOnMigrate(true).baselineVersion("0").load().migrate();
     }
     replicateHistory("flyway_schema_history", "truck");
-    Path schemaChange = writeFile("V2__add_axles.sql", "ALTER TABLE truck ADD axles int NOT NULL DEFAULT 2;");
+    Path schemaChange =
+        writeFile("V2__add_axles.sql", "ALTER TABLE truck ADD axles int NOT NULL DEFAULT 2;");
     writeFile("V3__insert.sql", "INSERT INTO truck (id, axles) VALUES (1, 5);");
 
     cluster.runCommand("schema", "apply", schemaChange.toString()).assertSuccess();
@@ -76,15 +90,23 @@ final class MigrationRecipesIT {
   @Test
   void djangoKeepsItsHistory() throws Exception {
     createDjangoProject();
-    writeDjangoMigration(1, "CreateModel('Dock', [('id', BigAutoField(primary_key=True)), ('name', CharField(max_length=5))])");
+    writeDjangoMigration(
+        1,
+        "CreateModel('Dock', [('id', BigAutoField(primary_key=True)), ('name', CharField(max_length=5))])");
     for (String office : cluster.getOfficeNames()) {
       runDjango(office, "migrate").assertSuccess();
     }
     replicateHistory("django_migrations", "yard_dock");
-    writeDjangoMigration(2, "AddField('Dock', 'width', PositiveIntegerField(default=3, db_index=True)), AlterField('Dock', 'name', CharField(max_length=50))");
-    writeDjangoMigration(3, "RunPython(lambda apps, _: apps.get_model('yard.Dock').objects.create(name='north dock'))");
+    writeDjangoMigration(
+        2,
+        "AddField('Dock', 'width', PositiveIntegerField(default=3, db_index=True)), AlterField('Dock', 'name', CharField(max_length=50))");
+    writeDjangoMigration(
+        3,
+        "RunPython(lambda apps, _: apps.get_model('yard.Dock').objects.create(name='north dock'))");
     writeDjangoMigration(4, "AlterModelOptions('Dock', {'ordering': ['id']})");
-    writeDjangoMigration(5, "RenameField('Dock', 'name', 'label'), AddField('Dock', 'next', ForeignKey('yard.Dock', CASCADE, null=True))");
+    writeDjangoMigration(
+        5,
+        "RenameField('Dock', 'name', 'label'), AddField('Dock', 'next', ForeignKey('yard.Dock', CASCADE, null=True))");
     assertThat(runDjango("depot", "migrate", "--check").exitCode()).isNotZero();
 
     runDjango("head", "rowship_migrate").assertSuccess();
@@ -96,7 +118,8 @@ final class MigrationRecipesIT {
     for (String office : cluster.getOfficeNames()) {
       runDjango(office, "migrate", "--check").assertSuccess();
       assertThat(cluster.queryLong(office, "SELECT count(*) FROM django_migrations")).isEqualTo(5);
-      assertThat(cluster.queryString(office, "SELECT label || width FROM yard_dock")).isEqualTo("north dock3");
+      assertThat(cluster.queryString(office, "SELECT label || width FROM yard_dock"))
+          .isEqualTo("north dock3");
     }
   }
 
@@ -109,12 +132,16 @@ final class MigrationRecipesIT {
     URI url = URI.create(cluster.getOffice(office).getServer().getApplicationUrl());
     List<String> login = Splitter.on(':').splitToList(url.getUserInfo());
     return Flyway.configure()
-        .dataSource("jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath(), login.get(0), login.get(1))
+        .dataSource(
+            "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath(),
+            login.get(0),
+            login.get(1))
         .locations("filesystem:" + project);
   }
 
   private void createDjangoProject() throws IOException {
-    writeFile("settings.py",
+    writeFile(
+        "settings.py",
         """
         import os, urllib.parse
         url = urllib.parse.urlparse(os.environ['DATABASE_URL'])
@@ -125,31 +152,42 @@ final class MigrationRecipesIT {
         SECRET_KEY = 'test'
         """);
     writeFile("yard/migrations/__init__.py", "");
-    writeFile("yard/management/commands/rowship_migrate.py", Files.readString(Path.of("examples/django/rowship_migrate.py")));
+    writeFile(
+        "yard/management/commands/rowship_migrate.py",
+        Files.readString(Path.of("examples/django/rowship_migrate.py")));
     String command = String.join("' '", CommandResult.createRowshipBuilder().command());
-    Files.setPosixFilePermissions(writeFile("bin/rowship", "#!/bin/sh\nexec '" + command + "' \"$@\"\n"), PosixFilePermissions.fromString("rwx------"));
+    Files.setPosixFilePermissions(
+        writeFile("bin/rowship", "#!/bin/sh\nexec '" + command + "' \"$@\"\n"),
+        PosixFilePermissions.fromString("rwx------"));
   }
 
   private void writeDjangoMigration(int number, String operations) throws IOException {
-    writeFile("yard/migrations/000" + number + ".py",
+    writeFile(
+        "yard/migrations/000" + number + ".py",
         """
         from django.db.migrations import *
         from django.db.models import *
         class Migration(Migration):
             dependencies = [%s]
             operations = [%s]
-        """.formatted(number == 1 ? "" : "('yard', '000" + (number - 1) + "')", operations));
+        """
+            .formatted(number == 1 ? "" : "('yard', '000" + (number - 1) + "')", operations));
   }
 
   private CommandResult runDjango(String office, String... arguments) throws IOException {
-    ProcessBuilder builder = new ProcessBuilder(System.getenv().getOrDefault("ROWSHIP_PYTHON", "/usr/bin/python3"), "-m", "django");
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            System.getenv().getOrDefault("ROWSHIP_PYTHON", "/usr/bin/python3"), "-m", "django");
     builder.command().addAll(List.of(arguments));
-    builder.environment().putAll(Map.of(
-        "PYTHONPATH", project.toString(),
-        "DJANGO_SETTINGS_MODULE", "settings",
-        "DATABASE_URL", cluster.getOffice(office).getServer().getApplicationUrl(),
-        "ROWSHIP_DIRECTORY", cluster.getDirectory().toString(),
-        "PATH", project.resolve("bin") + ":" + System.getenv("PATH")));
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "PYTHONPATH", project.toString(),
+                "DJANGO_SETTINGS_MODULE", "settings",
+                "DATABASE_URL", cluster.getOffice(office).getServer().getApplicationUrl(),
+                "ROWSHIP_DIRECTORY", cluster.getDirectory().toString(),
+                "PATH", project.resolve("bin") + ":" + System.getenv("PATH")));
     return CommandResult.runProcess(builder);
   }
 

@@ -210,12 +210,17 @@ class UpgradeIT {
   @Test
   @Order(5)
   void halfReceivedSnapshotOutlastsTheUpgradeOfBothEnds() throws Exception {
-    cluster.execute("head", "INSERT INTO event (day, remark) SELECT 9, string_agg(gen_random_uuid()::text, '') FROM generate_series(1, 200000) n GROUP BY n % 1000");
+    cluster.execute(
+        "head",
+        "INSERT INTO event (day, remark) SELECT 9, string_agg(gen_random_uuid()::text, '') FROM generate_series(1, 200000) n GROUP BY n % 1000");
     cluster.runCommand("wait").assertSuccess();
     cluster.deleteDisk("depot-2");
     cluster.slowLink("depot-2", 0, 1);
     cluster.runReleasedCommand("cluster", "start", "depot-2").assertSuccess();
-    cluster.waitUntilValue("depot-2", "SELECT NOT has_rows AND EXISTS (TABLE rowship.part) FROM rowship.local_state", "t");
+    cluster.waitUntilValue(
+        "depot-2",
+        "SELECT NOT has_rows AND EXISTS (TABLE rowship.part) FROM rowship.local_state",
+        "t");
     upgradeAgent("depot-2");
     upgradeAgent("hub-1");
     cluster.healLink("depot-2");

@@ -61,7 +61,8 @@ final class MigrationExchange {
       }
       callsByNeighbor.remove(neighborId);
       Integer version = versionsByNeighbor.get(neighborId);
-      if (version == null || version != lastVersion) {
+      if ((version == null || version != lastVersion)
+          && replication.getConnectedIds().contains(neighborId)) {
         // After a failure the link is probed first, so that an outage queues no large messages.
         Migration next =
             version == null || version > lastVersion || hasFailed

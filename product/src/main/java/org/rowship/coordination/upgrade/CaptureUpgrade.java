@@ -2,7 +2,9 @@ package org.rowship.coordination.upgrade;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.stream.Collectors;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.StampColumns;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 
@@ -20,5 +22,10 @@ final class CaptureUpgrade implements UpgradeStep {
         tombstones.getInsert("rowship.tombstone u")
             + " WHERE table_id = ? AND placeholder_counter IS NULL ORDER BY key",
         table.id());
+    Sql.execute(
+        connection,
+        StampColumns.NAMES.stream()
+            .map(name -> " ALTER " + name + " DROP NOT NULL")
+            .collect(Collectors.joining(",", "ALTER TABLE " + table.name(), "")));
   }
 }

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.SchemaScripts;
 
 /** The part of an upgrade that the agent's role may not run. */
@@ -27,6 +28,7 @@ public final class SuperuserUpgrade {
     checkSameDatabase(superuser, agent);
     List<String> missingFeatures = SchemaScripts.findMissingFeatures(agent);
     superuser.setAutoCommit(false);
+    new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(superuser);
     Sql.execute(superuser, "SET LOCAL session_replication_role = replica");
     SchemaScripts.executeSuperuserScripts(superuser, officeId);
     superuser.commit();

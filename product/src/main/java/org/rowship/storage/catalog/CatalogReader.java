@@ -2,11 +2,7 @@ package org.rowship.storage.catalog;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
 import org.rowship.platform.database.Sql;
-import org.rowship.platform.database.WireType;
 
 /** Reads the replicated tables with their earlier schema versions. */
 public final class CatalogReader {

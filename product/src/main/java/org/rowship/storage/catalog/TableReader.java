@@ -4,11 +4,10 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.sql.Connection;
 import java.sql.ResultSet;
-import org.jspecify.annotations.Nullable;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
 
@@ -24,7 +23,8 @@ public final class TableReader {
           AND g.tgenabled IN ('A', 'R') AND g.tgfoid::regproc::text !~ '^rowship(_shadow)?[.]'),
         t.migration_id, %s
       FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation WHERE t.table_id BETWEEN ? AND ? ORDER BY t.table_id
-      """.formatted(WriteTraits.COLUMNS);
+      """
+          .formatted(WriteTraits.COLUMNS);
 
   private static final String COLUMNS =
       """
@@ -74,8 +74,19 @@ public final class TableReader {
         TABLES,
         row -> {
           int id = row.getInt(1);
-          SchemaVersion schemaVersion = SchemaVersion.create(id, row.getInt("migration_id"), row.getString(2), List.copyOf(keyColumns.get(id)), List.copyOf(valueColumns.get(id)));
-          return new Table(schemaVersion, row.getBoolean(3), row.getString(4), row.getBoolean(5), WriteTraits.read(row));
+          SchemaVersion schemaVersion =
+              SchemaVersion.create(
+                  id,
+                  row.getInt("migration_id"),
+                  row.getString(2),
+                  List.copyOf(keyColumns.get(id)),
+                  List.copyOf(valueColumns.get(id)));
+          return new Table(
+              schemaVersion,
+              row.getBoolean(3),
+              row.getString(4),
+              row.getBoolean(5),
+              WriteTraits.read(row));
         },
         minId,
         maxId);
@@ -87,6 +98,7 @@ public final class TableReader {
     if (isKey && INTEGER_TYPES.contains(wireType)) {
       wireType = WireType.INT8;
     }
-    return new Column(row.getString(1), row.getString(2), row.getString(3), row.getString(4), wireType);
+    return new Column(
+        row.getString(1), row.getString(2), row.getString(3), row.getString(4), wireType);
   }
 }
