@@ -65,8 +65,8 @@ reads two more sequences instead of computing with a timestamp, and the guard of
 alternating loops of 500,000 calls on a shared machine, that check took 1.8 to 2.0 µs instead of 1.4 to 1.6. While the
 counter is ahead of the clock from the start, no floor is recorded and no key counts as new.
 
-Open: a release that survives only in a backup cannot be found by any search. Fencing it needs a new epoch for all
-tokens of an office at each start. `TokenSimulation` has a fixed tree, so it does not model this search.
+A release that survives only in a backup cannot be found by any search; `token-transfers.md` deals with it.
+`TokenSimulation` has a fixed tree, so it does not model this search.
 
 ## Wrong at first
 

@@ -1,7 +1,23 @@
 -- How an application acquires many tokens of a table, and holds them for its session.
 
+-- Ends this session's holds on a table, and those that its failed calls have left, once the transaction ends.
+-- The agent deletes their keys.
+CREATE OR REPLACE FUNCTION rowship.end_token_holds("table" regclass) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  id int;
+BEGIN
+  FOR id IN DELETE FROM rowship.token_hold h WHERE h.pid = pg_backend_pid()
+    AND (NOT h.is_complete OR h.held_table_id = (SELECT t.table_id FROM rowship.replicated_table t WHERE t.relation = "table"))
+    RETURNING h.hold_id
+  LOOP
+    PERFORM pg_advisory_xact_lock('rowship.token_hold'::regclass::int, id);
+    PERFORM pg_advisory_unlock('rowship.token_hold'::regclass::int, id);
+  END LOOP;
+END $$;
+
 -- Returns the new hold's ID, or null if the table has no tokens.
-CREATE OR REPLACE FUNCTION rowship.create_token_hold("table" regclass, is_whole_table boolean) RETURNS int
+CREATE OR REPLACE FUNCTION rowship.create_token_hold("table" regclass, is_whole_table boolean, deadline timestamptz) RETURNS int
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   replicated rowship.replicated_table;
@@ -15,12 +31,19 @@ BEGIN
   PERFORM rowship.check_token_privilege(caller, "table");
   IF NOT replicated.token THEN
     RETURN NULL;
-  ELSIF is_whole_table AND rowship.get_outdated_offices() <> '{}' THEN
+  END IF;
+  -- An office that has just joined or been upgraded announces its release within seconds.
+  FOR attempt IN 1..30 LOOP
+    EXIT WHEN NOT is_whole_table OR rowship.get_outdated_offices() = '{}' OR clock_timestamp() > deadline;
+    PERFORM pg_sleep(0.1);
+  END LOOP;
+  IF is_whole_table AND rowship.get_outdated_offices() <> '{}' THEN
     RAISE object_not_in_prerequisite_state USING
       MESSAGE = format('the tokens of the whole table %s need this release of Rowship at all offices; upgrade %s',
         "table", array_to_string(rowship.get_outdated_offices(), ', ')),
       HINT = 'The condition ''true'' acquires the tokens of all existing rows, also from an older release.';
   END IF;
+  PERFORM rowship.end_token_holds(NULL);
   INSERT INTO rowship.token_hold (role_name, held_table_id, is_whole_table)
   VALUES (caller, replicated.table_id, is_whole_table) RETURNING hold_id INTO id;
   PERFORM pg_advisory_lock('rowship.token_hold'::regclass::int, id);
@@ -86,7 +109,7 @@ DECLARE
   has_new_keys boolean;
 BEGIN
   CALL rowship.begin_token_call('rowship.acquire_table_tokens', timeout);
-  hold_id := rowship.create_token_hold("table", condition IS NULL);
+  hold_id := rowship.create_token_hold("table", condition IS NULL, started_at + timeout);
   IF hold_id IS NULL THEN
     RETURN;
   END IF;
@@ -101,16 +124,5 @@ BEGIN
   PERFORM rowship.complete_token_hold(hold_id);
 END $$;
 
--- Ends this session's holds on a table when the transaction commits. The agent deletes their keys.
-CREATE OR REPLACE FUNCTION rowship.release_table_tokens("table" regclass) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  id int;
-BEGIN
-  FOR id IN DELETE FROM rowship.token_hold h USING rowship.replicated_table t
-    WHERE t.relation = "table" AND h.held_table_id = t.table_id AND h.pid = pg_backend_pid() RETURNING h.hold_id
-  LOOP
-    PERFORM pg_advisory_xact_lock('rowship.token_hold'::regclass::int, id);
-    PERFORM pg_advisory_unlock('rowship.token_hold'::regclass::int, id);
-  END LOOP;
-END $$;
+CREATE OR REPLACE FUNCTION rowship.release_table_tokens("table" regclass) RETURNS void LANGUAGE sql
+RETURN rowship.end_token_holds("table");

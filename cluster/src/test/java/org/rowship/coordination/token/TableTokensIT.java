@@ -59,6 +59,8 @@ class TableTokensIT {
           session,
           "INSERT INTO rate SELECT id, 5 FROM generate_series(1, 20010) id WHERE id NOT BETWEEN 10001 AND 20000"
               + " ON CONFLICT (id) DO UPDATE SET price = excluded.price");
+      Sql.execute(session, createCall("rate", formatKeys(1, 20_002), "30 s"));
+      Sql.execute(session, createTableCall("rate", "id IN (1, 20002)", "30 s"));
       assertThat(waiter).isNotDone();
 
       Sql.execute(session, "SELECT rowship.release_table_tokens('rate')");

@@ -26,10 +26,10 @@ class TokenHistoryIT {
               """
               CREATE TABLE truck (id bigint PRIMARY KEY, weight int NOT NULL DEFAULT 0);
               CREATE TABLE booking (id bigint PRIMARY KEY DEFAULT rowship.next_key(), weight int);
-              CREATE TABLE note (id bigint PRIMARY KEY, edit_count int)
+              CREATE TABLE note (id bigint PRIMARY KEY, edit_count int, label text UNIQUE)
               """)
           .withSeed(
-              "INSERT INTO truck SELECT generate_series(1, 9); INSERT INTO note VALUES (1, 0)");
+              "INSERT INTO truck SELECT generate_series(1, 9); INSERT INTO note VALUES (1, 0, NULL), (2, 0, 'dock')");
 
   private final TokenClient head = new TokenClient(cluster, "head");
   private final TokenClient hub = new TokenClient(cluster, "hub-1");
@@ -44,7 +44,7 @@ class TokenHistoryIT {
   /** Returns a session whose row lock keeps the later changes of hub-1 from depot-1. */
   private Connection blockHubChannelAtDepot() throws Exception {
     Connection locker = cluster.connect("depot-1");
-    Sql.execute(locker, "BEGIN; SELECT FROM note FOR UPDATE");
+    Sql.execute(locker, "BEGIN; SELECT FROM note WHERE id = 1 FOR UPDATE");
     hub.execute("UPDATE note SET edit_count = edit_count + 1");
     return locker;
   }
@@ -64,6 +64,20 @@ class TokenHistoryIT {
     }
     depot.acquire("truck", formatKeys(1));
     assertThat(cluster.queryString("depot-1", weights)).isEqualTo("(80,1)");
+  }
+
+  @Test
+  void grantDoesNotWaitBehindACollisionWithAnotherOfficesBacklog() throws Exception {
+    try (Connection unused = blockHubChannelAtDepot()) {
+      hub.execute("UPDATE note SET label = NULL");
+      cluster.waitUntilValue("head", "SELECT count(label) FROM note", 0);
+      head.execute("INSERT INTO note VALUES (3, 0, 'dock')");
+      // The collision alone would wait for a minute.
+      depot.execute(createCall("truck", formatKeys(7), "50 s"));
+    }
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM note")).isEqualTo(3);
+    assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM rowship.conflict WHERE kind = 'unique_violation'")).isZero();
   }
 
   @Test

@@ -98,4 +98,15 @@ class TokenRecoveryIT {
     depot.assertRefused(update, "depot-1 is retired");
     depot.assertRefused("INSERT INTO rate VALUES (rowship.next_key())", "depot-1 is retired");
   }
+
+  @Test
+  @Order(4)
+  void officeLearnsOfItsRetirementFromARefusedLink() throws Exception {
+    hub.acquire("rate", formatKeys(5));
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.runCommand("office", "retire", "hub-1", "--refuse-late-edits").assertSuccess();
+    Waits.waitUntilAsserted(() -> head.execute("UPDATE rate SET value = 1 WHERE id = 5"));
+    cluster.start("hub-1", ProcessKind.AGENT);
+    Waits.waitUntilAsserted(() -> hub.assertRefused("UPDATE rate SET value = value + 1 WHERE id = 5", "hub-1 is retired"));
+  }
 }

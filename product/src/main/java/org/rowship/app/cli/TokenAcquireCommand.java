@@ -119,7 +119,7 @@ final class TokenAcquireCommand implements Callable<Integer> {
               keyArray));
     }
     List<TokenStatus> statuses = TokenStatus.readAll(connection, name, jsonKeys);
-    json.print(statuses, () -> TokenStatus.formatText(statuses));
+    json.print(statuses, () -> TokenStatus.formatHolders(statuses));
   }
 
   private void acquireTable(Connection connection, String name, @Nullable String rowCondition)

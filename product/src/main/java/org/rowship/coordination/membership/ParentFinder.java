@@ -73,7 +73,13 @@ public final class ParentFinder {
   /** Returns whether a neighbor or the membership has stated that this office is retired. */
   public boolean isRetired() {
     Office office = replication.getTopology().findOffice(config.officeId());
-    return isRetired.get() || (office != null && office.retired());
+    if (office == null || office.retired() || isRetired.get()) {
+      return office != null;
+    }
+    // A parent that refuses late edits states the retirement only as it closes the link.
+    String refusal = " " + office.name() + " is retired";
+    return replication.getPeerStatuses().stream()
+        .anyMatch(peer -> String.valueOf(peer.lastError()).endsWith(refusal));
   }
 
   /** Runs until the thread is interrupted. At the head office, it returns at once. */

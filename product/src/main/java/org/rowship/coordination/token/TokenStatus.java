@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import com.google.common.collect.ObjectArrays;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -29,6 +30,8 @@ public record TokenStatus(
     @Nullable List<String> waiting,
     @Nullable String cause,
     List<TokenCall> localCalls) {
+
+  private static final String[] HOLDER_COLUMNS = {"KEY", "HOLDER", "EPOCH", "WRITABLE HERE"};
 
   /** {@code table} is qualified, and {@code keys} are results of {@link TokenKeys#parseKeys}. */
   public static List<TokenStatus> readAll(Connection connection, String table, List<String> keys)
@@ -80,19 +83,32 @@ public record TokenStatus(
         table, rowKey, holder, epoch, writable, suspended, offices, knownCause, localCalls);
   }
 
+  public static String formatHolders(List<TokenStatus> statuses) {
+    TextTable text = new TextTable(HOLDER_COLUMNS);
+    statuses.forEach(status -> text.addRow(status.getHolderCells()));
+    return text.toString();
+  }
+
+  /** Like {@link #formatHolders}, with who waits and why. */
   public static String formatText(List<TokenStatus> statuses) {
-    TextTable text = new TextTable("KEY", "HOLDER", "EPOCH", "WRITABLE HERE", "WAITING", "CAUSE");
+    TextTable text = new TextTable(appendCells(HOLDER_COLUMNS, "WAITING", "CAUSE"));
     for (TokenStatus status : statuses) {
       text.addRow(
-          status.rowKey,
-          Objects.requireNonNullElse(status.holder, "(unprotected)"),
-          String.valueOf(status.epoch),
-          status.writable ? "yes" : status.suspended ? "no, suspended" : "no",
-          status.waiting == null ? "unknown" : String.join(", ", status.waiting),
-          Objects.requireNonNullElse(status.cause, ""));
+          appendCells(
+              status.getHolderCells(),
+              status.waiting == null ? "unknown" : String.join(", ", status.waiting),
+              Objects.requireNonNullElse(status.cause, "")));
     }
-    return text
-        + TokenCall.formatText(
-            statuses.stream().flatMap(status -> status.localCalls.stream()).toList());
+    return text + TokenCall.formatText(statuses.stream().flatMap(status -> status.localCalls.stream()).toList());
+  }
+
+  private String[] getHolderCells() {
+    return new String[] {
+      rowKey, Objects.requireNonNullElse(holder, "(unprotected)"), String.valueOf(epoch), writable ? "yes" : suspended ? "no, suspended" : "no"
+    };
+  }
+
+  private static String[] appendCells(String[] cells, String... moreCells) {
+    return ObjectArrays.concat(cells, moreCells, String.class);
   }
 }

@@ -66,10 +66,11 @@ final class TokenHolder {
     holdRequests.keySet().retainAll(observation.holds().stream().map(Hold::requestId).toList());
     observation.holds().forEach(hold -> hold.getObservedKeys().forEach(this::getState));
     states.values().forEach(state -> state.observe(observation.tokens().get(state.key), nowMillis));
+    observation.holds().stream().filter(hold -> hold.requestId() == null).forEach(this::keepTokens);
     observation
         .requests()
         .forEach((id, keys) -> actions.getAnswers().add(answerRequest(id, keys, nowMillis)));
-    observation.holds().forEach(hold -> serveHold(hold, observation, actions));
+    observation.holds().forEach(hold -> answerHold(hold, observation, actions));
     returnTableTokens(observation, actions);
     int neededCount = (int) states.values().stream().filter(state -> state.isNeeded).count();
     for (KeyState state : states.values()) {
@@ -94,38 +95,39 @@ final class TokenHolder {
     return Answer.withoutKey(requestId, null);
   }
 
-  private void serveHold(Hold hold, Observation observation, Actions actions) {
-    Long requestId = hold.requestId();
-    HoldRequest request = null;
-    if (requestId != null && hold.tableToken() != null && observation.isSuspended()) {
-      // A suspended office creates no first token, so an insert would still be refused.
-      actions
-          .getAnswers()
-          .add(Answer.withoutKey(requestId, new WaitCause(Kind.SUSPENDED, officeId)));
-      return;
-    } else if (requestId != null) {
-      long nowMillis = observation.nowMillis();
-      request = holdRequests.computeIfAbsent(requestId, id -> new HoldRequest(nowMillis));
-      KeyState tableToken = hold.tableToken() == null ? null : getState(hold.tableToken());
-      KeyState missing =
-          request.step(
-              tableToken, hold.nextKeys().stream().map(this::getState).toList(), nowMillis);
-      if (missing != null) {
-        actions.getAnswers().add(Answer.forKey(requestId, missing, getCause(missing, nowMillis)));
-      } else if (hold.nextKeys().isEmpty()) {
-        actions.getAnswers().add(Answer.withoutKey(requestId, null));
-      } else {
-        actions.setNeedsPolling();
-        actions
-            .getAnswers()
-            .add(Answer.withoutKey(requestId, new WaitCause(Kind.PENDING, officeId)));
+  /** A held token stays whatever is recalled, so it also serves this office's other requests. */
+  private void keepTokens(Hold hold) {
+    for (KeyState state : states.values()) {
+      if (state.recall != null && hold.covers(state.key)) {
+        state.isHeld = true;
+        state.admitsRequests |= state.token != null && state.token.isUsable();
       }
     }
+  }
+
+  private void answerHold(Hold hold, Observation observation, Actions actions) {
+    Long requestId = hold.requestId();
+    if (requestId == null) {
+      return;
+    } else if (hold.tableToken() != null && observation.isSuspended()) {
+      // A suspended office creates no first token, so an insert would still be refused.
+      actions.getAnswers().add(Answer.withoutKey(requestId, new WaitCause(Kind.SUSPENDED, officeId)));
+      return;
+    }
+    long nowMillis = observation.nowMillis();
+    HoldRequest request = holdRequests.computeIfAbsent(requestId, id -> new HoldRequest(nowMillis));
+    KeyState tableToken = hold.tableToken() == null ? null : getState(hold.tableToken());
+    KeyState missing = request.step(tableToken, hold.nextKeys().stream().map(this::getState).toList(), nowMillis);
+    if (missing != null) {
+      actions.getAnswers().add(Answer.forKey(requestId, missing, getCause(missing, nowMillis)));
+    } else if (hold.nextKeys().isEmpty()) {
+      actions.getAnswers().add(Answer.withoutKey(requestId, null));
+    } else {
+      actions.setNeedsPolling();
+      actions.getAnswers().add(Answer.withoutKey(requestId, new WaitCause(Kind.PENDING, officeId)));
+    }
     for (KeyState state : states.values()) {
-      state.isHeld |=
-          state.recall != null
-              && hold.covers(state.key)
-              && (request == null || request.isPinned(hold, state.key));
+      state.isHeld |= state.recall != null && hold.covers(state.key) && request.isPinned(hold, state.key);
     }
   }
 

@@ -1,0 +1,56 @@
+# What a token transfer waits for, and what it may outrank
+
+A release or grant is a change that repeats a row without editing it. Three faults came from treating it as an edit.
+Options marked "rejected" were reasoned through, not built.
+
+## A grant split the last holder's transaction
+
+With the holder's channel blocked at the requester, the grant showed a truck with 80 kg booked and no booking.
+
+**Kept: the receiver delays a transfer until it has applied the transfer's base** (`TransferGate`). The base is already in each
+change, so this also works for senders of format 1. It costs one more parse of each segment, only in networks with a protected table.
+
+- Rejected: the segment's dependency vector. It names all that the head office had applied, so each grant would wait for every backlog.
+- Rejected: a direct transfer from holder to requester. Behind a cut hub, it races with the revocation of a retired holder and
+  gives two writers.
+- Rejected: delaying every edit of a protected row until its base is applied. One blocked channel would spread to all offices that use tokens.
+- First guess: only grants need to wait. A release by a holder that never wrote carries the previous holder's row too.
+- That makes a cycle possible, because a relay joins segments: [grant 1, grant 2] waits for a release that waits for grant 1.
+  A relay now starts a segment at each such transfer, so each wait points to an older segment. For a relay of format 1 the gate
+  detects the cycle and lets the release go first.
+- A base can be destroyed with all disks that had it. After 10 to 20 s the office asks all others, and stops waiting if none has it.
+
+The price is that one waiting grant delays the head office's later changes at that office. Withholding the grant until all offices have
+the release would move the delay to the requester, and make it depend on the slowest office.
+
+## A transfer changed which row a unique collision evicts
+
+The rank began with the epoch. It is now the version minus the number of transfers, then the edit time, which a transfer keeps.
+Offices of format 1 compute the old rank, and the two differ even without a transfer (a seeded row against an inserted one). So all
+offices use the old rank until the last is upgraded, and then examine their evictions again.
+
+## A release from a newer backup hid later edits
+
+- Rejected: a release that keeps the epoch. An unshipped edit from the same backup could then outrank a release that the head office
+  has already used, which gives two writers.
+- Rejected: a higher epoch for the first edit after a start. The lost history can contain a start too.
+- Rejected: resolving the conflict for the loser. It fires the application's triggers a second time.
+- **Kept: the new holder repeats the transfer on top of the edit** (`StaleTransfer`), before it grants or passes on the token.
+  The epochs alone still decide who writes. An application at the new holder that writes without a call within about 0.5 s
+  gets there first; the edit then stays an open conflict.
+
+## Waits behind unrelated backlogs
+
+A suspension waited for all that the neighbors had (27 s in `fault-testing.md`). Only an office's own changes move its tokens, so it now
+waits for those and the head office's. Neighbors rely on more than that, which is the separate state `CAUGHT_UP`.
+
+A grant waited 47 s behind a collision that waited for its dependency vector. A channel that carries a requested token now evicts without
+a report after 1 s. Rejected: that limit for all channels, since it shows readers a missing row although nobody is waiting.
+
+## A restart without a link
+
+Each change that leaves an office passes through its agent. An agent that kept running compares the restarted database with the union
+of all that it has seen (`ContinuityProof`). Rejected: comparing WAL positions, which an old copy passes once it has run long enough.
+A crash that loses the last 200 ms of relayed changes has no proof, and stays suspended.
+
+The simulation fails without the gate (`TRANSFER_OVERTAKES_ITS_BASE`) and without the comparison (`AGENT_TRUSTS_EVERY_DISK`).
