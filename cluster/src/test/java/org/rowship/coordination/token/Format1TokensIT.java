@@ -14,17 +14,22 @@ class Format1TokensIT {
   @Test
   void newRulesWaitForTheLastUpgrade() throws Exception {
     try (TestCluster cluster =
-        new TestCluster(TestCluster.CHAIN, "rate: {token: true}", "CREATE TABLE rate (id bigint PRIMARY KEY, code text UNIQUE)")
+        new TestCluster(
+                TestCluster.CHAIN,
+                "rate: {token: true}",
+                "CREATE TABLE rate (id bigint PRIMARY KEY, code text UNIQUE)")
             .withSeed("INSERT INTO rate SELECT generate_series(1, 10)")) {
       cluster.startReleased();
       upgradeOffice(cluster, "depot-1");
       TokenClient head = new TokenClient(cluster, "head");
       TokenClient depot = new TokenClient(cluster, "depot-1");
       String wholeTableCall = "CALL rowship.acquire_table_tokens('rate', NULL, '1 min')";
-      Waits.waitUntilAsserted(() -> depot.assertFailure(wholeTableCall, "55000", "upgrade head, hub-1"));
+      Waits.waitUntilAsserted(
+          () -> depot.assertFailure(wholeTableCall, "55000", "upgrade head, hub-1"));
       try (Connection session = cluster.connect("depot-1")) {
         Sql.execute(session, "CALL rowship.acquire_table_tokens('rate', 'id <= 5', '1 min')");
-        Waits.waitUntilAsserted(() -> head.assertTimesOut("rate", formatKeys(2), "depot-1, which has not finished"));
+        Waits.waitUntilAsserted(
+            () -> head.assertTimesOut("rate", formatKeys(2), "depot-1, which has not finished"));
       }
 
       cluster.cutLink("depot-1");
@@ -47,7 +52,10 @@ class Format1TokensIT {
 
   private static void assertCollisionWinner(TestCluster cluster, int expectedId) {
     for (String office : cluster.getOfficeNames()) {
-      cluster.waitUntilValue(office, "SELECT (count(*), max(id) FILTER (WHERE code = 'a')) FROM rate", "(9," + expectedId + ")");
+      cluster.waitUntilValue(
+          office,
+          "SELECT (count(*), max(id) FILTER (WHERE code = 'a')) FROM rate",
+          "(9," + expectedId + ")");
     }
   }
 }

@@ -274,7 +274,9 @@ class TokenHandoffIT {
         cluster.runCommand("token", "show", "rate", "{\"id\": 15}", "--json").parseJson().get(0);
     assertThat(status.get("holder").asText()).isEqualTo("hub-1");
     assertThat(status.get("writable").asBoolean()).isFalse();
-    cluster.runCommand("token", "acquire", "rate", "{\"key\": 15}").assertFailure("expected the values of (id bigint)");
+    cluster
+        .runCommand("token", "acquire", "rate", "{\"key\": 15}")
+        .assertFailure("expected the values of (id bigint)");
   }
 
   private static void restartOffice(String office) throws Exception {

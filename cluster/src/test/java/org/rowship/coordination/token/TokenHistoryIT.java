@@ -77,7 +77,10 @@ class TokenHistoryIT {
     }
     cluster.waitUntilConverged();
     assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM note")).isEqualTo(3);
-    assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM rowship.conflict WHERE kind = 'unique_violation'")).isZero();
+    assertThat(
+            cluster.queryLong(
+                "depot-1", "SELECT count(*) FROM rowship.conflict WHERE kind = 'unique_violation'"))
+        .isZero();
   }
 
   @Test
@@ -145,8 +148,8 @@ class TokenHistoryIT {
 
     cluster.restoreDisk("depot-1", newer);
     cluster.start("depot-1", ProcessKind.BOTH);
-    cluster.waitUntilValue("head", "SELECT _token_holder FROM truck WHERE id = 4", 1);
-    hub.acquire("truck", keys);
+    cluster.runCommand("wait", "--timeout", "100s").assertSuccess();
+    assertThat(cluster.queryLong("head", "SELECT _token_holder FROM truck WHERE id = 4")).isOne();
     String rows = "SELECT (id, weight) FROM truck WHERE id IN (4, 5, 104) ORDER BY id";
     assertThat(cluster.queryStrings("hub-1", rows)).containsExactly("(4,2)", "(104,3)");
   }

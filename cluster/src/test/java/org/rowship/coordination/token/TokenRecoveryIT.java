@@ -107,6 +107,9 @@ class TokenRecoveryIT {
     cluster.runCommand("office", "retire", "hub-1", "--refuse-late-edits").assertSuccess();
     Waits.waitUntilAsserted(() -> head.execute("UPDATE rate SET value = 1 WHERE id = 5"));
     cluster.start("hub-1", ProcessKind.AGENT);
-    Waits.waitUntilAsserted(() -> hub.assertRefused("UPDATE rate SET value = value + 1 WHERE id = 5", "hub-1 is retired"));
+    Waits.waitUntilAsserted(
+        () ->
+            hub.assertRefused(
+                "UPDATE rate SET value = value + 1 WHERE id = 5", "hub-1 is retired"));
   }
 }

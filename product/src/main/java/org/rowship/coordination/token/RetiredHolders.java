@@ -18,9 +18,11 @@ final class RetiredHolders {
   private static final Duration LOCK_TIMEOUT = Duration.ofMillis(100);
 
   private final TokenContext context;
+  private final EditRestorer restorer;
   private final Set<Integer> finishedIds = new HashSet<>();
 
-  RetiredHolders(TokenContext context) {
+  RetiredHolders(TokenContext context, EditRestorer restorer) {
+    this.restorer = restorer;
     this.context = context;
   }
 
@@ -60,7 +62,7 @@ final class RetiredHolders {
               .findKeysHeldBy(officeIds, BATCH_SIZE);
       store.setLockTimeout(LOCK_TIMEOUT);
       List<Transfer> transfers =
-          store.readTokens(keys).entrySet().stream()
+          store.readTokens(keys, restorer).entrySet().stream()
               .filter(entry -> retiredIds.contains(entry.getValue().holderId()))
               .map(entry -> new Transfer(entry.getKey(), entry.getValue(), managerId, true))
               .toList();

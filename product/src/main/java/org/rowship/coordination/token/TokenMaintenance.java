@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.rowship.core.change.RowKey;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.SchemaVersion;
@@ -24,7 +23,7 @@ final class TokenMaintenance {
   private final Suspension suspension;
   private final RetiredHolders retiredHolders;
   private final Runnable requestStep;
-  private final AtomicBoolean needsScan = new AtomicBoolean();
+  private final EditRestorer restorer;
   private long conflictCount;
   private long runCount;
   private volatile Set<RowKey> tableTokens = Set.of();
@@ -34,7 +33,8 @@ final class TokenMaintenance {
     this.context = context;
     this.suspension = suspension;
     this.requestStep = requestStep;
-    retiredHolders = new RetiredHolders(context);
+    restorer = new EditRestorer(context);
+    retiredHolders = new RetiredHolders(context, restorer);
   }
 
   /** Returns the table tokens that this office had at the last run. */
@@ -46,9 +46,8 @@ final class TokenMaintenance {
     return waitingCalls;
   }
 
-  /** Returns whether the tables must be searched for {@link HiddenEdits}, once for each cause. */
-  boolean takeScanRequest() {
-    return needsScan.getAndSet(false);
+  EditRestorer getRestorer() {
+    return restorer;
   }
 
   /** A protected table rarely has conflicts, so only a change of their number starts a scan. */
@@ -61,8 +60,7 @@ final class TokenMaintenance {
             row -> row.getLong(1));
     if (count != conflictCount || (count > 0 && ++runCount % RESCAN_RUN_COUNT == 0)) {
       conflictCount = count;
-      needsScan.set(true);
-      requestStep.run();
+      restorer.restoreAllEdits(connection);
     }
   }
 

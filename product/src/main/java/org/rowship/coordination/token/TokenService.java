@@ -47,6 +47,14 @@ public final class TokenService {
     return maintenance.getWaitingCalls();
   }
 
+  /** Returns whether this office is restoring edits that a stale token transfer has outranked. */
+  public boolean isRestoringEdits() throws SQLException {
+    if (hasProtectedTables(context.getCatalog())) {
+      context.pool().run(maintenance.getRestorer()::restoreAllEdits);
+    }
+    return maintenance.getRestorer().takePendingState();
+  }
+
   static boolean hasProtectedTables(Catalog catalog) {
     return catalog.getTables().stream().anyMatch(table -> table.token() && !table.isInternal());
   }

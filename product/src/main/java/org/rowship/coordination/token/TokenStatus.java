@@ -1,7 +1,7 @@
 package org.rowship.coordination.token;
 
-import com.google.common.collect.ObjectArrays;
 import com.fasterxml.jackson.annotation.JsonRawValue;
+import com.google.common.collect.ObjectArrays;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -99,12 +99,17 @@ public record TokenStatus(
               status.waiting == null ? "unknown" : String.join(", ", status.waiting),
               Objects.requireNonNullElse(status.cause, "")));
     }
-    return text + TokenCall.formatText(statuses.stream().flatMap(status -> status.localCalls.stream()).toList());
+    return text
+        + TokenCall.formatText(
+            statuses.stream().flatMap(status -> status.localCalls.stream()).toList());
   }
 
   private String[] getHolderCells() {
     return new String[] {
-      rowKey, Objects.requireNonNullElse(holder, "(unprotected)"), String.valueOf(epoch), writable ? "yes" : suspended ? "no, suspended" : "no"
+      rowKey,
+      Objects.requireNonNullElse(holder, "(unprotected)"),
+      String.valueOf(epoch),
+      writable ? "yes" : suspended ? "no, suspended" : "no"
     };
   }
 

@@ -11,9 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Token;
 import org.rowship.core.token.Transfer;
@@ -34,7 +31,6 @@ final class TokenStore implements AutoCloseable {
 
   private final TokenContext context;
   private final Connection connection;
-  private Future<Void> restoration = CompletableFuture.completedFuture(null);
   private String lastFailure = "";
 
   @FunctionalInterface
@@ -63,7 +59,8 @@ final class TokenStore implements AutoCloseable {
     Sql.execute(connection, "SET lock_timeout = " + timeout.toMillis());
   }
 
-  Map<RowKey, Token> readTokens(Collection<RowKey> keys) throws SQLException {
+  Map<RowKey, Token> readTokens(Collection<RowKey> keys, EditRestorer restorer)
+      throws SQLException {
     Map<RowKey, Token> tokens = new HashMap<>();
     Map<Integer, List<RowKey>> keysByTable =
         Multimaps.asMap(Multimaps.index(keys, RowKey::tableId));
@@ -79,8 +76,7 @@ final class TokenStore implements AutoCloseable {
                   .keySet();
           if (!arrivedKeys.isEmpty()) {
             // Such a token is neither granted nor passed on before its row is restored.
-            restoreHiddenEdits(table, arrivedKeys)
-                .forEach(entry -> read.remove(entry.edit().key()));
+            restorer.restoreEdits(connection, table, arrivedKeys).forEach(read::remove);
           }
           tokens.putAll(read);
         } catch (SQLException e) {
@@ -89,30 +85,6 @@ final class TokenStore implements AutoCloseable {
       }
     }
     return tokens;
-  }
-
-  /** Starts to restore the edits that stale transfers hide, in all tables. */
-  void restoreHiddenEdits() throws SQLException {
-    for (Table table : context.getCatalog().getTables()) {
-      try {
-        if (table.token()) {
-          restoreHiddenEdits(table, null);
-        }
-      } catch (SQLException e) {
-        tolerateFailure(table, e);
-      }
-    }
-  }
-
-  /** A failed job is started again by the next call. */
-  private List<HiddenEdits.Entry> restoreHiddenEdits(Table table, @Nullable Set<RowKey> keys)
-      throws SQLException {
-    List<HiddenEdits.Entry> entries =
-        HiddenEdits.findEntries(connection, table.schemaVersion(), keys);
-    if (!entries.isEmpty() && restoration.isDone()) {
-      restoration = context.applier().runExclusively(new HiddenEdits(entries));
-    }
-    return entries;
   }
 
   /** Returns the transfers that were committed. */

@@ -85,9 +85,6 @@ final class TokenWorker {
     long cleanedAtMillis = getMonotonicMillis();
     while (true) {
       signal.await(runStep());
-      if (maintenance.takeScanRequest()) {
-        store.restoreHiddenEdits();
-      }
       if (getMonotonicMillis() - cleanedAtMillis > IDLE_INTERVAL.toMillis()) {
         requests.cancelRequestsAfterClockStep();
         requests.deleteAbandonedRequests();
@@ -133,7 +130,7 @@ final class TokenWorker {
               waiting,
               holds,
               tableTokens,
-              store.readTokens(keys),
+              store.readTokens(keys, maintenance.getRestorer()),
               suspension.isSuspended(),
               node.needsChangeCounter() ? readChangeCounter() : 0,
               RetiredHolders.getRetiredIds(context.replication().getTopology())));

@@ -111,13 +111,16 @@ final class TokenHolder {
       return;
     } else if (hold.tableToken() != null && observation.isSuspended()) {
       // A suspended office creates no first token, so an insert would still be refused.
-      actions.getAnswers().add(Answer.withoutKey(requestId, new WaitCause(Kind.SUSPENDED, officeId)));
+      actions
+          .getAnswers()
+          .add(Answer.withoutKey(requestId, new WaitCause(Kind.SUSPENDED, officeId)));
       return;
     }
     long nowMillis = observation.nowMillis();
     HoldRequest request = holdRequests.computeIfAbsent(requestId, id -> new HoldRequest(nowMillis));
     KeyState tableToken = hold.tableToken() == null ? null : getState(hold.tableToken());
-    KeyState missing = request.step(tableToken, hold.nextKeys().stream().map(this::getState).toList(), nowMillis);
+    KeyState missing =
+        request.step(tableToken, hold.nextKeys().stream().map(this::getState).toList(), nowMillis);
     if (missing != null) {
       actions.getAnswers().add(Answer.forKey(requestId, missing, getCause(missing, nowMillis)));
     } else if (hold.nextKeys().isEmpty()) {
@@ -127,7 +130,8 @@ final class TokenHolder {
       actions.getAnswers().add(Answer.withoutKey(requestId, new WaitCause(Kind.PENDING, officeId)));
     }
     for (KeyState state : states.values()) {
-      state.isHeld |= state.recall != null && hold.covers(state.key) && request.isPinned(hold, state.key);
+      state.isHeld |=
+          state.recall != null && hold.covers(state.key) && request.isPinned(hold, state.key);
     }
   }
 

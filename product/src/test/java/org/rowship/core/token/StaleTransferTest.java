@@ -14,13 +14,23 @@ class StaleTransferTest {
   private static final Stamp RELEASE = new Stamp(new ChangeId(3L << 48, 9), 5, 100, 1, 2);
 
   @ParameterizedTest
-  @CsvSource({"3, 5, 200, true", "3, 4, 200, true", "3, 4, 50, false", "3, 3, 200, false", "4, 5, 200, false"})
-  void restoresOnlyAnEditOfTheSameOfficeThatWouldHaveWon(int officeId, long version, long editedAtMicros, boolean isExpected) {
-    Stamp edit = new Stamp(new ChangeId(((long) officeId << 48) + 1, 9), version, editedAtMicros, officeId, 1);
+  @CsvSource({
+    "3, 5, 200, true",
+    "3, 4, 200, true",
+    "3, 4, 50, false",
+    "3, 3, 200, false",
+    "4, 5, 200, false"
+  })
+  void restoresOnlyAnEditOfTheSameOfficeThatWouldHaveWon(
+      int officeId, long version, long editedAtMicros, boolean isExpected) {
+    Stamp edit =
+        new Stamp(
+            new ChangeId(((long) officeId << 48) + 1, 9), version, editedAtMicros, officeId, 1);
     assertThat(StaleTransfer.hidesEdit(RELEASE, edit)).isEqualTo(isExpected);
     if (isExpected) {
       Change change = new Change(new RowKey(2, new byte[1]), 0, null, edit, ChangeId.NONE);
-      Stamp repeated = StaleTransfer.repeatTransfer(RELEASE, change, new ChangeId(1L << 48, 1)).stamp();
+      Stamp repeated =
+          StaleTransfer.repeatTransfer(RELEASE, change, new ChangeId(1L << 48, 1)).stamp();
       assertThat(repeated).isGreaterThan(RELEASE);
       assertThat(repeated.withoutTransfers()).isEqualTo(edit.withoutTransfers());
     }
