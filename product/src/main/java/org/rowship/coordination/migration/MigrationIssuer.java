@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
@@ -82,7 +84,8 @@ public final class MigrationIssuer {
       throw new IllegalStateException(
           "this office has not finished the earlier migrations; see 'rowship schema list'");
     }
-    checkNoOpenConflicts(connection, change.removedTables());
+    VersionVector beforeRemoval =
+        prepareRemoval(connection, change.findRemovedTables(connection, transaction.getCatalog()));
     int version = MigrationStore.readLastVersion(connection) + 1;
     int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
     List<SchemaVersionStep> steps =
@@ -99,8 +102,10 @@ public final class MigrationIssuer {
             Instant.now(),
             change,
             steps,
-            VisibleVersionVector.readVersionVector(connection),
-            options.allowsConstraints() || !change.removedTables().isEmpty()));
+            beforeRemoval != null
+                ? beforeRemoval
+                : VisibleVersionVector.readVersionVector(connection),
+            options.allowsConstraints() || beforeRemoval != null));
     MigrationStore.markApplied(connection, version);
 
     List<String> warnings = DdlGuard.findLocalCascades(connection);
@@ -144,20 +149,26 @@ public final class MigrationIssuer {
     }
   }
 
-  private static void checkNoOpenConflicts(Connection connection, List<String> tables)
+  /**
+   * Returns what other offices must apply before they remove {@code tables}, or null if there are
+   * none. It lacks the entries that the removal itself writes, since those wait for the migration.
+   */
+  private static @Nullable VersionVector prepareRemoval(Connection connection, List<Table> tables)
       throws SQLException {
-    for (String table : tables) {
+    for (Table table : tables) {
+      Sql.execute(connection, "LOCK TABLE " + table.name());
       long conflictCount =
           Sql.queryOne(
               connection,
               "SELECT count(*) FROM rowship.conflict_detail WHERE relation = ?::regclass AND state = 'open'",
               row -> row.getLong(1),
-              TableInstaller.resolveName(connection, table));
+              table.name());
       if (conflictCount > 0) {
         throw new IllegalArgumentException(
             "table %s has %d open conflicts; resolve them first with 'rowship conflict resolve'"
-                .formatted(table, conflictCount));
+                .formatted(table.name(), conflictCount));
       }
     }
+    return tables.isEmpty() ? null : VisibleVersionVector.readVersionVector(connection);
   }
 }

@@ -180,7 +180,7 @@ final class StepPlanner {
                 || (type.baseName().equals("numeric") && type.modifier() < 0));
     if (changesKeyImage || !earlierType.canWidenTo(type)) {
       throw createRefusal(
-          "changing %s from %s to %s is not a supported widening; add a column, fill it with UPDATE, and drop the old one later"
+          "changing %s from %s to %s is not a supported widening; add a column, backfill it, and drop the old one later"
               .formatted(column.name(), earlier.declaredType(), column.declaredType()));
     }
   }
