@@ -15,7 +15,7 @@ CREATE TABLE rate (
 );
 
 CREATE TABLE shipment (
-  id bigint PRIMARY KEY,
+  id ${key_type} PRIMARY KEY,
   customer_id bigint NOT NULL,
   tracking_code text NOT NULL,
   origin_depot int NOT NULL,
@@ -26,8 +26,27 @@ CREATE TABLE shipment (
   note text,
   updated_at timestamptz NOT NULL,
   revision int NOT NULL DEFAULT 0
-);
+) ${partitioning};
 CREATE INDEX ON shipment (customer_id);
+
+CREATE FUNCTION get_shipment_key(n bigint) RETURNS ${key_type} LANGUAGE sql STABLE RETURN ${key};
+
+CREATE FUNCTION insert_shipments(first_number bigint, last_number bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO shipment (id, customer_id, tracking_code, origin_depot, destination_depot, status, weight_kg, price, note, updated_at)
+  SELECT ${key}, 1 + floor(random() ^ 3 * ${customer_count}), 'PF' || upper(left(md5(n::text), 16)), n % 40, random() * 39,
+    'booked', random() * 900, random() * 3000, ${note}, timestamptz '2026-01-01 UTC' - random() * interval '90 days'
+  FROM (SELECT generate_series(first_number, last_number) AS n) numbers;
+END $$;
+
+-- Not replicated. Only some workloads have a trigger that fills it.
+CREATE TABLE audit (position bigserial, operation text, id bigint);
+CREATE FUNCTION record_change() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO public.audit (operation, id) VALUES (TG_OP, coalesce(NEW.id, OLD.id));
+  RETURN NULL;
+END $$;
+${extra_schema}
 
 -- Rows whose arrival is timed.
 CREATE TABLE probe (id bigint PRIMARY KEY);

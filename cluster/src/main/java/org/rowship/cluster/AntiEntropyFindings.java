@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -23,17 +24,22 @@ public final class AntiEntropyFindings {
   private AntiEntropyFindings() {}
 
   public static List<String> listFindings(LocalCluster cluster) {
+    return cluster.getOffices().stream()
+        .flatMap(
+            office -> listFindings(office.getName(), office.getServer().getAdminUrl()).stream())
+        .toList();
+  }
+
+  public static List<String> listFindings(String officeName, String adminUrl) {
     List<String> findings = new ArrayList<>();
-    for (LocalOffice office : cluster.getOffices()) {
-      try (Connection connection = office.connectAsAdmin()) {
-        Sql.forEachRow(
-            connection,
-            FINDINGS,
-            row -> findings.add("anti-entropy at " + office.getName() + " " + row.getString(1)));
-      } catch (SQLException e) {
-        if (!SKIPPED_SQL_STATES.matcher(String.valueOf(e.getSQLState())).matches()) {
-          findings.add("cannot read the findings of " + office.getName() + ": " + e.getMessage());
-        }
+    try (Connection connection = new Database(adminUrl).connectWithDefaults()) {
+      Sql.forEachRow(
+          connection,
+          FINDINGS,
+          row -> findings.add("anti-entropy at " + officeName + " " + row.getString(1)));
+    } catch (SQLException e) {
+      if (!SKIPPED_SQL_STATES.matcher(String.valueOf(e.getSQLState())).matches()) {
+        findings.add("cannot read the findings of " + officeName + ": " + e.getMessage());
       }
     }
     return findings;

@@ -29,8 +29,13 @@ public final class TableDigests {
   /** Returns the row count and a hash of the values and stamps, by table name. */
   public static Map<String, String> computeDigests(LocalOffice office, List<String> tables)
       throws SQLException {
+    return computeDigests(office.getServer().getAdminUrl(), tables);
+  }
+
+  public static Map<String, String> computeDigests(String adminUrl, List<String> tables)
+      throws SQLException {
     Map<String, String> digests = new TreeMap<>();
-    try (Connection connection = new Database(office.getServer().getAdminUrl()).connect()) {
+    try (Connection connection = new Database(adminUrl).connect()) {
       Sql.execute(connection, "SET search_path = public");
       for (String table : tables) {
         String columns = Sql.queryOne(connection, COLUMNS_QUERY, row -> row.getString(1), table);

@@ -4,10 +4,9 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.LongStream;
-import org.rowship.cluster.LocalCluster;
-import org.rowship.cluster.LocalOffice;
+import java.util.Map;
 import org.rowship.cluster.process.Parallel;
 import org.rowship.platform.database.Sql;
 
@@ -15,60 +14,74 @@ import org.rowship.platform.database.Sql;
  * The edits of a long outage, written as fast as possible. The cut depot changes the first
  * shipments by index and the other offices the next ones; the two ranges overlap in the conflicts.
  */
-record Backlog(LocalCluster cluster, FreightNetwork network, ScenarioOptions options) {
+record Backlog(ScenarioOptions options, ShipmentNumbers numbers) {
   private static final int MIN_CONNECTION_COUNT = 4;
 
-  private record Range(LocalOffice office, long firstIndex, long endIndex, String status) {}
+  /** One connection's share, number {@code index} of {@code count}, of one side's edits. */
+  private record Share(BenchOffice office, int index, int count, Map<String, ?> variables) {}
 
   /** Returns the effect on the totals: a row in conflict keeps one of its two edits. */
-  Totals writeEdits() throws IOException {
-    List<Range> ranges =
-        splitRange(List.of(network.getReturningName()), 0, options.backlogRowCount(), "delivered");
-    ranges.addAll(
-        splitRange(
-            network.getConnectedWriterNames(),
-            options.backlogRowCount() - options.computeConflictCount(),
-            options.missedRowCount(),
-            "rerouted"));
-    Parallel.forEach(ranges, this::writeRange);
-    return new Totals(0, options.computeOfflineRowCount(), 0, 0);
-  }
-
-  private List<Range> splitRange(
-      List<String> offices, long firstIndex, long rowCount, String status) {
-    int chunkCount = Math.max(MIN_CONNECTION_COUNT, offices.size());
-    List<Range> ranges = new ArrayList<>();
-    for (int chunk = 0; chunk < chunkCount; chunk++) {
-      ranges.add(
-          new Range(
-              cluster.getOffice(offices.get(chunk % offices.size())),
-              firstIndex + rowCount * chunk / chunkCount,
-              firstIndex + rowCount * (chunk + 1) / chunkCount,
-              status));
+  Totals writeEdits(BenchOffice depot, List<BenchOffice> others) throws IOException, SQLException {
+    long deletedRevisions;
+    try (Connection connection = depot.connect()) {
+      deletedRevisions =
+          Sql.queryOne(
+              connection,
+              "SELECT sum((SELECT revision FROM shipment WHERE id = get_shipment_key(%s))) FROM generate_series(0::bigint, ? - 1) i"
+                  .formatted(numbers.getDeletedSql()),
+              row -> row.getLong(1),
+              options.computeDeleteCount());
     }
-    return ranges;
+    int updateCount = options.computeUpdateCount();
+    List<Share> shares =
+        splitEdits(List.of(depot), "delivered", 0, updateCount, options.computeDeleteCount());
+    if (options.missedRowCount() > 0) {
+      shares.addAll(
+          splitEdits(
+              others,
+              "rerouted",
+              updateCount - options.computeConflictCount(),
+              options.missedRowCount(),
+              0));
+    }
+    Parallel.forEach(shares, this::writeShare);
+    return new Totals(0, options.computeUpdatedRowCount() - deletedRevisions, 0, 0);
   }
 
-  private void writeRange(Range range) throws SQLException {
-    try (Connection connection = range.office().connect()) {
+  private static List<Share> splitEdits(
+      List<BenchOffice> offices, String status, int firstUpdate, int updateCount, int deleteCount) {
+    int count = Math.max(MIN_CONNECTION_COUNT, offices.size());
+    Map<String, ?> variables =
+        Map.of(
+            "status",
+            status,
+            "first_update",
+            firstUpdate,
+            "update_count",
+            updateCount,
+            "delete_count",
+            deleteCount);
+    List<Share> shares = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      shares.add(new Share(offices.get(index % offices.size()), index, count, variables));
+    }
+    return shares;
+  }
+
+  private void writeShare(Share share) throws SQLException {
+    Map<String, Object> variables = new HashMap<>(share.variables());
+    variables.put("share_index", share.index());
+    variables.put("share_count", share.count());
+    variables.put("transaction_rows", options.transactionRowCount());
+    variables.put("updated_number", numbers.getRemainingSql());
+    variables.put("deleted_number", numbers.getDeletedSql());
+    variables.put("first_insert", numbers.getFirstInsertedNumber());
+    try (Connection connection = share.office().connect()) {
       // The marker that follows is committed synchronously, and flushes these commits with it.
-      Sql.execute(connection, "SET synchronous_commit = off; SET enable_seqscan = off");
-      int step = options.transactionRowCount();
-      for (long index = range.firstIndex(); index < range.endIndex(); index += step) {
-        long[] ids =
-            LongStream.range(index, Math.min(index + step, range.endIndex()))
-                .map(network::getShipmentId)
-                .toArray();
-        Sql.update(
-            connection,
-            """
-            UPDATE shipment SET status = ?, price = random() * 3000, updated_at = clock_timestamp(),
-              revision = revision + 1
-            WHERE id = ANY (?)
-            """,
-            range.status(),
-            ids);
-      }
+      Sql.execute(
+          connection,
+          "SET synchronous_commit = off; SET enable_seqscan = off; SET jit = off; SET plan_cache_mode = force_generic_plan");
+      Sql.execute(connection, options.workload().renderScript("freight_backlog.sql", variables));
     }
   }
 }

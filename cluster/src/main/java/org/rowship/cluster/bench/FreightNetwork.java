@@ -1,33 +1,28 @@
 package org.rowship.cluster.bench;
 
-import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.TableConfig;
-import org.rowship.platform.database.Sql;
 
 /** The offices and the seeded rows of a {@link Scenario}. */
 public final class FreightNetwork {
   static final int RATE_COUNT = 1600;
-  static final List<TableConfig> TABLES =
-      List.of(
-          new TableConfig("shipment", false, null),
-          new TableConfig("customer", false, null),
-          new TableConfig("rate", true, null),
-          new TableConfig("probe", false, null),
-          new TableConfig("marker", false, null));
+  static final List<String> TABLE_NAMES =
+      List.of("shipment", "customer", "rate", "probe", "marker");
 
   private final ScenarioOptions options;
   private final List<Office> hubs = new ArrayList<>();
   private final List<Office> depots = new ArrayList<>();
   private final Office head = new Office(1, "head", Office.NONE, null, false);
-  private final long stride;
 
   /** The files that {@code cluster up} takes. */
   public record InputFiles(Path config, Path schema, Path seed) {}
@@ -45,27 +40,55 @@ public final class FreightNetwork {
       depots.add(
           new Office(2 + hubCount + index, "depot-" + (index + 1), parent.id(), null, false));
     }
-    long candidate = (long) (options.rowCount() * 0.618);
-    while (LongMath.gcd(candidate, options.rowCount()) != 1) {
-      candidate++;
-    }
-    stride = candidate;
   }
 
-  public InputFiles writeFiles(Path directory) throws IOException {
-    List<Office> offices = new ArrayList<>(List.of(head));
-    offices.addAll(hubs);
-    offices.addAll(depots);
+  /** Returns the offices in the order of their IDs, which start at 1. */
+  public List<Office> getOffices() {
+    return Stream.of(List.of(head), hubs, depots).flatMap(List::stream).toList();
+  }
+
+  /** Takes the host of each office, or none for a local cluster. */
+  public InputFiles writeFiles(Path directory, List<String> hosts) throws IOException {
+    List<Office> offices = new ArrayList<>();
+    for (Office office : getOffices()) {
+      String address =
+          hosts.isEmpty() ? null : hosts.get(offices.size()) + ":" + HostDeployment.AGENT_PORT;
+      offices.add(new Office(office.id(), office.name(), office.parentId(), address, false));
+    }
+    Set<String> protectedNames =
+        options.workload() == Workload.PROTECTED ? Set.of("rate", "shipment") : Set.of("rate");
+    List<TableConfig> tables =
+        TABLE_NAMES.stream()
+            .map(name -> new TableConfig(name, protectedNames.contains(name), null))
+            .toList();
     Path config = directory.resolve("network.yaml");
-    new NetworkConfig(new Topology(offices), TABLES).write(config);
-    String variables =
-        "\\set shipment_count %s\n\\set customer_count %s\n\\set rate_count %s\n"
-            .formatted(options.rowCount(), getCustomerCount(), RATE_COUNT);
+    new NetworkConfig(new Topology(offices), tables).write(config);
     return new InputFiles(
         config,
-        Files.writeString(directory.resolve("schema.sql"), Sql.readScript("freight_schema.sql")),
-        Files.writeString(
-            directory.resolve("seed.sql"), variables + Sql.readScript("freight_seed.sql")));
+        Files.writeString(directory.resolve("schema.sql"), renderSchema()),
+        Files.writeString(directory.resolve("seed.sql"), renderSeed()));
+  }
+
+  String renderSchema() {
+    return renderScript("freight_schema.sql");
+  }
+
+  String renderSeed() {
+    return renderScript("freight_seed.sql");
+  }
+
+  private String renderScript(String name) {
+    return options
+        .workload()
+        .renderScript(
+            name,
+            Map.of(
+                "shipment_count",
+                options.rowCount(),
+                "customer_count",
+                getCustomerCount(),
+                "rate_count",
+                RATE_COUNT));
   }
 
   public String describeOffices() {
@@ -77,17 +100,12 @@ public final class FreightNetwork {
     return Math.max(ScenarioOptions.MIN_LIVE_ROW_COUNT, options.rowCount() / 20);
   }
 
-  /** Maps consecutive indexes to shipments that are scattered over the table, one to one. */
-  long getShipmentId(long index) {
-    return index * stride % options.rowCount() + 1;
-  }
-
   List<String> getDepotNames() {
     return depots.stream().map(Office::name).toList();
   }
 
   /** Returns the depot that is cut off. */
-  String getReturningName() {
+  public String getReturningName() {
     return depots.get(0).name();
   }
 

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
-import org.rowship.cluster.LocalOffice;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
 
@@ -20,14 +19,20 @@ final class LatencyProbe {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long POLL_INTERVAL_MS = 1;
 
-  /** The times of the probe with ID n are at index n - 1. */
+  private final long idOffset;
+
+  /** The times of the probe with ID {@code idOffset} + n are at index n - 1. */
   private final List<Long> commitNanos = new ArrayList<>();
 
   private final List<Long> visibleNanos = new ArrayList<>();
   private final CountDownLatch writerEnded = new CountDownLatch(1);
   private volatile boolean stopped;
 
-  void start(LocalOffice source, LocalOffice target, TaskGroup tasks) {
+  LatencyProbe(long idOffset) {
+    this.idOffset = idOffset;
+  }
+
+  void start(BenchOffice source, BenchOffice target, TaskGroup tasks) {
     tasks.<AutoCloseable>register(() -> stopped = true);
     tasks.start("probe-writer", () -> writeProbes(source));
     tasks.start("probe-reader", () -> readProbes(target));
@@ -53,31 +58,27 @@ final class LatencyProbe {
         micros.recordValue(Math.max(0, visibleNanos.get(index) - committed) / 1000);
       }
     }
-    return new ScenarioResult.Latency(
-        micros.getTotalCount(),
-        micros.getValueAtPercentile(50) / 1e3,
-        micros.getValueAtPercentile(99) / 1e3,
-        micros.getMaxValue() / 1e3);
+    return ScenarioResult.Latency.of(micros);
   }
 
-  private void writeProbes(LocalOffice source) throws SQLException, InterruptedException {
+  private void writeProbes(BenchOffice source) throws SQLException, InterruptedException {
     try (Connection connection = source.connect()) {
       long startNanos = System.nanoTime();
       for (long id = 1; !stopped; id++) {
         TimeUnit.NANOSECONDS.sleep(startNanos + id * INTERVAL_NANOS - System.nanoTime());
-        Sql.update(connection, "INSERT INTO probe (id) VALUES (?)", id);
+        Sql.update(connection, "INSERT INTO probe (id) VALUES (?)", idOffset + id);
         recordCommit(System.nanoTime());
       }
     }
     writerEnded.countDown();
   }
 
-  private void readProbes(LocalOffice target) throws SQLException, InterruptedException {
+  private void readProbes(BenchOffice target) throws SQLException, InterruptedException {
     try (Connection connection = target.connect()) {
       Sql.execute(connection, "SET enable_seqscan = off");
       while (true) {
         long lastId = Sql.queryOne(connection, "SELECT max(id) FROM probe", row -> row.getLong(1));
-        recordArrivals(lastId, System.nanoTime());
+        recordArrivals(lastId - idOffset, System.nanoTime());
         Thread.sleep(POLL_INTERVAL_MS);
       }
     }

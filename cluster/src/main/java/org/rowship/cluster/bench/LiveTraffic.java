@@ -4,21 +4,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
-import org.rowship.cluster.LocalCluster;
-import org.rowship.cluster.LocalOffice;
+import org.HdrHistogram.Histogram;
 import org.rowship.platform.task.TaskGroup;
 
 /** The applications of all offices. Depots edit shipments and customers; the head office, rates. */
 final class LiveTraffic {
   private static final double RATE_TABLE_SHARE = 0.01;
-  private static final double EDITS_PER_CONNECTION_SECOND = 200;
+  private static final double EDITS_PER_CONNECTION_SECOND = 100;
 
   private final List<LiveWriter> writers = new ArrayList<>();
   private final CountDownLatch ended;
 
   /** The depot of rank r gets traffic in proportion to 1 / sqrt(r). The last is the busiest. */
-  LiveTraffic(LocalCluster cluster, FreightNetwork network, ScenarioOptions options) {
-    record Share(LocalOffice office, double editsPerSecond) {}
+  LiveTraffic(
+      Deployment deployment,
+      FreightNetwork network,
+      ShipmentNumbers numbers,
+      ScenarioOptions options) {
+    record Share(BenchOffice office, double editsPerSecond) {}
     List<String> depots = network.getDepotNames();
     double weightSum =
         IntStream.rangeClosed(1, depots.size()).mapToDouble(rank -> 1 / Math.sqrt(rank)).sum();
@@ -28,22 +31,28 @@ final class LiveTraffic {
       double depotRate = busiestRate / Math.sqrt(depots.size() - index);
       int connectionCount = (int) Math.ceil(depotRate / EDITS_PER_CONNECTION_SECOND);
       for (int connection = 0; connection < connectionCount; connection++) {
-        shares.add(new Share(cluster.getOffice(depots.get(index)), depotRate / connectionCount));
+        shares.add(new Share(deployment.getOffice(depots.get(index)), depotRate / connectionCount));
       }
     }
-    int firstIndex = options.computeOfflineRowCount();
+    int firstIndex = options.computeUpdatedRowCount();
     for (Share share : shares) {
       LiveWriter.Partition partition =
           new LiveWriter.Partition(
-              writers.size(), shares.size(), firstIndex, options.rowCount() - firstIndex, false);
-      writers.add(new LiveWriter(share.office(), share.editsPerSecond(), network, partition));
+              writers.size(),
+              shares.size(),
+              firstIndex,
+              numbers.getRemainingCount() - firstIndex,
+              false);
+      writers.add(
+          new LiveWriter(share.office(), share.editsPerSecond(), network, numbers, partition));
     }
     if (options.editsPerSecond() > 0) {
       writers.add(
           new LiveWriter(
-              cluster.getHead(),
+              deployment.getHead(),
               options.editsPerSecond() * RATE_TABLE_SHARE,
               network,
+              numbers,
               new LiveWriter.Partition(0, 1, 0, 0, true)));
     }
     ended = new CountDownLatch(writers.size());
@@ -66,6 +75,17 @@ final class LiveTraffic {
     writers.forEach(LiveWriter::stop);
     ended.await();
     return writers.stream().map(LiveWriter::getTotals).reduce(new Totals(0, 0, 0, 0), Totals::add);
+  }
+
+  /**
+   * Summarizes the durations of the edits that an office's applications started in the interval.
+   */
+  ScenarioResult.Latency summarizeCommits(String officeName, long startNanos, long endNanos) {
+    Histogram micros = new Histogram(3);
+    writers.stream()
+        .filter(writer -> writer.getOfficeName().equals(officeName))
+        .forEach(writer -> writer.addCommitMicros(micros, startNanos, endNanos));
+    return ScenarioResult.Latency.of(micros);
   }
 
   long getEditCount() {

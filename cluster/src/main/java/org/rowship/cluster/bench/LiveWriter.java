@@ -5,11 +5,13 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import org.rowship.cluster.LocalOffice;
+import org.HdrHistogram.Histogram;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -20,7 +22,9 @@ final class LiveWriter {
   private static final List<String> STATUSES =
       List.of("picked up", "in transit", "at depot", "out for delivery", "delivered");
 
-  private final LocalOffice office;
+  private final BenchOffice office;
+  private final ShipmentNumbers numbers;
+  private final Queue<Commit> commits = new ConcurrentLinkedQueue<>();
   private final double editsPerSecond;
   private final FreightNetwork network;
   private final Partition partition;
@@ -39,8 +43,15 @@ final class LiveWriter {
   record Partition(
       int index, int count, int firstShipmentIndex, int shipmentCount, boolean rates) {}
 
+  private record Commit(long startNanos, long durationNanos) {}
+
   LiveWriter(
-      LocalOffice office, double editsPerSecond, FreightNetwork network, Partition partition) {
+      BenchOffice office,
+      double editsPerSecond,
+      FreightNetwork network,
+      ShipmentNumbers numbers,
+      Partition partition) {
+    this.numbers = numbers;
     this.office = office;
     this.editsPerSecond = editsPerSecond;
     this.network = network;
@@ -55,7 +66,9 @@ final class LiveWriter {
         if (waitNanos > 0) {
           LockSupport.parkNanos(Math.min(waitNanos, TimeUnit.MILLISECONDS.toNanos(100)));
         } else {
+          long startNanos = System.nanoTime();
           writeEdit(connection);
+          commits.add(new Commit(startNanos, System.nanoTime() - startNanos));
           editCount.incrementAndGet();
           dueNanos += drawIntervalNanos();
         }
@@ -68,11 +81,19 @@ final class LiveWriter {
   }
 
   String getOfficeName() {
-    return office.getName();
+    return office.name();
   }
 
   long getEditCount() {
     return editCount.get();
+  }
+
+  void addCommitMicros(Histogram micros, long startNanos, long endNanos) {
+    for (Commit commit : commits) {
+      if (commit.startNanos() >= startNanos && commit.startNanos() < endNanos) {
+        micros.recordValue(commit.durationNanos() / 1000);
+      }
+    }
   }
 
   /** Returns the effect of the saved edits. The writer's thread must have ended. */
@@ -104,7 +125,7 @@ final class LiveWriter {
           connection,
           "UPDATE shipment SET status = ?, updated_at = now(), revision = revision + 1 WHERE id = ?",
           STATUSES.get(random.nextInt(STATUSES.size())),
-          network.getShipmentId(
+          numbers.getRemainingNumber(
               partition.firstShipmentIndex() + drawRowIndex(partition.shipmentCount())));
       shipmentRevisions++;
     }
@@ -122,7 +143,7 @@ final class LiveWriter {
         """,
         row -> row.getLong(1),
         1 + drawRowIndex(network.getCustomerCount()),
-        office.getId());
+        office.id());
   }
 
   /** Draws from the partition with a probability of about 1 / rank (Zipf's law). */

@@ -2,6 +2,7 @@ package org.rowship.cluster.bench;
 
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,43 +10,44 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.rowship.cluster.AntiEntropyFindings;
-import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.TableDigests;
 import org.rowship.cluster.process.Parallel;
-import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 
 /** Checks every office against what the workload saved, with plain SQL. */
 final class ResultChecker {
   private ResultChecker() {}
 
+  static long countConflicts(Connection connection) throws SQLException {
+    return Sql.queryOne(connection, "SELECT count(*) FROM rowship.conflict", row -> row.getLong(1));
+  }
+
   /** Returns a description of each difference from the expected result. */
-  static List<String> findProblems(LocalCluster cluster, Totals expected, long conflictCount)
+  static List<String> findProblems(Deployment deployment, Totals expected, long conflictCount)
       throws IOException {
-    List<String> tables = FreightNetwork.TABLES.stream().map(TableConfig::name).toList();
+    List<String> tables = FreightNetwork.TABLE_NAMES;
     Queue<String> problems = new ConcurrentLinkedQueue<>();
     Map<String, Map<String, String>> digests = new ConcurrentHashMap<>();
     Parallel.forEach(
-        cluster.getOffices(),
+        deployment.getOffices(),
         office -> {
-          String name = office.getName();
-          digests.put(name, TableDigests.computeDigests(office, tables));
+          String name = office.name();
+          problems.addAll(AntiEntropyFindings.listFindings(name, office.adminUrl()));
+          digests.put(name, TableDigests.computeDigests(office.adminUrl(), tables));
           try (Connection connection = office.connect()) {
             Totals totals = Totals.query(connection);
             if (!totals.equals(expected)) {
               problems.add(
                   "%s has %s, but the saved edits give %s".formatted(name, totals, expected));
             }
-            long actualCount =
-                Sql.queryOne(
-                    connection, "SELECT count(*) FROM rowship.conflict", row -> row.getLong(1));
+            long actualCount = countConflicts(connection);
             if (actualCount != conflictCount) {
               problems.add(
                   "%s has %d conflicts, expected %d".formatted(name, actualCount, conflictCount));
             }
           }
         });
-    String headName = cluster.getHead().getName();
+    String headName = deployment.getHead().name();
     Map<String, String> headDigests = Objects.requireNonNull(digests.get(headName));
     digests.forEach(
         (name, officeDigests) -> {
@@ -55,7 +57,7 @@ final class ResultChecker {
             }
           }
         });
-    problems.addAll(AntiEntropyFindings.listFindings(cluster));
+
     return problems.stream().sorted().toList();
   }
 }

@@ -1,50 +1,70 @@
 package org.rowship.cluster.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.FormatMethod;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import org.rowship.cluster.LocalCluster;
-import org.rowship.cluster.LocalOffice;
+import org.rowship.cluster.process.Parallel;
 import org.rowship.cluster.process.Polling;
-import org.rowship.cluster.proxy.LinkConditions;
 import org.rowship.cluster.proxy.LinkTraffic;
+import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
+import org.rowship.storage.catalog.LocalState;
 
 /**
  * Under live traffic, cuts off a depot, edits on both sides, heals the link and checks all copies.
  */
 public final class Scenario {
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long POLL_INTERVAL_MS = 20;
+  private static final int MARKER_ROUND_COUNT = 3;
 
-  private final LocalCluster cluster;
+  private final Deployment deployment;
   private final FreightNetwork network;
   private final ScenarioOptions options;
   private final PrintStream log;
+  private final ShipmentNumbers numbers;
   private final LiveTraffic traffic;
-  private final LatencyProbe probe = new LatencyProbe();
-  private final List<Markers.Reader> readers = new ArrayList<>();
+  private final LatencyProbe probe;
+  private final List<OfficeMonitor> monitors = new ArrayList<>();
   private final String depot;
+  private int markerRound;
 
   /** The counters at one moment. */
   private record Sample(
       long nanos, long editCount, long depotEditCount, LinkTraffic depotTraffic) {}
 
-  public Scenario(LocalCluster cluster, ScenarioOptions options, PrintStream log) {
-    this.cluster = cluster;
+  /** Prepares one run. Earlier runs on the same offices must have had the same sizes. */
+  public Scenario(Deployment deployment, ScenarioOptions options, PrintStream log)
+      throws SQLException {
+    this.deployment = deployment;
     this.options = options;
     this.log = log;
     network = new FreightNetwork(options);
-    traffic = new LiveTraffic(cluster, network, options);
     depot = network.getReturningName();
+    int runIndex;
+    try (Connection connection = deployment.getHead().connect()) {
+      runIndex =
+          Sql.queryOne(
+              connection,
+              "SELECT max(round) / ? + 1 FROM marker",
+              row -> row.getInt(1),
+              MARKER_ROUND_COUNT);
+    }
+    markerRound = runIndex * MARKER_ROUND_COUNT;
+    numbers = new ShipmentNumbers(options, runIndex);
+    traffic = new LiveTraffic(deployment, network, numbers, options);
+    probe = new LatencyProbe((long) runIndex << Integer.SIZE);
   }
 
   /** A failure of any writer ends the run, as the cause of the exception. */
@@ -60,31 +80,51 @@ public final class Scenario {
   private ScenarioResult runPhases(TaskGroup tasks)
       throws IOException, SQLException, InterruptedException {
     prepareOffices(tasks);
+    Totals saved;
+    long conflictCount = options.computeConflictCount();
+    try (Connection connection = deployment.getHead().connect()) {
+      saved = Totals.query(connection);
+      conflictCount += ResultChecker.countConflicts(connection);
+    }
     ScenarioResult.Phase before = startLiveTraffic(tasks);
 
     printLine(
         "Cutting off %s: it changes %,d shipments, the others %,d, and both the same %,d",
         depot, options.backlogRowCount(), options.missedRowCount(), options.computeConflictCount());
-    cluster.cutLink(depot, LinkConditions.Direction.BOTH);
+    deployment.setLinkCut(depot, true);
     Sample cut = takeSample();
-    Totals backlogTotals = new Backlog(cluster, network, options).writeEdits();
-    Markers markers = Markers.write(2, cluster.getOffices());
-    waitUntilApplied(
-        markers, readers.stream().filter(reader -> !reader.officeName().equals(depot)).toList());
+    saved =
+        saved.add(
+            new Backlog(options, numbers)
+                .writeEdits(
+                    deployment.getOffice(depot),
+                    network.getConnectedWriterNames().stream()
+                        .map(deployment::getOffice)
+                        .toList()));
+    // After a real outage, the first change of each page logs its image.
+    Parallel.forEach(deployment.getOffices(), office -> office.executeAsAdmin("CHECKPOINT"));
+    Markers markers = writeMarkers();
+    new Markers(markers.round(), monitors.size() - 1)
+        .waitUntilApplied(
+            monitors.stream().filter(monitor -> !monitor.getName().equals(depot)).toList(),
+            options.timeout(),
+            log);
 
     printLine("Healing the link of %s", depot);
+    Map<String, OfficeSample> healSamples = sampleOffices();
     Sample heal = takeSample();
-    cluster.endLinkCut(depot);
-    waitUntilApplied(markers, readers);
+    deployment.setLinkCut(depot, false);
+    Map<String, OfficeSample> caughtUpSamples =
+        markers.waitUntilApplied(monitors, options.timeout(), log);
     Sample caughtUp = takeSample();
     printLine("Every office has caught up after %.1f s", computeSeconds(heal, caughtUp));
-    ScenarioResult.Phase during = summarizePhase(heal, caughtUp);
+    ScenarioResult.Phase during = summarizePhase(heal, caughtUp, healSamples, caughtUpSamples);
 
     probe.stopWriting();
-    Totals saved = new Totals(options.rowCount(), 0, 0, 0).add(backlogTotals).add(traffic.stop());
+    saved = saved.add(traffic.stop());
     Sample stop = takeSample();
     printLine("Stopped after %,d live edits; checking all copies", stop.editCount());
-    waitUntilApplied(Markers.write(3, cluster.getOffices()), readers);
+    writeMarkers().waitUntilApplied(monitors, options.timeout(), log);
     return new ScenarioResult(
         options,
         computeSeconds(heal, caughtUp),
@@ -96,32 +136,44 @@ public final class Scenario {
         getPeakRssBytes(true),
         getPeakRssBytes(false),
         saved,
-        ResultChecker.findProblems(cluster, saved, options.computeConflictCount()));
+        ResultChecker.findProblems(deployment, saved, conflictCount));
   }
 
   private void prepareOffices(TaskGroup tasks)
       throws IOException, SQLException, InterruptedException {
-    for (LocalOffice office : cluster.getOffices()) {
-      readers.add(new Markers.Reader(office.getName(), tasks.register(office.connect())));
+    for (BenchOffice office : deployment.getOffices()) {
+      try (Connection connection = office.connectAsAdmin()) {
+        // On separate hosts, the returning depot has no link before the benchmark starts.
+        for (long seconds = 0; !LocalState.hasRows(connection); seconds++) {
+          if (seconds > options.timeout().toSeconds()) {
+            throw new IOException(office.name() + " has no first copy after " + seconds + " s");
+          }
+          TimeUnit.SECONDS.sleep(1);
+        }
+      }
+      monitors.add(tasks.register(new OfficeMonitor(office)));
     }
-    cluster.slowAllLinks(options.delayMs(), options.bandwidthMbitS());
-    waitUntilApplied(Markers.write(1, cluster.getOffices()), readers);
+    deployment.slowLinks(options.delayMs(), options.bandwidthMbitS());
+    Parallel.forEach(
+        deployment.getOffices(), office -> office.executeAsAdmin("VACUUM ANALYZE shipment"));
+    writeMarkers().waitUntilApplied(monitors, options.timeout(), log);
   }
 
   /** Returns the measurements of the undisturbed network, taken after a warm-up. */
   private ScenarioResult.Phase startLiveTraffic(TaskGroup tasks)
       throws IOException, InterruptedException {
     probe.start(
-        cluster.getOffice(network.getProbeSourceName()),
-        cluster.getOffice(network.getProbeTargetName()),
+        deployment.getOffice(network.getProbeSourceName()),
+        deployment.getOffice(network.getProbeTargetName()),
         tasks);
     traffic.start(tasks);
     printLine("Warming up with %,d live edits/s", options.editsPerSecond());
     printLiveProgress(options.liveDuration().toNanos() / 2);
     printLine("Measuring live traffic");
+    Map<String, OfficeSample> startSamples = sampleOffices();
     Sample start = takeSample();
     printLiveProgress(options.liveDuration().toNanos());
-    return summarizePhase(start, takeSample());
+    return summarizePhase(start, takeSample(), startSamples, sampleOffices());
   }
 
   private void printLiveProgress(long durationNanos) throws IOException, InterruptedException {
@@ -129,44 +181,48 @@ public final class Scenario {
     for (long step = 0; step < stepCount; step++) {
       Sample start = takeSample();
       TimeUnit.NANOSECONDS.sleep(durationNanos / stepCount);
-      printLine("  %s", summarizeArrived(start, takeSample()).formatText());
+      printLine("  %s", summarizeArrived(start, takeSample(), List.of()).formatText());
     }
   }
 
-  private void waitUntilApplied(Markers markers, List<Markers.Reader> offices)
-      throws IOException, SQLException, InterruptedException {
-    long startNanos = System.nanoTime();
-    long printedCount = 0;
-    List<Markers.Reader> pending = markers.findLackingOffices(offices, offices.size());
-    while (!pending.isEmpty()) {
-      long elapsedNanos = System.nanoTime() - startNanos;
-      if (elapsedNanos > options.timeout().toNanos()) {
-        throw new IOException(
-            "after %d s these offices still lack saved edits: %s"
-                .formatted(
-                    options.timeout().toSeconds(),
-                    pending.stream().map(Markers.Reader::officeName).toList()));
-      }
-      if (elapsedNanos / PROGRESS_INTERVAL_NANOS > printedCount) {
-        printedCount++;
-        printLine(
-            "  %d of %d offices are up to date", offices.size() - pending.size(), offices.size());
-      }
-      Thread.sleep(POLL_INTERVAL_MS);
-      pending = markers.findLackingOffices(pending, offices.size());
-    }
+  private Markers writeMarkers() throws IOException {
+    return Markers.write(markerRound++, deployment.getOffices());
+  }
+
+  private Map<String, OfficeSample> sampleOffices() throws IOException {
+    Map<String, OfficeSample> samples = new ConcurrentHashMap<>();
+    Parallel.forEach(monitors, monitor -> samples.put(monitor.getName(), monitor.takeSample()));
+    return samples;
   }
 
   /** Waits for the interval's last probes first, since they may be the slowest. */
-  private ScenarioResult.Phase summarizePhase(Sample start, Sample end) throws IOException {
+  private ScenarioResult.Phase summarizePhase(
+      Sample start,
+      Sample end,
+      Map<String, OfficeSample> startSamples,
+      Map<String, OfficeSample> endSamples)
+      throws IOException {
     Polling.waitUntil("the probes", options.timeout(), () -> probe.hasArrived(end.nanos()));
-    return summarizeArrived(start, end);
+    List<ScenarioResult.OfficeResult> offices = new ArrayList<>();
+    for (OfficeMonitor monitor : monitors) {
+      String name = monitor.getName();
+      OfficeSample first = requireNonNull(startSamples.get(name));
+      OfficeSample last = requireNonNull(endSamples.get(name));
+      offices.add(
+          new ScenarioResult.OfficeResult(
+              name,
+              last.computeUsageSince(first),
+              traffic.summarizeCommits(name, first.nanos(), last.nanos())));
+    }
+    return summarizeArrived(start, end, offices);
   }
 
-  private ScenarioResult.Phase summarizeArrived(Sample start, Sample end) {
+  private ScenarioResult.Phase summarizeArrived(
+      Sample start, Sample end, List<ScenarioResult.OfficeResult> offices) {
     return new ScenarioResult.Phase(
         (end.editCount() - start.editCount()) / computeSeconds(start, end),
-        probe.summarizeInterval(start.nanos(), end.nanos()));
+        probe.summarizeInterval(start.nanos(), end.nanos()),
+        offices);
   }
 
   private ScenarioResult.WireCost computeWireCost(Sample cut, Sample heal, Sample end) {
@@ -179,11 +235,11 @@ public final class Scenario {
         (double) downByteCount / Math.max(1, options.missedRowCount() + otherEditCount));
   }
 
-  private long getPeakRssBytes(boolean ofDepots) throws IOException {
+  private long getPeakRssBytes(boolean ofDepots) throws SQLException {
     long peakBytes = 0;
-    for (LocalOffice office : cluster.getOffices()) {
-      if (network.getDepotNames().contains(office.getName()) == ofDepots) {
-        peakBytes = Math.max(peakBytes, office.getAgent().getPeakRssBytes());
+    for (OfficeMonitor monitor : monitors) {
+      if (network.getDepotNames().contains(monitor.getName()) == ofDepots) {
+        peakBytes = Math.max(peakBytes, monitor.readAgentPeakRssBytes());
       }
     }
     return peakBytes;
@@ -194,7 +250,7 @@ public final class Scenario {
         System.nanoTime(),
         traffic.getEditCount(),
         traffic.getEditCount(depot),
-        Objects.requireNonNull(cluster.getLinkTraffic().get(depot)));
+        deployment.getLinkTraffic(depot));
   }
 
   private static double computeSeconds(Sample start, Sample end) {

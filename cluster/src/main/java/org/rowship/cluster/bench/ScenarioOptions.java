@@ -19,6 +19,7 @@ import java.time.Duration;
  * @param timeout the limit on each wait for replication
  */
 public record ScenarioOptions(
+    Workload workload,
     int officeCount,
     int rowCount,
     int editsPerSecond,
@@ -62,7 +63,14 @@ public record ScenarioOptions(
         "%s conflicts need at least as many --missed-rows, but there are %s",
         conflictCount,
         missedRowCount);
-    long minRowCount = backlogRowCount - conflictCount + missedRowCount + MIN_LIVE_ROW_COUNT;
+    int deleteCount = workload.computeDeleteCount(backlogRowCount);
+    checkArgument(
+        conflictCount <= backlogRowCount - 2L * deleteCount,
+        "--conflict-share must not exceed the share of updates in the workload %s, but is %s",
+        workload,
+        conflictShare);
+    long minRowCount =
+        backlogRowCount - deleteCount - conflictCount + missedRowCount + MIN_LIVE_ROW_COUNT;
     checkArgument(
         rowCount >= minRowCount,
         "--rows must be at least %s, for both backlogs and the live traffic, but is %s",
@@ -74,9 +82,19 @@ public record ScenarioOptions(
     return computeConflictCount(backlogRowCount, conflictShare);
   }
 
-  /** Returns how many distinct shipments the two backlogs change. */
-  int computeOfflineRowCount() {
-    return backlogRowCount + missedRowCount - computeConflictCount();
+  /** Returns how many shipments the cut depot deletes. It inserts as many. */
+  int computeDeleteCount() {
+    return workload.computeDeleteCount(backlogRowCount);
+  }
+
+  /** Returns how many shipments the cut depot updates. */
+  int computeUpdateCount() {
+    return backlogRowCount - 2 * computeDeleteCount();
+  }
+
+  /** Returns how many distinct shipments the two backlogs update. */
+  int computeUpdatedRowCount() {
+    return computeUpdateCount() + missedRowCount - computeConflictCount();
   }
 
   private static int computeConflictCount(int backlogRowCount, double conflictShare) {

@@ -2,6 +2,10 @@ package org.rowship.cluster.bench;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 
 /**
  * The measurements of a {@link Scenario}.
@@ -22,15 +26,42 @@ public record ScenarioResult(
     long parentPeakRssBytes,
     Totals savedTotals,
     List<String> problems) {
-  /** The live traffic in one interval. */
-  public record Phase(double editsPerSecond, Latency latency) {
+  /** The live traffic in one interval. In a catch-up, each office's interval ends with its own. */
+  public record Phase(double editsPerSecond, Latency latency, List<OfficeResult> offices) {
     String formatText() {
       return String.format(Locale.ROOT, "%,.0f edits/s, %s", editsPerSecond, latency.formatText());
     }
   }
 
-  /** Commit-to-visible delays. They are 0 if there was no probe. */
-  public record Latency(long probeCount, double p50Ms, double p99Ms, double maxMs) {
+  /**
+   * What one office used in an interval.
+   *
+   * @param cpuSeconds of the agent, its backends, the WAL sender, the server's background
+   *     processes, the applications' backends, and the whole host
+   */
+  public record Usage(double seconds, long walBytes, Map<String, Double> cpuSeconds) {
+    double computeReplicationCoreCount() {
+      return Stream.of("agent", "backends", "wal_sender")
+              .mapToDouble(role -> cpuSeconds.getOrDefault(role, 0.0))
+              .sum()
+          / seconds;
+    }
+  }
+
+  /** One office's usage, and the duration of its applications' single-row transactions. */
+  public record OfficeResult(String name, Usage usage, Latency commitLatency) {}
+
+  /** A distribution of delays. They are 0 if there was no probe. */
+  public record Latency(long probeCount, double meanMs, double p50Ms, double p99Ms, double maxMs) {
+    static Latency of(Histogram micros) {
+      return new Latency(
+          micros.getTotalCount(),
+          micros.getMean() / 1e3,
+          micros.getValueAtPercentile(50) / 1e3,
+          micros.getValueAtPercentile(99) / 1e3,
+          micros.getMaxValue() / 1e3);
+    }
+
     String formatText() {
       return probeCount == 0
           ? "no probe has arrived"
@@ -61,7 +92,7 @@ public record ScenarioResult(
         Settled           %.2f s after the last edit
         Wire              %.1f bytes a row from the depot, %.1f to it
         Peak agent RSS    %d MiB at a depot, %d MiB at a hub or the head office
-        Result            %s
+        %sResult            %s
         """,
         catchUpSeconds,
         options.backlogRowCount(),
@@ -75,9 +106,49 @@ public record ScenarioResult(
         wire.downBytesPerRow(),
         depotPeakRssBytes >> 20,
         parentPeakRssBytes >> 20,
+        formatOffices(),
         problems.isEmpty()
             ? "correct: identical copies with every saved edit and the expected conflicts"
             : "WRONG");
+  }
+
+  private String formatOffices() {
+    return "Median and highest office:\n"
+        + formatRange("catch-up, s", during, office -> office.usage().seconds())
+        + formatRange("WAL in the catch-up, MB", during, office -> office.usage().walBytes() / 1e6)
+        + formatRange(
+            "replication's cores before",
+            before,
+            office -> office.usage().computeReplicationCoreCount())
+        + formatRange(
+            "mean local commit before, ms", before, office -> office.commitLatency().meanMs())
+        + formatRange(
+            "mean local commit in the catch-up, ms",
+            during,
+            office -> office.commitLatency().meanMs())
+        + formatRange(
+            "p99 local commit in the catch-up, ms",
+            during,
+            office -> office.commitLatency().p99Ms());
+  }
+
+  /** Omits the offices whose value is 0, such as the commit latency of one without writers. */
+  private static String formatRange(
+      String label, Phase phase, ToDoubleFunction<OfficeResult> getValue) {
+    double[] values =
+        phase.offices().stream()
+            .mapToDouble(getValue)
+            .filter(value -> value > 0)
+            .sorted()
+            .toArray();
+    return values.length == 0
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            "  %-38s %8.2f %8.2f%n",
+            label,
+            values[values.length / 2],
+            values[values.length - 1]);
   }
 
   /** Throws an error that names the first problems, if there are any. */

@@ -1,5 +1,7 @@
 package org.rowship.cluster.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -9,11 +11,15 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.app.cli.JsonOption;
 import org.rowship.app.console.ConsoleSite;
 import org.rowship.cluster.LocalCluster;
+import org.rowship.cluster.bench.Deployment;
+import org.rowship.cluster.bench.LocalDeployment;
 import org.rowship.cluster.bench.Scenario;
 import org.rowship.cluster.bench.ScenarioOptions;
 import org.rowship.cluster.bench.ScenarioResult;
+import org.rowship.cluster.bench.Workload;
 import org.rowship.cluster.postgres.ServerSettings;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.task.TaskGroup;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -90,12 +96,28 @@ abstract class ScenarioCommand implements Callable<Integer> {
       description = "Limit on each wait for replication. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      defaultValue = "heavy",
+      description =
+          "heavy: rows of 280 bytes with three indexes, and a backlog of inserts, deletes and updates of an indexed column."
+              + " light: narrower rows, and updates of unindexed columns. Or heavy with: wide, unique, foreign-key, partitions, audit. Default: ${DEFAULT-VALUE}.")
+  private Workload workload;
+
+  @Option(
+      names = "--runs",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "Outages on the same offices. Default: ${DEFAULT-VALUE}.")
+  private int runCount;
+
   /** Runs after the scenario, while the cluster is still up. */
   void inspectCluster(LocalCluster cluster, PrintStream log, Duration timeout) throws Exception {}
 
   @Override
   public Integer call() throws Exception {
-    ScenarioOptions options = createOptions();
+    ScenarioOptions options = createOptions(chooseOfficeCount());
     PrintStream log = json.getProgressStream();
     temporary.run(
         options,
@@ -105,21 +127,35 @@ abstract class ScenarioCommand implements Callable<Integer> {
               "Web console: "
                   + ConsoleSite.createLoginUrl(
                       OfficeDirectory.open(cluster.getHead().getDirectory())));
-          ScenarioResult result = new Scenario(cluster, options, log).run();
-          if (result.problems().isEmpty()) {
-            inspectCluster(cluster, log, timeout);
-          }
-          log.println();
-          json.print(result, result::formatText);
-          result.checkCorrect();
+          runScenarios(
+              new LocalDeployment(cluster), options, () -> inspectCluster(cluster, log, timeout));
         });
     return 0;
   }
 
-  private ScenarioOptions createOptions() throws IOException {
+  /** Runs {@code inspection} after each run with a right result. */
+  final void runScenarios(Deployment deployment, ScenarioOptions options, TaskGroup.Task inspection)
+      throws Exception {
+    PrintStream log = json.getProgressStream();
+    for (int runIndex = 0; runIndex < runCount; runIndex++) {
+      ScenarioResult result = new Scenario(deployment, options, log).run();
+      if (result.problems().isEmpty()) {
+        inspection.run();
+      }
+      log.println();
+      json.print(result, result::formatText);
+      result.checkCorrect();
+    }
+  }
+
+  final ScenarioOptions createOptions(int defaultOfficeCount) {
+    checkArgument(runCount > 0, "--runs must be positive, but is %s", runCount);
+    checkArgument(
+        workload.supportsScenario(), "--workload %s is only for 'rowship bench native'", workload);
     int backlogRows = Objects.requireNonNullElse(backlogRowCount, rowCount / 5);
     return new ScenarioOptions(
-        officeCount != null ? officeCount : chooseOfficeCount(),
+        workload,
+        Objects.requireNonNullElse(officeCount, defaultOfficeCount),
         rowCount,
         editsPerSecond,
         backlogRows,

@@ -4,13 +4,17 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.rowship.cluster.ClusterOptions;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.bench.FreightNetwork;
 import org.rowship.cluster.bench.ScenarioOptions;
+import org.rowship.cluster.process.Commands;
 import org.rowship.cluster.process.ExitCleanup;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,6 +37,12 @@ final class TemporaryCluster {
       paramLabel = "N",
       description = "One-way delay of every link. Default: 0.")
   private int delayMs;
+
+  @Option(
+      names = "--executable",
+      paramLabel = "FILE",
+      description = "The rowship command of another release, which then runs the offices.")
+  private @Nullable Path executable;
 
   @FunctionalInterface
   interface Workload {
@@ -89,15 +99,43 @@ final class TemporaryCluster {
         options.rowCount(),
         clusterDirectory);
     long startNanos = System.nanoTime();
-    FreightNetwork.InputFiles files = network.writeFiles(clusterDirectory);
+    FreightNetwork.InputFiles files = network.writeFiles(clusterDirectory, List.of());
+    ClusterOptions clusterOptions =
+        servers.createOptions(files.config(), files.schema(), files.seed());
     LocalCluster cluster =
-        LocalCluster.create(
-            clusterDirectory, servers.createOptions(files.config(), files.schema(), files.seed()));
+        executable == null
+            ? LocalCluster.create(clusterDirectory, clusterOptions)
+            : createWithExecutable(executable, clusterDirectory, clusterOptions);
     log.printf(
         Locale.ROOT,
         "Every office has the rows after %.1f s%n",
         (System.nanoTime() - startNanos) / 1e9);
     return cluster;
+  }
+
+  private static LocalCluster createWithExecutable(
+      Path executable, Path clusterDirectory, ClusterOptions options) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                executable.toAbsolutePath().toString(),
+                "cluster",
+                "up",
+                "--directory=" + clusterDirectory,
+                "--config=" + options.configFile(),
+                "--schema=" + options.schemaFile(),
+                "--seed=" + options.seedFile()));
+    Optional.ofNullable(options.basePort()).ifPresent(port -> command.add("--base-port=" + port));
+    Optional.ofNullable(options.postgresBin())
+        .ifPresent(path -> command.add("--postgres-bin=" + path));
+    options
+        .officePostgresBins()
+        .entrySet()
+        .forEach(entry -> command.add("--office-postgres-bin=" + entry));
+    options.postgresSettings().entrySet().forEach(entry -> command.add("--set=" + entry));
+    options.agentJavaOptions().forEach(option -> command.add("--agent-java-option=" + option));
+    Commands.runCommand(command.toArray(String[]::new));
+    return LocalCluster.open(clusterDirectory);
   }
 
   private void deleteCluster(Path clusterDirectory) throws IOException {

@@ -7,6 +7,7 @@ import org.rowship.app.cli.JsonOption;
 import org.rowship.cluster.bench.FreightNetwork;
 import org.rowship.cluster.bench.ScenarioOptions;
 import org.rowship.cluster.bench.TokenBenchmark;
+import org.rowship.cluster.bench.Workload;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -74,6 +75,7 @@ public final class TokenBenchCommand implements Callable<Integer> {
         new TokenBenchmark.Options(keyCount, clientCount, keysPerCall, skew, duration);
     ScenarioOptions size =
         new ScenarioOptions(
+            Workload.LIGHT,
             officeCount,
             SHIPMENT_COUNT,
             0,

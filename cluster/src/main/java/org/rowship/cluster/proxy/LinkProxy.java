@@ -80,7 +80,9 @@ public final class LinkProxy implements AutoCloseable {
               allowedPorts.add(entry.listenPort());
               SimulatedLink link =
                   links.computeIfAbsent(
-                      name, unused -> new SimulatedLink(linkLoops.next(), entry, allowedPorts));
+                      name,
+                      unused ->
+                          new SimulatedLink(linkLoops.next(), entry, HOST, HOST, allowedPorts));
               link.setConditions(entry.conditions());
               traffic.put(name, link.getTraffic());
             });

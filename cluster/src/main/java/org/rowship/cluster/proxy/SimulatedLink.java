@@ -34,6 +34,7 @@ final class SimulatedLink {
   private static final int RECEIVE_BUFFER_BYTES = 128 << 10;
 
   private final EventLoop loop;
+  private final String allowedHost;
   private final Set<Integer> allowedPorts;
   private final LinkDirection up = new LinkDirection();
   private final LinkDirection down = new LinkDirection();
@@ -41,7 +42,13 @@ final class SimulatedLink {
   /** The clients that dialed during a cut, with their destination ports. */
   private final Map<Channel, Integer> waitingClients = new LinkedHashMap<>();
 
-  SimulatedLink(EventLoop loop, ProxyConfig.Entry entry, Set<Integer> allowedPorts) {
+  SimulatedLink(
+      EventLoop loop,
+      ProxyConfig.Entry entry,
+      String listenHost,
+      String allowedHost,
+      Set<Integer> allowedPorts) {
+    this.allowedHost = allowedHost;
     this.loop = loop;
     this.allowedPorts = allowedPorts;
     setConditions(entry.conditions());
@@ -63,7 +70,7 @@ final class SimulatedLink {
                         new Handshake());
               }
             })
-        .bind(LinkProxy.HOST, entry.socksPort())
+        .bind(listenHost, entry.socksPort())
         .syncUninterruptibly();
   }
 
@@ -97,7 +104,7 @@ final class SimulatedLink {
             .channel(NioSocketChannel.class)
             .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
             .handler(new ChannelInboundHandlerAdapter())
-            .connect(LinkProxy.HOST, port);
+            .connect(allowedHost, port);
     connection.addListener(
         result -> {
           Channel server = connection.channel();
@@ -126,7 +133,7 @@ final class SimulatedLink {
       if (message instanceof Socks5InitialRequest request && request.decoderResult().isSuccess()) {
         context.writeAndFlush(new DefaultSocks5InitialResponse(Socks5AuthMethod.NO_AUTH));
       } else if (message instanceof Socks5CommandRequest request
-          && request.dstAddr().equals(LinkProxy.HOST)
+          && request.dstAddr().equals(allowedHost)
           && allowedPorts.contains(request.dstPort())) {
         waitingClients.put(context.channel(), request.dstPort());
         connectWaitingClients();

@@ -45,22 +45,26 @@ class ScenarioIT {
     JsonNode result = demo.parseJson();
     assertThat(result.get("catch_up_seconds").asDouble()).isPositive();
     assertThat(result.at("/before/latency/probe_count").asLong()).isPositive();
+    assertThat(result.at("/before/offices/3/commit_latency/mean_ms").asDouble()).isPositive();
+    assertThat(result.at("/during/offices/0/usage/wal_bytes").asLong()).isPositive();
+    assertThat(result.get("depot_peak_rss_bytes").asLong()).isPositive();
     assertThat(result.at("/wire/up_bytes_per_row").asDouble()).isPositive();
 
     LocalCluster cluster = LocalCluster.open(directory);
+    Deployment deployment = new LocalDeployment(cluster);
     Totals saved = Json.MAPPER.treeToValue(result.get("saved_totals"), Totals.class);
-    assertThat(ResultChecker.findProblems(cluster, saved, 10)).isEmpty();
-    assertThat(ResultChecker.findProblems(cluster, saved, 11))
+    assertThat(ResultChecker.findProblems(deployment, saved, 10)).isEmpty();
+    assertThat(ResultChecker.findProblems(deployment, saved, 11))
         .contains("head has 10 conflicts, expected 11");
-    assertThat(ResultChecker.findProblems(cluster, saved.add(new Totals(0, 1, 0, 0)), 10))
+    assertThat(ResultChecker.findProblems(deployment, saved.add(new Totals(0, 1, 0, 0)), 10))
         .hasSize(5)
         .allMatch(problem -> problem.contains("but the saved edits give"));
     try (Connection connection = cluster.getOffice("hub-2").connectAsAdmin()) {
       Sql.execute(
           connection,
-          "SET session_replication_role = replica; UPDATE shipment SET note = 'x' WHERE id = 1");
+          "SET session_replication_role = replica; UPDATE shipment SET note = 'x' WHERE id = (SELECT min(id) FROM shipment)");
     }
-    assertThat(ResultChecker.findProblems(cluster, saved, 10))
+    assertThat(ResultChecker.findProblems(deployment, saved, 10))
         .containsExactly("hub-2 differs from head in table shipment");
   }
 
@@ -68,7 +72,8 @@ class ScenarioIT {
   void benchFailsWhenASeededRowIsLostEverywhere() throws Exception {
     Process bench = startUntilLiveTraffic("bench");
     try (Connection connection = LocalCluster.open(directory).getHead().connect()) {
-      Sql.execute(connection, "DELETE FROM shipment WHERE id = 1");
+      // The backlog itself deletes only a few of these.
+      Sql.execute(connection, "DELETE FROM shipment WHERE id <= 3");
     }
     String output =
         bench.inputReader(StandardCharsets.UTF_8).lines().collect(Collectors.joining("\n"));
@@ -90,6 +95,24 @@ class ScenarioIT {
     // A process that has ended but has not been reaped has no command.
     assertThat(processes).allMatch(process -> process.info().commandLine().isEmpty());
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void nativeComparisonTimesBothSystemsInEachRun() throws Exception {
+    JsonNode result =
+        CommandResult.runRowship(
+                "bench",
+                "native",
+                "--directory=" + directory,
+                "--base-port=" + PortRange.reservePorts(9),
+                "--workload=hot-row-audit",
+                "--rows=4000",
+                "--runs=2",
+                "--json")
+            .assertSuccess()
+            .parseJson();
+    assertThat(result.at("/rowship/1/seconds").asDouble()).isPositive();
+    assertThat(result.at("/native_replication/1/seconds").asDouble()).isPositive();
   }
 
   private Process startUntilLiveTraffic(String command) throws IOException {

@@ -1,0 +1,83 @@
+package org.rowship.cluster.bench;
+
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import org.rowship.platform.database.Sql;
+
+/** Reads an office's progress and its Linux host's counters through a superuser's connection. */
+final class OfficeMonitor implements AutoCloseable {
+  private static final String AGENT_PID =
+      """
+      SELECT coalesce(min(pid::int), 0) FROM (
+        SELECT pid, pg_read_binary_file('/proc/' || pid || '/cmdline', 0, 65536, true) AS command
+        FROM pg_ls_dir('/proc') pid WHERE pid ~ '^\\d+$' OFFSET 0) process
+      WHERE position('cli.Main\\000run\\000' IN command) > 0 AND position(? IN command) > 0
+      """;
+
+  private final BenchOffice office;
+  private final int agentPid;
+  private Connection connection;
+
+  OfficeMonitor(BenchOffice office) throws SQLException {
+    this.office = office;
+    connection = office.connectAsAdmin();
+    agentPid =
+        Sql.queryOne(
+            connection,
+            AGENT_PID,
+            row -> row.getInt(1),
+            (Object) office.agentArgument().getBytes(StandardCharsets.UTF_8));
+  }
+
+  String getName() {
+    return office.name();
+  }
+
+  /** Returns 0 while the database is down, so that a run can include its crash. */
+  int countMarkers(int round) throws SQLException {
+    try {
+      if (connection.isClosed()) {
+        connection = office.connectAsAdmin();
+      }
+      return Sql.queryOne(
+          connection, "SELECT count(*) FROM marker WHERE round = ?", row -> row.getInt(1), round);
+    } catch (SQLException e) {
+      connection.close();
+      return 0;
+    }
+  }
+
+  OfficeSample takeSample() throws SQLException {
+    long nanos = System.nanoTime();
+    Map<String, Map<Integer, Long>> cpuTicks = new HashMap<>();
+    Sql.forEachRow(
+        connection,
+        Sql.readScript("office_cpu.sql"),
+        row ->
+            cpuTicks
+                .computeIfAbsent(row.getString(1), role -> new HashMap<>())
+                .put(row.getInt(2), row.getLong(3)),
+        agentPid);
+    return new OfficeSample(
+        nanos,
+        Sql.queryOne(
+            connection, "SELECT pg_current_wal_insert_lsn() - '0/0'", row -> row.getLong(1)),
+        cpuTicks);
+  }
+
+  long readAgentPeakRssBytes() throws SQLException {
+    return Sql.queryOne(
+        connection,
+        "SELECT 1024 * substring(pg_read_file('/proc/' || ? || '/status', 0, 65536, true), 'VmHWM:\\s*(\\d+)')::bigint",
+        row -> row.getLong(1),
+        agentPid);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

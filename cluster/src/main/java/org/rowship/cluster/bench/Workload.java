@@ -1,0 +1,106 @@
+package org.rowship.cluster.bench;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.rowship.platform.database.SqlTemplate;
+
+/**
+ * A definition of the table {@code shipment}, and the edits of a backlog. Except in {@link #LIGHT},
+ * a backlog is 60% scattered updates of an indexed column, 20% inserts and 20% scattered deletes.
+ */
+public enum Workload {
+  /**
+   * Rows of about 280 bytes with three indexes. Each later workload but the next adds one feature.
+   */
+  HEAVY(""),
+  /** Rows of about 130 bytes with two indexes, and only updates of unindexed columns. */
+  LIGHT(""),
+  /** Rows of 1 kB, whose long column each update replaces. */
+  WIDE(""),
+  UNIQUE("CREATE UNIQUE INDEX ON shipment (tracking_code);"),
+  FOREIGN_KEY("ALTER TABLE shipment ADD FOREIGN KEY (customer_id) REFERENCES customer;"),
+  PARTITIONS(
+      """
+      DO $$ BEGIN FOR n IN 0..3 LOOP
+        EXECUTE format('CREATE TABLE shipment_%s PARTITION OF shipment FOR VALUES WITH (MODULUS 4, REMAINDER %1$s)', n);
+      END LOOP; END $$;
+      """),
+  /** A replica trigger records each change. */
+  AUDIT(createAuditTrigger("shipment")),
+  /** Each transaction also updates one row of {@code rate}. */
+  HOT_ROW(""),
+  /** Like {@link #HOT_ROW}, with replica triggers on both tables. */
+  HOT_ROW_AUDIT(createAuditTrigger("shipment") + createAuditTrigger("rate")),
+  UUID_KEY(""),
+  /** The rows need edit tokens. */
+  PROTECTED("");
+
+  private final String extraSchema;
+
+  Workload(String extraSchema) {
+    this.extraSchema = extraSchema;
+  }
+
+  /** Returns the name on the command line. */
+  @Override
+  @JsonValue
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /**
+   * Returns whether depots can write it beside live traffic. Otherwise only the head office can.
+   */
+  public boolean supportsScenario() {
+    return !hasHotRow() && this != UUID_KEY && this != PROTECTED;
+  }
+
+  /** Returns how many of a backlog's changes are deletes. As many are inserts. */
+  int computeDeleteCount(int changeCount) {
+    return this == LIGHT ? 0 : changeCount / 5;
+  }
+
+  /** Returns the script {@code name} with this workload's variables and {@code extraVariables}. */
+  String renderScript(String name, Map<String, ?> extraVariables) {
+    Map<String, Object> variables = new HashMap<>(extraVariables);
+    variables.put("key_type", this == UUID_KEY ? "uuid" : "bigint");
+    variables.put("key", this == UUID_KEY ? "md5(n::text)::uuid" : "n");
+    variables.put("partitioning", this == PARTITIONS ? "PARTITION BY HASH (id)" : "");
+    variables.put(
+        "extra_schema",
+        this == LIGHT
+            ? ""
+            : "CREATE INDEX ON shipment (destination_depot, status);\n" + extraSchema);
+    variables.put(
+        "note", this == LIGHT ? "'dock ' || n % 97" : createRandomText(this == WIDE ? 28 : 4));
+    variables.put(
+        "assignments",
+        (this == LIGHT ? "" : ", destination_depot = (destination_depot + 1) % 40")
+            + (this == WIDE ? ", note = " + variables.get("note") : ""));
+    variables.put("has_hot_row", hasHotRow());
+    return SqlTemplate.render(name, variables);
+  }
+
+  private boolean hasHotRow() {
+    return this == HOT_ROW || this == HOT_ROW_AUDIT;
+  }
+
+  /** Returns SQL for {@code wordCount} times 32 random hexadecimal digits. */
+  private static String createRandomText(int wordCount) {
+    return "concat("
+        + String.join(
+            ", ", Collections.nCopies(wordCount / 4, "encode(sha512(float8send(random())), 'hex')"))
+        + ")";
+  }
+
+  private static String createAuditTrigger(String table) {
+    return """
+        CREATE TRIGGER record_change AFTER INSERT OR UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION record_change();
+        ALTER TABLE %1$s ENABLE REPLICA TRIGGER record_change;
+        """
+        .formatted(table);
+  }
+}
