@@ -54,7 +54,7 @@ class ReplicaTriggerIT {
 
   /** Few keys give short runs and re-inserts, and many keys give long runs of mixed operations. */
   @ParameterizedTest
-  @CsvSource({"20, 0.5", "2000, 0.01"})
+  @CsvSource({"20, 0.5", "2000, 0.01", "100000, 0"})
   void auditOfMixedOperationsEqualsThatOfTheOrigin(int keyCount, double scanShare)
       throws Exception {
     cluster.cutLink("depot");

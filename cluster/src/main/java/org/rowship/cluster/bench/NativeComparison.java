@@ -1,6 +1,7 @@
 package org.rowship.cluster.bench;
 
-import com.google.common.collect.Iterables;
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.Connection;
@@ -160,7 +161,9 @@ public final class NativeComparison {
       OfficeSample start = monitor.takeSample();
       OfficeSample end =
           requireNonNull(
-              markers.waitUntilApplied(List.of(monitor), options.timeout(), log).get(receiver.name()));
+              markers
+                  .waitUntilApplied(List.of(monitor), options.timeout(), log)
+                  .get(receiver.name()));
       Set<String> digests = ConcurrentHashMap.newKeySet();
       Parallel.forEach(
           both,

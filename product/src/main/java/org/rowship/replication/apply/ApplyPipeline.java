@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowEdit;
 import org.rowship.core.change.RowKey;
@@ -39,10 +40,14 @@ final class ApplyPipeline {
   /** The order among transactions that run at the same time. */
   @FunctionalInterface
   interface RowOrder {
-    RowOrder EXCLUSIVE = (edits, writer) -> writer.writeEdits(edits);
+    RowOrder EXCLUSIVE = (edits, writer, earlyWriter) -> writer.writeEdits(edits);
 
-    /** Passes each edit to {@code writer}, and returns when this transaction may commit. */
-    void releaseEdits(List<RowEdit> edits, EditWriter writer)
+    /**
+     * Passes each edit to {@code writer}, and returns when this transaction may commit.
+     *
+     * @param earlyWriter if not null, it may be asked to write ahead of the preceding commit
+     */
+    void releaseEdits(List<RowEdit> edits, EditWriter writer, @Nullable ObservedWriter earlyWriter)
         throws SQLException, InterruptedException;
   }
 
@@ -59,17 +64,18 @@ final class ApplyPipeline {
     TransactionChecks checks = transaction.getChecks();
     if (checks.expectsCollision()) {
       // Finding a collision rolls back and splits the changes, which needs all rows at once.
-      order.releaseEdits(edits, released -> {});
+      order.releaseEdits(edits, released -> {}, null);
       applyBisecting(transaction, unobserved);
       applyBisecting(transaction, observed);
       return;
     }
     transaction.beginSequence(unobserved);
-    ObservedWriter observedWriter = new ObservedWriter(transaction);
-    order.releaseEdits(edits, released -> writeEdits(transaction, released, observedWriter));
+    ObservedWriter observedWriter = new ObservedWriter(transaction, observed);
+    order.releaseEdits(
+        edits, released -> writeEdits(transaction, released, observedWriter), observedWriter);
     if (!observed.isEmpty()) {
       transaction.beginSequence(observed);
-      observedWriter.writeChanges(observed);
+      observedWriter.writeRemaining();
     }
   }
 
@@ -83,10 +89,10 @@ final class ApplyPipeline {
             Change::key,
             part -> {
               transaction.setSequencePosition(part.get(0));
-              ObservedWriter observedWriter = new ObservedWriter(transaction);
+              ObservedWriter observedWriter = new ObservedWriter(transaction, part);
               writeEdits(transaction, RowEdit.groupByRow(part), observedWriter);
               if (transaction.getCatalog().observesEachChange(part.get(0).key().tableId())) {
-                observedWriter.writeChanges(part);
+                observedWriter.writeRemaining();
               }
             });
   }

@@ -6,10 +6,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.KeyHashes;
 import org.rowship.core.change.RowEdit;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.store.CommitLock;
 
 /**
  * Orders one batch after the earlier ones that are still running. Keys that none of them has are
@@ -29,6 +31,7 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
   private final CountDownLatch keysPublished = new CountDownLatch(1);
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile KeyHashes keys = KeyHashes.EMPTY;
+  private volatile @Nullable CommitLock commitLock;
   private volatile boolean isCommitted;
   private List<BatchOrder> predecessors;
 
@@ -38,6 +41,11 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
     if (scheduled.isStreamed()) {
       keysPublished.countDown();
     }
+  }
+
+  /** Lets the channel's next batch write ahead. It must precede {@link #releaseEdits}. */
+  void setCommitLock(CommitLock lock) {
+    commitLock = lock;
   }
 
   /** Waits for every earlier batch, as a batch whose keys are unknown must. */
@@ -52,7 +60,8 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
    * as few as possible.
    */
   @Override
-  public void releaseEdits(List<RowEdit> edits, ApplyPipeline.EditWriter writer)
+  public void releaseEdits(
+      List<RowEdit> edits, ApplyPipeline.EditWriter writer, @Nullable ObservedWriter earlyWriter)
       throws SQLException, InterruptedException {
     keys = new KeyHashes(edits);
     keysPublished.countDown();
@@ -70,6 +79,9 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
         if (ready.cardinality() >= minEditCount) {
           writer.writeEdits(selectEdits(edits, ready));
           pending.andNot(ready);
+          if (minEditCount == 1 && earlyWriter != null) {
+            writeAhead(blockers, earlyWriter);
+          }
           minEditCount = MIN_RELEASED_EDIT_COUNT;
         }
       }
@@ -83,6 +95,17 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
     isCommitted = hasCommitted;
     keysPublished.countDown();
     ended.countDown();
+  }
+
+  /** The channel's last batch commits only after the others, so its lock stands for them all. */
+  private void writeAhead(List<Blocker> blockers, ObservedWriter writer) throws SQLException {
+    CommitLock lock = null;
+    for (Blocker blocker : blockers) {
+      lock = scheduled.sharesChannel(blocker.batch().scheduled) ? blocker.batch().commitLock : lock;
+    }
+    if (lock != null) {
+      writer.writeAhead(lock);
+    }
   }
 
   private boolean hasEnded() {

@@ -2,7 +2,6 @@ package org.rowship.replication.apply;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -13,12 +12,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowEdit;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.RetryException;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.WriteTraits;
+import org.rowship.storage.store.CommitLock;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.TombstoneStore;
 import org.rowship.storage.store.UniqueColumns;
@@ -26,8 +28,9 @@ import org.rowship.storage.store.UniqueColumns;
 /**
  * Writes each change of the tables that have a replica trigger, in order. A trigger's effect cannot
  * be undone, so the rows are first locked and compared with their bases, beside earlier batches.
- * Only the writes are serial: one statement for each run of consecutive changes of one table with
- * distinct keys. A change of a row that did not match goes through the {@link SlowPath} alone.
+ * Each run of consecutive changes of one table with distinct keys is one statement. The first run
+ * is written beside earlier batches too, and only its AFTER triggers wait for their commits. A
+ * change of a row that did not match goes through the {@link SlowPath} alone.
  */
 final class ObservedWriter {
   private static final Set<RowStore.Operation> UPDATES =
@@ -47,8 +50,14 @@ final class ObservedWriter {
   private final Set<RowKey> runKeys = new HashSet<>();
   private final Set<RowStore.Operation> runOperations = EnumSet.noneOf(RowStore.Operation.class);
 
-  ObservedWriter(ApplyTransaction transaction) {
+  private final List<Change> changes;
+  private final TriggerCheck triggerCheck;
+  private int nextIndex;
+
+  ObservedWriter(ApplyTransaction transaction, List<Change> changes) {
     this.transaction = transaction;
+    this.changes = changes;
+    triggerCheck = new TriggerCheck(transaction, changes);
   }
 
   /**
@@ -69,29 +78,29 @@ final class ObservedWriter {
     }
   }
 
-  /** Writes the changes of the edits that {@link #lockRows} was given. */
-  void writeChanges(List<Change> changes) throws SQLException {
-    for (Change change : changes) {
-      if (!matchedKeys.contains(change.key())) {
-        writeRun();
+  /**
+   * Writes the first run, as far as its rows are locked, before the holder of {@code lock} commits.
+   */
+  void writeAhead(CommitLock lock) throws SQLException {
+    if (!changes.isEmpty() && !getWriteTraits(changes.get(0)).hasEarlyTrigger()) {
+      writeRun(lock);
+    }
+  }
+
+  /** Writes the remaining changes, once {@link #lockRows} was given all their edits. */
+  void writeRemaining() throws SQLException {
+    while (nextIndex < changes.size()) {
+      Change change = changes.get(nextIndex);
+      if (matchedKeys.contains(change.key())) {
+        writeRun(null);
+      } else {
         transaction.setSequencePosition(change);
         SlowPath.applyChanges(transaction, List.of(change), key -> List.of(change));
         TriggerCheck.checkUnmodified(transaction, List.of(change));
-      } else if (change.values() != null) {
-        ByteBuffer image =
-            requireNonNull(uniqueColumnsByTableId.get(change.key().tableId()))
-                .projectImage(change.values());
-        ByteBuffer replaced = uniqueImages.put(change.key(), image);
-        RowStore.Operation update =
-            image.equals(replaced) ? RowStore.Operation.UPDATE : RowStore.Operation.UPDATE_UNIQUE;
-        extendRun(change, replaced == null ? RowStore.Operation.INSERT : update);
-      } else if (uniqueImages.remove(change.key()) != null) {
-        extendRun(change, RowStore.Operation.DELETE);
+        nextIndex++;
       }
     }
-    writeRun();
-    TriggerCheck.checkUnmodified(
-        transaction, Lists.transform(RowEdit.groupByRow(changes), RowEdit::getLast));
+    triggerCheck.finish();
   }
 
   private void lockGroup(SchemaVersion schemaVersion, List<Change> netChanges) throws SQLException {
@@ -132,16 +141,46 @@ final class ObservedWriter {
     tombstones.writeTombstones(matches.stream().filter(Change::isDelete).toList());
   }
 
-  private void extendRun(Change change, RowStore.Operation operation) throws SQLException {
+  /** Returns false if {@code change} must start a new run. */
+  private boolean tryExtendRun(Change change) throws SQLException {
+    RowKey key = change.key();
+    if (!matchedKeys.contains(key) || runKeys.contains(key)) {
+      return false;
+    }
+    ByteBuffer replaced = uniqueImages.get(key);
+    ByteBuffer image =
+        change.values() == null
+            ? null
+            : requireNonNull(uniqueColumnsByTableId.get(key.tableId()))
+                .projectImage(change.values());
+    if (replaced == null && image == null) {
+      return true;
+    }
+    RowStore.Operation operation = chooseOperation(replaced, image);
     if (!run.isEmpty()
         && (change.schemaVersionId() != run.get(0).schemaVersionId()
-            || runKeys.contains(change.key())
-            || (!runOperations.contains(operation) && !canJoinRun(operation)))) {
-      writeRun();
+            || !(runOperations.contains(operation) || canJoinRun(operation)))) {
+      return false;
     }
+    uniqueImages.compute(key, (unusedKey, unusedImage) -> image);
     run.add(change);
-    runKeys.add(change.key());
+    runKeys.add(key);
     runOperations.add(operation);
+    return true;
+  }
+
+  private static RowStore.Operation chooseOperation(
+      @Nullable ByteBuffer replacedImage, @Nullable ByteBuffer newImage) {
+    if (replacedImage == null || newImage == null) {
+      return newImage == null ? RowStore.Operation.DELETE : RowStore.Operation.INSERT;
+    }
+    return newImage.equals(replacedImage)
+        ? RowStore.Operation.UPDATE
+        : RowStore.Operation.UPDATE_UNIQUE;
+  }
+
+  private WriteTraits getWriteTraits(Change change) throws SQLException {
+    return transaction.getCatalog().getTable(change.key().tableId()).writeTraits();
   }
 
   /**
@@ -150,19 +189,19 @@ final class ObservedWriter {
    */
   private boolean canJoinRun(RowStore.Operation newOperation) throws SQLException {
     return (!UPDATES.contains(newOperation) || Collections.disjoint(UPDATES, runOperations))
-        && !transaction
-            .getCatalog()
-            .getTable(run.get(0).key().tableId())
-            .writeTraits()
-            .hasStatementTrigger();
+        && !getWriteTraits(run.get(0)).hasStatementTrigger();
   }
 
-  private void writeRun() throws SQLException {
+  private void writeRun(@Nullable CommitLock awaitedLock) throws SQLException {
+    while (nextIndex < changes.size() && tryExtendRun(changes.get(nextIndex))) {
+      nextIndex++;
+    }
     for (SchemaVersion schemaVersion : transaction.groupBySchemaVersion(run).keySet()) {
+      triggerCheck.expectWrites(run.size());
       int rowCount =
           transaction
               .getRowStore(schemaVersion)
-              .writeInOrder(run, runOperations, transaction.getArrivals());
+              .writeInOrder(run, runOperations, transaction.getArrivals(), awaitedLock);
       if (rowCount != run.size()) {
         throw new RetryException(
             "%s of %s changes of %s were written: a key was taken meanwhile, or a trigger skipped it"

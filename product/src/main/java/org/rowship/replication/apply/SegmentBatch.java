@@ -16,6 +16,7 @@ import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentStore;
 import org.rowship.storage.store.Arrival;
+import org.rowship.storage.store.CommitLock;
 
 /**
  * Decodes the segments of a {@link ScheduledBatch} and passes them to the {@link ApplyPipeline}.
@@ -86,6 +87,9 @@ final class SegmentBatch implements ApplyJob {
       order.awaitPredecessors();
       applyStream(transaction, scheduled.getEntries().get(0).segment());
     } else {
+      if (!scheduled.isLive() && transaction.getCatalog().observesEachChange()) {
+        order.setCommitLock(CommitLock.acquire(transaction.getConnection()));
+      }
       ApplyPipeline.applyChanges(
           transaction, transaction.getCatalog().upgradeChanges(readChanges()), order);
     }

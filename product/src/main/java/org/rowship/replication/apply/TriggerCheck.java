@@ -2,22 +2,70 @@ package org.rowship.replication.apply;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowEdit;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
+import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.Table;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.TombstoneStore;
 
-/** A BEFORE trigger that fires for applied changes can store another row than the origin has. */
+/** A trigger that fires for applied changes can store another row than the origin has. */
 public final class TriggerCheck {
-  private TriggerCheck() {}
+  /** The counters only grow within a transaction, and stay 0 if {@code track_counts} is off. */
+  private static final String WRITE_COUNT =
+      """
+      SELECT sum(pg_stat_get_xact_tuples_inserted(relid) + pg_stat_get_xact_tuples_updated(relid) + pg_stat_get_xact_tuples_deleted(relid))
+      FROM unnest(?::text[]::regclass[]) relation, LATERAL (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) r (relid)
+      """;
+
+  private final ApplyTransaction transaction;
+  private final List<Change> changes;
+  private final List<Table> tables = new ArrayList<>();
+  private long expectedWriteCount;
+
+  TriggerCheck(ApplyTransaction transaction, List<Change> changes) {
+    this.transaction = transaction;
+    this.changes = changes;
+  }
+
+  /** Records that a statement is about to write {@code rowCount} of the changes. */
+  void expectWrites(int rowCount) throws SQLException {
+    if (tables.isEmpty()) {
+      for (SchemaVersion schemaVersion : transaction.groupBySchemaVersion(changes).keySet()) {
+        tables.add(transaction.getCatalog().getTable(schemaVersion.tableId()));
+      }
+      expectedWriteCount = readWriteCount();
+    }
+    expectedWriteCount += rowCount;
+  }
+
+  /** Reads the rows back, unless only AFTER triggers ran and none of them wrote to these tables. */
+  void finish() throws SQLException {
+    if (!tables.isEmpty()
+        && (tables.stream().anyMatch(table -> table.writeTraits().hasEarlyTrigger())
+            || readWriteCount() != expectedWriteCount)) {
+      checkUnmodified(transaction, Lists.transform(RowEdit.groupByRow(changes), RowEdit::getLast));
+    }
+  }
+
+  private long readWriteCount() throws SQLException {
+    return Sql.queryOne(
+        transaction.getConnection(),
+        WRITE_COUNT,
+        row -> row.getLong(1),
+        (Object) tables.stream().map(Table::name).toArray(String[]::new));
+  }
 
   /** Fails if a table holds one of the applied {@code changes} with other values or another key. */
   public static void checkUnmodified(ApplyTransaction transaction, List<Change> changes)

@@ -9,8 +9,11 @@ import java.util.Set;
  *
  * @param uniqueColumnNames the columns whose assignment takes a {@code FOR UPDATE} row lock
  * @param hasStatementTrigger whether a statement trigger or a transition table sees applied changes
+ * @param hasEarlyTrigger whether a trigger that sees applied changes runs before the write, or with
+ *     the statement's MVCC snapshot because it is not volatile
  */
-public record WriteTraits(Set<String> uniqueColumnNames, boolean hasStatementTrigger) {
+public record WriteTraits(
+    Set<String> uniqueColumnNames, boolean hasStatementTrigger, boolean hasEarlyTrigger) {
   /** Select list items for the replicated table {@code t}. */
   static final String COLUMNS =
       """
@@ -21,12 +24,16 @@ public record WriteTraits(Set<String> uniqueColumnNames, boolean hasStatementTri
       EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = t.relation AND g.tgenabled IN ('A', 'R')
         AND (g.tgtype & 1 = 0 OR coalesce(g.tgoldtable, g.tgnewtable) IS NOT NULL)
         AND g.tgtype & 28 <> 0 -- INSERT, DELETE or UPDATE
-        AND (SELECT pronamespace FROM pg_proc WHERE oid = g.tgfoid) <> 'rowship'::regnamespace) AS has_statement_trigger
+        AND (SELECT pronamespace FROM pg_proc WHERE oid = g.tgfoid) <> 'rowship'::regnamespace) AS has_statement_trigger,
+      EXISTS (SELECT FROM (SELECT t.relation UNION SELECT relid FROM pg_partition_tree(t.relation)) r
+          JOIN pg_trigger g ON g.tgrelid = r.relation AND g.tgenabled IN ('A', 'R') JOIN pg_proc p ON p.oid = g.tgfoid
+        WHERE (g.tgtype & 2 <> 0 OR p.provolatile <> 'v') AND p.pronamespace <> 'rowship'::regnamespace) AS has_early_trigger
       """;
 
   static WriteTraits read(ResultSet row) throws SQLException {
     return new WriteTraits(
         Set.of((String[]) row.getArray("unique_columns").getArray()),
-        row.getBoolean("has_statement_trigger"));
+        row.getBoolean("has_statement_trigger"),
+        row.getBoolean("has_early_trigger"));
   }
 }

@@ -1,6 +1,7 @@
 package org.rowship.storage.store;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.ObjectArrays;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
@@ -153,17 +155,23 @@ public final class RowStore {
   /**
    * Writes locked keys in list order, in one statement without a comparison of bases, and returns
    * the number of rows written. A change is an insert if its key has no row.
+   *
+   * @param awaitedLock if not null, AFTER triggers fire only once its transaction has ended
    */
   public int writeInOrder(
-      List<Change> changes, Set<Operation> operations, Function<Change, Arrival> arrivals)
+      List<Change> changes,
+      Set<Operation> operations,
+      Function<Change, Arrival> arrivals,
+      @Nullable CommitLock awaitedLock)
       throws SQLException {
     ChangeRelation relation =
         createRowRelation(changes, arrivals)
             .withNumber("is_delete", WireType.INT4, change -> change.isDelete() ? 1 : 0);
+    String source = awaitedLock == null ? relation.toSql() : CommitLock.waitAfterRows(relation);
     StringBuilder sql =
         new StringBuilder(
             "MERGE INTO %s t USING %s ON %s"
-                .formatted(schemaVersion.tableName(), relation.toSql(), keyMatch));
+                .formatted(schemaVersion.tableName(), source, keyMatch));
     if (operations.contains(Operation.DELETE)) {
       sql.append(" WHEN MATCHED AND u.is_delete = 1 THEN DELETE");
     }
@@ -180,7 +188,11 @@ public final class RowStore {
           " WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)"
               .formatted(String.join(", ", values.keySet()), String.join(", ", values.values())));
     }
-    return Sql.update(connection.get(), sql.toString(), relation.getParameters());
+    Object[] parameters = relation.getParameters();
+    return Sql.update(
+        connection.get(),
+        sql.toString(),
+        awaitedLock == null ? parameters : ObjectArrays.concat(parameters, awaitedLock.key()));
   }
 
   /** Like {@link #updateRows}, but replaces each stored row whose change is in {@code replaced}. */
