@@ -29,6 +29,7 @@ public final class Agent {
   /** Blocks until the thread is interrupted or throws {@link FatalAgentException}. */
   public void run() throws IOException, InterruptedException {
     WarmUp.startHandshake(directory);
+    NativeLibrary.load(directory.getPath());
     try (Operations operations = new Operations(directory)) {
       runSessions(operations);
     }

@@ -23,7 +23,7 @@ public final class WarmUp {
           var unusedLoggers = LoggerFactory.getILoggerFactory();
           var unusedDrivers = DriverManager.getDrivers();
           LinkWarmUp.initializeTransport();
-          var unusedFrame = Zstd.compress(Json.encode(new Json.Empty()));
+          var unusedJson = Json.encode(new Json.Empty());
         });
   }
 

@@ -1,5 +1,8 @@
 package org.rowship.app.cli;
 
+import java.util.Locale;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +47,10 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Generated SQL needs ASCII digits, and JSON is UTF-8, in any locale.
+    Locale.setDefault(Locale.ROOT);
+    System.setOut(new PrintStream(System.out, true, StandardCharsets.UTF_8));
+    System.setErr(new PrintStream(System.err, true, StandardCharsets.UTF_8));
     CommandLine commandLine = new CommandLine(new Main());
     if (arguments.length > 0 && arguments[0].equals(RunCommand.NAME)) {
       WarmUp.startLibraries();

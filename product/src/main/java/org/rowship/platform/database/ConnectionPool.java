@@ -1,5 +1,11 @@
 package org.rowship.platform.database;
 
+import org.postgresql.core.BaseConnection;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.postgresql.core.TransactionState;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.BlockingQueue;
@@ -7,14 +13,26 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.task.TaskGroup;
 
-/** Auto-commit connections that tasks borrow for a few statements. */
+/**
+ * Auto-commit connections that tasks borrow for a few statements. Two always stay open, so the
+ * agent keeps working when applications use up {@code max_connections}.
+ */
 public final class ConnectionPool {
-  private static final int MAX_IDLE_COUNT = 2;
+  private static final int RESERVED_COUNT = 2;
+
+  /** A borrower waits this long for an idle connection before it opens another. */
+  private static final Duration GROWTH_DELAY = Duration.ofMillis(50);
+
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(30);
+
+  private record IdleConnection(Connection connection, long returnedAtNanos) {}
 
   private final Database database;
   private final TaskGroup tasks;
-  private final BlockingQueue<Connection> idleConnections =
-      new LinkedBlockingQueue<>(MAX_IDLE_COUNT);
+
+  /** A stack, so that surplus connections stay unused and expire. */
+  private final BlockingDeque<IdleConnection> idleConnections = new LinkedBlockingDeque<>();
 
   /** Work with a result. It must leave no session state, such as a setting or a lock. */
   @FunctionalInterface
@@ -42,24 +60,56 @@ public final class ConnectionPool {
 
     @Override
     public void close() throws SQLException {
+      if (connection.isClosed()) {
+        return;
+      }
       if (!connection.getAutoCommit()) {
         connection.rollback();
         connection.setAutoCommit(true);
+      } else if (connection.unwrap(BaseConnection.class).getTransactionState() != TransactionState.IDLE) {
+        Sql.execute(connection, "ROLLBACK");
       }
-      if (!idleConnections.offer(connection)) {
-        connection.close();
-      }
+      idleConnections.push(new IdleConnection(connection, System.nanoTime()));
     }
   }
 
-  public ConnectionPool(Database database, TaskGroup tasks) {
+  public ConnectionPool(Database database, TaskGroup tasks) throws SQLException {
     this.database = database;
     this.tasks = tasks;
+    for (int index = 0; index < RESERVED_COUNT; index++) {
+      createLease(database.connect(tasks)).close();
+    }
+    tasks.startPeriodic("pool-expiry", IDLE_TIMEOUT.dividedBy(2), this::closeExpiredConnections);
   }
 
   public Lease borrow() throws SQLException {
-    Connection idle = idleConnections.poll();
-    return new Lease(idle != null ? idle : database.connect(tasks));
+    try {
+      for (int attempt = 1; ; attempt++) {
+        IdleConnection idle = idleConnections.poll(GROWTH_DELAY.toMillis() * Math.min(attempt, 20), TimeUnit.MILLISECONDS);
+        if (idle != null) {
+          return new Lease(idle.connection());
+        }
+        Connection opened = database.tryConnect(tasks);
+        if (opened != null) {
+          return createLease(opened);
+        }
+      }
+    } catch (InterruptedException e) {
+      throw Database.convertInterruption(e);
+    }
+  }
+
+  private Lease createLease(Connection connection) throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, (int) READ_TIMEOUT.toMillis());
+    return new Lease(connection);
+  }
+
+  private void closeExpiredConnections() throws SQLException {
+    for (IdleConnection idle : idleConnections.stream().skip(RESERVED_COUNT).toList()) {
+      if (System.nanoTime() - idle.returnedAtNanos() > IDLE_TIMEOUT.toNanos() && idleConnections.remove(idle)) {
+        idle.connection().close();
+      }
+    }
   }
 
   public <T extends @Nullable Object> T call(Query<T> query) throws SQLException {

@@ -1,19 +1,18 @@
 package org.rowship.platform.database;
 
-import com.google.common.base.Splitter;
-import com.google.common.collect.ImmutableMap;
-import java.net.URI;
-import java.net.URISyntaxException;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
+import org.postgresql.core.BaseConnection;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.util.List;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.Map;
-import java.util.Properties;
 import org.jspecify.annotations.Nullable;
+import java.sql.SQLException;
 import org.rowship.platform.task.TaskGroup;
+import com.google.common.collect.ImmutableMap;
+import java.util.Properties;
+import org.postgresql.PGConnection;
 
 /** Opens connections to one office's database. */
 public final class Database {
@@ -32,43 +31,55 @@ public final class Database {
           "array_nulls", "on",
           "xmloption", "content");
 
+
+  private static final Logger LOG = LoggerFactory.getLogger(Database.class);
+  private static final String TOO_MANY_CONNECTIONS = "53300";
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+
   private static final String SESSION_SETTINGS =
       """
-      SET search_path = pg_catalog, pg_temp; SET jit = off; SET synchronous_commit = on;
+      SET search_path = pg_catalog, pg_temp; SET jit = off;
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
       SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed';
       SET default_transaction_read_only = off; SET row_security = off;
       SET standard_conforming_strings = on;
-      SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0';
+      SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) IS NOT NULL;
+      SELECT set_config('synchronous_commit', 'local', false) WHERE current_setting('synchronous_commit') = 'off';
       """;
 
+  /**
+   * The agent never waits for a synchronous standby, because it recovers from a failover as from a
+   * restore. The keepalives release its locks and its slot if its host has failed.
+   */
+  private static final String AGENT_SETTINGS =
+      "SET application_name = '%s'; SET synchronous_commit = local; SET tcp_keepalives_idle = %s; SET tcp_keepalives_interval = %s; SET tcp_keepalives_count = %s"
+          .formatted(AGENT_APPLICATION_NAME, KeepAliveSocketFactory.IDLE_SECONDS, KeepAliveSocketFactory.INTERVAL_SECONDS, KeepAliveSocketFactory.PROBE_COUNT);
+
+  private static final ImmutableMap<String, String> DEFAULT_PROPERTIES = ImmutableMap.of(
+      "ApplicationName", "rowship",
+      "loginTimeout", "60",
+      "tcpKeepAlive", "true",
+      "socketFactory", KeepAliveSocketFactory.class.getName(),
+      "prepareThreshold", "1",
+      "maxSendBufferSize", "65536",
+      "binaryTransferEnable", WireType.getArrayOids());
+
+  private static final ImmutableMap<String, String> REPLICATION_PROPERTIES = ImmutableMap.of(
+      "replication", "database", "assumeMinServerVersion", "15", "preferQueryMode", "simple");
+
   private final String url;
-  private final String jdbcUrl;
-  private final Properties credentials = new Properties();
+  private final DatabaseUrl parsedUrl;
   private final @Nullable Backend requiredBackend;
 
   /** Takes a libpq URL: {@code postgresql://user:password@host:port/database?option=value}. */
   public Database(String url) {
-    this(url, null);
+    this(url, DatabaseUrl.parse(url), null);
   }
 
-  private Database(String url, @Nullable Backend requiredBackend) {
+  private Database(String url, DatabaseUrl parsedUrl, @Nullable Backend requiredBackend) {
     this.url = url;
+    this.parsedUrl = parsedUrl;
     this.requiredBackend = requiredBackend;
-    URI uri = parseUrl(url);
-    String authority = uri.getRawAuthority();
-    int hostIndex = authority.lastIndexOf('@') + 1;
-    if (hostIndex > 0) {
-      List<String> parts =
-          Splitter.on(':').limit(2).splitToList(authority.substring(0, hostIndex - 1));
-      credentials.setProperty("user", decodePercent(parts.get(0)));
-      if (parts.size() == 2) {
-        credentials.setProperty("password", decodePercent(parts.get(1)));
-      }
-    }
-    String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
-    String path = uri.getRawPath().isEmpty() ? "/" : uri.getRawPath();
-    jdbcUrl = "jdbc:postgresql://" + authority.substring(hostIndex) + path + query;
   }
 
   public String getUrl() {
@@ -77,11 +88,8 @@ public final class Database {
 
   /** Returns the same database with another login, whose parts need no percent-encoding. */
   public Database withLogin(String user, String password) {
-    String address =
-        jdbcUrl
-            .substring("jdbc:postgresql://".length())
-            .replaceAll("(?<=[?&])(user|password)=[^&]*&?", "");
-    return new Database("postgresql://" + user + ":" + password + "@" + address);
+    String query = String.join("&", parsedUrl.rawParameters());
+    return new Database("postgresql://%s:%s@%s%s".formatted(user, password, parsedUrl.address(), query.isEmpty() ? "" : "?" + query));
   }
 
   /**
@@ -90,33 +98,89 @@ public final class Database {
    * committed, asynchronous commits included.
    */
   public Database bindTo(Connection connection) throws SQLException {
-    return new Database(url, Backend.identify(connection));
+    return new Database(url, parsedUrl, Backend.identify(connection));
   }
 
   /** Opens a connection with the server's default settings, as an application would. */
   public Connection connectWithDefaults() throws SQLException {
-    return connect(Map.of());
+    return open(Map.of(), connection -> {});
   }
 
-  /** Opens an auto-commit connection whose settings do not depend on the server's defaults. */
+  /** Opens an auto-commit connection with the settings of {@link #applySettings}. */
   public Connection connect() throws SQLException {
-    return connectAs("rowship");
+    return open(Map.of(), this::initializeSession);
   }
 
-  private Connection connectAs(String applicationName) throws SQLException {
-    Connection connection =
-        connect(
-            Map.of(
-                "ApplicationName",
-                applicationName,
-                "prepareThreshold",
-                "1",
-                "maxSendBufferSize",
-                "65536",
-                "binaryTransferEnable",
-                WireType.getArrayOids()));
+  /**
+   * Opens a connection for the agent, and waits while the server has no free connection slot.
+   * Closing {@code tasks} aborts the connection, even in a statement.
+   */
+  public Connection connect(TaskGroup tasks) throws SQLException {
+    Connection connection = tryConnect(tasks);
+    if (connection == null) {
+      LOG.warn("task {} waits for a database connection: max_connections is used up", Thread.currentThread().getName());
+    }
+    for (; connection == null; connection = tryConnect(tasks)) {
+      try {
+        Thread.sleep(RETRY_INTERVAL.toMillis());
+      } catch (InterruptedException e) {
+        throw convertInterruption(e);
+      }
+    }
+    return connection;
+  }
+
+  /** Like {@link #connect(TaskGroup)}, but returns null instead of waiting. */
+  public @Nullable Connection tryConnect(TaskGroup tasks) throws SQLException {
     try {
-      applySettings(connection);
+      return openForAgent(Map.of(), tasks);
+    } catch (SQLException e) {
+      if (TOO_MANY_CONNECTIONS.equals(e.getSQLState())) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  /** Opens a logical replication connection that closing {@code tasks} aborts. */
+  public Connection connectForReplication(TaskGroup tasks) throws SQLException {
+    return openForAgent(REPLICATION_PROPERTIES, tasks);
+  }
+
+  /** Makes a session independent of the server's defaults, except for {@link ApplicationSettings}. */
+  public static void applySettings(Connection connection) throws SQLException {
+    StringBuilder script = new StringBuilder(SESSION_SETTINGS);
+    TEXT_FORMAT_SETTINGS.forEach(
+        (name, value) -> script.append("SET " + name + " = '" + value + "';"));
+    Sql.execute(connection, script.toString());
+    ApplicationSettings.read(connection).applyTo(connection);
+  }
+
+  static SQLException convertInterruption(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new SQLException("interrupted while waiting for a database connection", cause);
+  }
+
+  private Connection openForAgent(Map<String, String> overrides, TaskGroup tasks) throws SQLException {
+    return open(overrides, connection -> {
+      tasks.registerUntilClosed(() -> connection.abort(Runnable::run), connection.unwrap(BaseConnection.class).getQueryExecutor()::isClosed);
+      initializeSession(connection);
+      Sql.execute(connection, AGENT_SETTINGS);
+    });
+  }
+
+  private Connection open(Map<String, String> overrides, ConnectionPool.Update initializer) throws SQLException {
+    Properties properties = new Properties();
+    properties.putAll(DEFAULT_PROPERTIES);
+    properties.putAll(parsedUrl.properties());
+    properties.putAll(overrides);
+    Connection connection = DriverManager.getConnection("jdbc:postgresql://" + parsedUrl.address(), properties);
+    try {
+      initializer.run(connection);
+      // This follows the setting of application_name, by which the next agent ends old backends.
+      if (requiredBackend != null) {
+        requiredBackend.requireRunning(connection);
+      }
     } catch (SQLException e) {
       connection.close();
       throw e;
@@ -124,77 +188,15 @@ public final class Database {
     return connection;
   }
 
-  /** Gives a session the settings of {@link #connect()}. */
-  public static void applySettings(Connection connection) throws SQLException {
-    StringBuilder script = new StringBuilder(SESSION_SETTINGS);
-    TEXT_FORMAT_SETTINGS.forEach(
-        (name, value) -> script.append("SET " + name + " = '" + value + "';"));
-    Sql.execute(connection, script.toString());
-  }
-
-  /** Like {@link #connect()}; closing {@code tasks} aborts the connection, even in a statement. */
-  public Connection connect(TaskGroup tasks) throws SQLException {
-    return abortOnClose(connectAs(AGENT_APPLICATION_NAME), tasks);
-  }
-
-  /** Opens a logical replication connection that closing {@code tasks} aborts. */
-  public Connection connectForReplication(TaskGroup tasks) throws SQLException {
-    return abortOnClose(
-        connect(
-            Map.of(
-                "ApplicationName",
-                AGENT_APPLICATION_NAME,
-                "replication",
-                "database",
-                "assumeMinServerVersion",
-                "15",
-                "socketFactory",
-                BatchingSocketFactory.class.getName(),
-                "preferQueryMode",
-                "simple")),
-        tasks);
-  }
-
-  private Connection connect(Map<String, String> options) throws SQLException {
-    Properties properties = new Properties();
-    properties.putAll(credentials);
-    properties.putAll(options);
-    properties.setProperty("tcpKeepAlive", "true");
-    Connection connection = DriverManager.getConnection(jdbcUrl, properties);
-    if (requiredBackend != null) {
-      try {
-        requiredBackend.requireRunning(connection);
-      } catch (SQLException e) {
-        connection.close();
-        throw e;
-      }
+  /**
+   * A pooler invents the process ID that it reports at login. Behind one, a statement could run
+   * without its session's settings and locks, and an applied row would be captured as a local edit.
+   */
+  private void initializeSession(Connection connection) throws SQLException {
+    if (Sql.queryOne(connection, "SELECT pg_catalog.pg_backend_pid()", row -> row.getInt(1)) != connection.unwrap(PGConnection.class).getBackendPID()) {
+      throw new SQLException(parsedUrl.address() + " is a connection pooler such as PgBouncer, and Rowship needs sessions of its own;"
+          + " put PostgreSQL's own host and port in the database URL (applications may keep the pooler)");
     }
-    return connection;
-  }
-
-  private static Connection abortOnClose(Connection connection, TaskGroup tasks) {
-    tasks.<AutoCloseable>register(() -> connection.abort(Runnable::run));
-    return connection;
-  }
-
-  /** The error omits the URL, which may hold a password. */
-  private static URI parseUrl(String url) {
-    String expected =
-        "the database URL must look like postgresql://user:password@host:port/database";
-    try {
-      URI uri = new URI(url);
-      if (!List.of("postgresql", "postgres").contains(String.valueOf(uri.getScheme()))
-          || uri.getRawAuthority() == null) {
-        throw new IllegalArgumentException(expected);
-      }
-      return uri;
-    } catch (URISyntaxException e) {
-      throw new IllegalArgumentException(
-          expected + ": " + e.getReason() + " at index " + e.getIndex());
-    }
-  }
-
-  private static String decodePercent(String text) {
-    return URLDecoder.decode(text.replace("+", "%2B"), StandardCharsets.UTF_8);
+    applySettings(connection);
   }
 }

@@ -1,5 +1,6 @@
 package org.rowship.platform.task;
 
+import java.util.concurrent.ThreadFactory;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
@@ -20,6 +21,10 @@ public final class ThreadPools {
         IDLE_TIMEOUT_SECONDS,
         TimeUnit.SECONDS,
         new SynchronousQueue<>(),
-        new ThreadFactoryBuilder().setDaemon(true).setNameFormat(name + "-%d").build());
+        createFactory(name + "-%d"));
+  }
+
+  static ThreadFactory createFactory(String nameFormat) {
+    return new ThreadFactoryBuilder().setDaemon(true).setNameFormat(nameFormat).build();
   }
 }

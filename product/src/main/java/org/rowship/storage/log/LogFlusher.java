@@ -59,6 +59,6 @@ public final class LogFlusher {
   public static void flushWal(Connection connection) throws SQLException {
     Sql.execute(
         connection,
-        "SELECT set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, 'rowship', '')");
+        "SELECT set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'rowship', '')");
   }
 }

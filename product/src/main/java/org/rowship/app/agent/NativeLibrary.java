@@ -1,0 +1,25 @@
+package org.rowship.app.agent;
+
+import org.rowship.platform.task.FatalAgentException;
+import java.nio.file.Path;
+import com.github.luben.zstd.util.Native;
+
+/** Loads zstd, which is unpacked from the jar into a directory that must allow execution. */
+final class NativeLibrary {
+  private NativeLibrary() {}
+
+  /** Uses {@code officeDirectory} if the temporary directory is unusable, as on a noexec mount. */
+  static void load(Path officeDirectory) {
+    try {
+      Native.load();
+    } catch (LinkageError temporaryDirectoryFailure) {
+      try {
+        Native.load(officeDirectory.toAbsolutePath().toFile());
+      } catch (LinkageError e) {
+        throw new FatalAgentException(
+            "the zstd library cannot be loaded from %s or %s; set ROWSHIP_JAVA_OPTIONS=-Djava.io.tmpdir=DIRECTORY to a writable directory that is not mounted noexec: %s"
+                .formatted(System.getProperty("java.io.tmpdir"), officeDirectory, e.getMessage()));
+      }
+    }
+  }
+}
