@@ -10,8 +10,17 @@ import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Commands;
 import org.rowship.platform.database.Sql;
 
-/** Pauses an office's WAL writer, and blocks the agent's flusher and retention on table locks. */
+/** Pauses an office's WAL writer, and blocks the agent's flusher and retention on locks. */
 public final class FlushBlocker implements AutoCloseable {
+  /** Wraps the function with which the agent flushes. A new schema invalidates all cached plans. */
+  private static final String FLUSH_HOOK =
+      """
+      ALTER FUNCTION %s RENAME TO emit_message;
+      CREATE FUNCTION pg_catalog.pg_logical_emit_message(boolean, text, text) RETURNS pg_lsn LANGUAGE sql
+        AS 'SELECT pg_advisory_xact_lock_shared(7); SELECT emit_message($1, $2, $3)';
+      CREATE SCHEMA flush_hook
+      """;
+
   private final TestCluster cluster;
   private final String office;
   private final Connection connection;
@@ -19,21 +28,27 @@ public final class FlushBlocker implements AutoCloseable {
   private boolean hasCrashed;
 
   public FlushBlocker(TestCluster cluster, String office) throws SQLException, IOException {
-    this(cluster, office, List.of("rowship.office", "rowship.retention"));
+    this(cluster, office, List.of("rowship.office", "rowship.retention"), true);
   }
 
   /** Lets the agent flush on purpose, and blocks only the flushes that are side effects. */
   public static FlushBlocker blockIncidentalFlushes(TestCluster cluster, String office)
       throws SQLException, IOException {
-    return new FlushBlocker(cluster, office, List.of("rowship.retention"));
+    return new FlushBlocker(cluster, office, List.of("rowship.retention"), false);
   }
 
-  private FlushBlocker(TestCluster cluster, String office, List<String> lockedTables)
+  private FlushBlocker(TestCluster cluster, String office, List<String> lockedTables, boolean blocksFlusher)
       throws SQLException, IOException {
     this.cluster = cluster;
     this.office = office;
     connection = cluster.connectAsAdmin(office);
-    Sql.execute(connection, "BEGIN; LOCK TABLE " + String.join(", ", lockedTables));
+    if (Sql.queryBoolean(connection, "SELECT to_regnamespace('flush_hook') IS NULL")) {
+      Sql.execute(connection, FLUSH_HOOK.formatted(cluster.queryString(office, "SELECT oid::regprocedure FROM pg_proc WHERE prosrc = 'pg_logical_emit_message_text'")));
+    }
+    Sql.execute(connection, "BEGIN; LOCK TABLE rowship.slot_state IN SHARE MODE; LOCK TABLE " + String.join(", ", lockedTables));
+    if (blocksFlusher) {
+      Sql.execute(connection, "SELECT pg_advisory_xact_lock(7)");
+    }
     cluster.waitUntilValue(
         office,
         "SELECT count(DISTINCT relation) FROM pg_locks WHERE NOT granted AND relation = ANY ('{%s}'::regclass[])"

@@ -1,5 +1,7 @@
 package org.rowship.app.agent;
 
+import org.rowship.replication.capture.ReplicationSlot;
+import org.rowship.replication.capture.UnloggedChanges;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
@@ -51,9 +53,8 @@ final class Engine implements Replication {
     apply = new ApplyWiring(office);
     tokens = new TokenWiring(office, apply);
     snapshots = new SnapshotWiring(office, apply.applier);
-    segmentWriter =
-        new SegmentWriter(
-            office.officeId, office.log, office.writer, office.flusher, apply.constraints);
+    UnloggedChanges unlogged = new UnloggedChanges(office.origin, office.log, office.applied, office.pool);
+    segmentWriter = new SegmentWriter(office.officeId, office.log, office.writer, unlogged, apply.constraints);
     LocalOffice local =
         new LocalOffice(
             office.origin,
@@ -62,20 +63,25 @@ final class Engine implements Replication {
             office.writer,
             office.flusher,
             office.applied,
-            office.marks,
+            office.marks, unlogged,
             snapshots.sender,
             snapshots.receiver,
             EntropyWiring.createHistoryGuard(office, this));
     peers = new Peers(local, office.topology, office.topology::acceptsLateEdits, tasks);
-    tasks.start("log-writer", () -> office.writer.run(office.database.connect(tasks)));
-    tasks.start("startup", () -> start(office.claimConnection, tasks));
+    tasks.start("startup", () -> start(tasks));
   }
 
-  private void start(Connection connection, TaskGroup tasks) throws Exception {
-    segmentWriter.start(office.database, connection, tasks);
-    tasks.start("capture-requests", () -> serveCaptureRequests(connection));
-    tasks.start("flush-requests", () -> serveFlushRequests(connection));
-    captureEarlierIncarnations(connection);
+  private void start(TaskGroup tasks) throws Exception {
+    LogWiring.startWriter(office);
+    boolean isResumable = office.pool.call(this::canResumeCapture);
+    tasks.start("segment-writer", () -> segmentWriter.run(office.database, office.pool, tasks));
+    tasks.start("capture-requests", this::serveCaptureRequests);
+    tasks.start("flush-requests", this::serveFlushRequests);
+    if (!isResumable) {
+      // A restored office must know all that its disk holds before it meets a neighbor.
+      office.pool.call(segmentWriter::writeMarker).get();
+      office.pool.run(connection -> Sql.update(connection, "UPDATE rowship.local_state SET started_origin = ?", office.origin));
+    }
     apply.start();
     links.complete(
         tasks.register(new LinkManager(getLinkConfig(office.directory), office.topology, peers)));
@@ -86,34 +92,23 @@ final class Engine implements Replication {
     ConflictWiring.start(office);
   }
 
-  /**
-   * A restored office must know all that its disk holds before a neighbor sends the same changes.
-   */
-  private void captureEarlierIncarnations(Connection connection) throws Exception {
-    if (Sql.queryBoolean(
-        connection,
-        "SELECT started_origin IS DISTINCT FROM ? FROM rowship.local_state",
-        office.origin)) {
-      segmentWriter.writeMarker(connection).get();
-      Sql.update(connection, "UPDATE rowship.local_state SET started_origin = ?", office.origin);
-    }
+  private boolean canResumeCapture(Connection connection) throws SQLException {
+    return ReplicationSlot.isIntact(connection) && Sql.queryBoolean(connection, "SELECT started_origin IS NOT DISTINCT FROM ? FROM rowship.local_state", office.origin);
   }
 
-  private void serveCaptureRequests(Connection connection)
-      throws SQLException, InterruptedException {
+  private void serveCaptureRequests() throws SQLException, InterruptedException {
     while (true) {
       CompletableFuture<MigrationProgress> request = captureRequests.take();
       // Read before the marker, so that the marker follows the commit of each applied migration.
-      MigrationProgress versions = MigrationProgress.read(connection);
-      segmentWriter.writeMarker(connection).thenRun(() -> request.complete(versions));
+      MigrationProgress versions = office.pool.call(MigrationProgress::read);
+      office.pool.call(segmentWriter::writeMarker).thenRun(() -> request.complete(versions));
     }
   }
 
-  /** A new connection would not do, since it could open after a crash that lost the commits. */
-  private void serveFlushRequests(Connection connection) throws SQLException, InterruptedException {
+  private void serveFlushRequests() throws SQLException, InterruptedException {
     while (true) {
       CompletableFuture<Void> request = flushRequests.take();
-      LogFlusher.flushWal(connection);
+      office.pool.run(LogFlusher::flushWal);
       request.complete(null);
     }
   }

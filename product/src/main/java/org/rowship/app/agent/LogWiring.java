@@ -1,5 +1,7 @@
 package org.rowship.app.agent;
 
+import java.sql.SQLException;
+import org.rowship.platform.database.Sql;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
@@ -11,27 +13,37 @@ import org.rowship.storage.log.LogRetention;
 /** Starts the periodic jobs of the log and of shipping. */
 final class LogWiring {
   private static final Duration RETENTION_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SETTINGS_INTERVAL = Duration.ofSeconds(10);
+
+  /** For the connections that run only short statements. */
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
 
   private LogWiring() {}
 
+  static void startWriter(OfficeContext office) throws SQLException {
+    Connection connection = office.database.connect(office.tasks);
+    connection.setNetworkTimeout(Runnable::run, (int) READ_TIMEOUT.toMillis());
+    office.claimConnection.setNetworkTimeout(Runnable::run, (int) READ_TIMEOUT.toMillis());
+    office.log.getStore().forceIndexScans();
+    office.tasks.start("log-writer", () -> office.writer.run(connection));
+    office.tasks.startPeriodic("log-flusher", OfficeContext.REFRESH_INTERVAL, () -> office.flusher.run(office.pool));
+    // Losing the claim, or a server that has stopped answering, fails the session.
+    office.tasks.startPeriodic("claim-check", OfficeContext.REFRESH_INTERVAL, () -> Sql.queryBoolean(office.claimConnection, "SELECT true"));
+  }
+
   static void start(OfficeContext office, SnapshotSender snapshotSender, Peers peers) {
     Confirmations confirmations = new Confirmations(office.officeId);
-    Connection claimConnection = office.claimConnection;
-    // The claim's connection is used all the time, so that losing the claim fails the session.
-    office.tasks.startPeriodic(
-        "refresh",
-        OfficeContext.REFRESH_INTERVAL,
-        () -> {
-          office.flusher.run(claimConnection);
-          office.topology.refresh(claimConnection);
-          office.catalogs.refresh(claimConnection);
-          peers.refreshResumption(claimConnection);
+    office.scheduler.schedule("refresh", OfficeContext.REFRESH_INTERVAL, connection -> {
+          office.topology.refresh(connection);
+          office.catalogs.refresh(connection);
+          peers.refreshResumption(connection);
           confirmations.update(
-              claimConnection,
+              connection,
               office.topology.get(),
               peers.getParentVersionVector(),
               office.applied.get());
         });
+    office.scheduler.schedule("application-settings", SETTINGS_INTERVAL, office.catalogs::refreshApplicationSettings);
     LogRetention retention = new LogRetention(office.officeId, office.log, office.marks);
     office.scheduler.schedule(
         "retention",

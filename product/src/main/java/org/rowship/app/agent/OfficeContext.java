@@ -31,7 +31,7 @@ final class OfficeContext {
   final int officeId;
   final long origin;
 
-  /** Holds the {@link DatabaseClaim}. Wiring classes use it only in their constructors. */
+  /** Holds the {@link DatabaseClaim} and reads the log. Wiring classes use it only in their constructors. */
   final Connection claimConnection;
 
   /** Accepts connections only while the claim lasts. */
@@ -69,7 +69,7 @@ final class OfficeContext {
             VersionVectorStore.APPLIED.read(claimConnection), LocalState.hasRows(claimConnection));
     log =
         new SegmentLog(
-            new SegmentStore(database.connect(tasks)),
+            new SegmentStore(claimConnection),
             applied.get(),
             marks.get(officeId),
             VersionVectorStore.LOG_START.read(claimConnection));

@@ -47,7 +47,7 @@ public final class SettingChecks {
     checks.add(checkEquals(connection, "wal_level", "logical", RESTART));
     checks.add(checkEquals(connection, "track_commit_timestamp", "on", RESTART));
     checks.addAll(checkSessionDefault(connection, "synchronous_commit", "on", FALSE_SPELLINGS));
-    checks.add(checkStandbyNames(connection));
+    checks.add(checkPublications(connection));
     // Triggers do not fire in the replica role, so such a session's edits would not be captured.
     checks.addAll(
         checkSessionDefault(connection, "session_replication_role", "origin", Set.of("replica")));
@@ -82,16 +82,11 @@ public final class SettingChecks {
             "server_version", major >= MIN_MAJOR_VERSION, expected, actual, "upgrade PostgreSQL");
   }
 
-  /** As a synchronous standby, the agent's replication stream would block each commit. */
-  private static Check checkStandbyNames(Connection connection) throws SQLException {
-    String names = readSetting(connection, "synchronous_standby_names");
-    return Check.require(
-        "synchronous_standby_names",
-        !names.contains("*")
-            && !names.toLowerCase(Locale.ROOT).contains(Database.AGENT_APPLICATION_NAME),
-        "no name that matches the agent",
-        names,
-        "list the standbys by name" + RELOAD);
+  /** PostgreSQL cannot exclude Rowship's own tables, and a subscriber that lacks one stops. */
+  private static Check checkPublications(Connection connection) throws SQLException {
+    List<String> names = Sql.query(connection, "SELECT quote_ident(pubname) FROM pg_publication WHERE puballtables ORDER BY 1", row -> row.getString(1));
+    return Check.recommend("publications of all tables", names.isEmpty(), "none", names.isEmpty() ? "none" : String.join(", ", names),
+        "such a publication includes the schema rowship, which its subscribers lack; create it FOR TABLES IN SCHEMA with your own schemas");
   }
 
   private static Check checkRole(Connection connection) throws SQLException {

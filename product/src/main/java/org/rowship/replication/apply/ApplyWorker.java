@@ -83,6 +83,7 @@ final class ApplyWorker implements AutoCloseable {
                 overlapsStream);
         tableIds = transaction.getWrittenTableIds();
         prepareTransaction(catalog, lockPolicy);
+        context.catalogs().getApplicationSettings().applyToTransaction(connection);
         job.apply(transaction);
         checks.finish();
         if (lockPolicy.isQueued()) {

@@ -21,7 +21,7 @@ public final class OutboxOrder {
       SELECT origin, counter, base_origin, base_counter, transaction_id, write_lsn, edited_at,
         CASE WHEN pg_xact_commit_timestamp(xmin) = pg_xact_commit_timestamp(transaction_id::xid)
           THEN pg_xact_commit_timestamp(xmin) END AS committed_at
-      FROM rowship.outbox_%s WHERE table_id <> 0
+      FROM rowship.outbox_%s WHERE table_id <> 0 AND %s
       """;
 
   /**
@@ -59,11 +59,11 @@ public final class OutboxOrder {
     return TRANSACTIONS.formatted(changeQuery);
   }
 
-  /** Selects, in order, each outbox row followed by the last counter of its transaction. */
-  static String getRowQuery() {
+  /** Selects, in order, each outbox row that meets {@code condition}, followed by the last counter of its transaction. */
+  static String getRowQuery(String condition) {
     String changeQuery =
         IntStream.range(0, CaptureMaintenance.OUTBOX_COUNT)
-            .mapToObj(TABLE_ROWS::formatted)
+            .mapToObj(index -> TABLE_ROWS.formatted(index, condition))
             .collect(Collectors.joining(" UNION ALL "));
     return """
         SELECT record_send(o) || int8send(last_counter)

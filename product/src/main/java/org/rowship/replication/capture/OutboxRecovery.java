@@ -1,67 +1,89 @@
 package org.rowship.replication.capture;
 
 import java.nio.ByteBuffer;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.util.List;
-import java.util.concurrent.ExecutionException;
-import org.postgresql.PGConnection;
-import org.postgresql.replication.ReplicationSlotInfo;
 import org.rowship.core.change.Change;
-import org.rowship.core.version.VersionVector;
+import java.util.concurrent.CompletableFuture;
+import java.sql.Connection;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.CopyReader;
-import org.rowship.platform.database.Sql;
-import org.rowship.storage.store.StoredChanges;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.sql.SQLException;
+import org.rowship.storage.log.SegmentLog;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.store.StoredChanges;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.core.version.VersionVector;
 /**
- * Captures from the outbox tables when the slot is gone, as after a restored dump or base backup.
+ * Captures from the outbox tables while the slot is replaced, as after a restore. A new slot waits
+ * for all open transactions, even prepared ones, so the tables are polled until it can take over.
  * {@link OutboxOrder} recovers the commit order.
  */
 final class OutboxRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(OutboxRecovery.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  private final VersionVector captured;
+  private final SegmentLog log;
   private final SegmentAssembler assembler;
+  private final UnloggedChanges unlogged;
+  private final Map<Long, CompletableFuture<Void>> markers;
+  private @Nullable String previousSnapshot;
 
-  OutboxRecovery(VersionVector captured, SegmentAssembler assembler) {
-    this.captured = captured;
+  OutboxRecovery(SegmentLog log, SegmentAssembler assembler, UnloggedChanges unlogged, Map<Long, CompletableFuture<Void>> markers) {
+    this.log = log;
     this.assembler = assembler;
+    this.unlogged = unlogged;
+    this.markers = markers;
   }
 
-  /** Creates a slot, and captures what committed before the slot's start. */
-  void replaceSlot(Connection connection, Connection replication)
-      throws SQLException, InterruptedException, ExecutionException {
-    LOG.warn(
-        "the replication slot is missing or invalid; creating it, which waits for open transactions");
-    Sql.execute(connection, "UPDATE rowship.local_state SET slot_name = NULL");
-    ReplicationSlot.dropAll(connection);
-    ReplicationSlotInfo slot =
-        replication
-            .unwrap(PGConnection.class)
-            .getReplicationAPI()
-            .createReplicationSlot()
-            .logical()
-            .withSlotName(ReplicationSlot.getName(connection))
-            .withOutputPlugin(ReplicationSlot.PLUGIN)
-            .make();
-    connection.setAutoCommit(false);
-    Sql.execute(
-        connection,
-        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT "
-            + Sql.quoteLiteral(String.valueOf(slot.getSnapshotName())));
-    captureOutbox(connection);
-    connection.commit();
-    connection.setAutoCommit(true);
-    assembler.appendAfterCommitted(List.of()).get();
-    Sql.update(connection, "UPDATE rowship.local_state SET slot_name = ?", slot.getSlotName());
+  /** Creates a slot, and captures at least what committed before the slot's start. */
+  void replaceSlot(ConnectionPool pool, Connection replication, TaskGroup tasks) throws SQLException, InterruptedException, ExecutionException {
+    LOG.warn("the replication slot is missing or invalid; capturing from the outbox tables until a new slot has waited for the open transactions");
+    pool.run(ReplicationSlot::invalidate);
+    CompletableFuture<String> slotName = new CompletableFuture<>();
+    tasks.start("slot-creation", () -> slotName.complete(ReplicationSlot.create(replication)));
+    do {
+      captureVisible(pool);
+      Thread.sleep(slotName.isDone() ? 0 : POLL_INTERVAL.toMillis());
+    } while (!slotName.isDone());
+    // A commit before the slot's start is certain to be visible only when its transaction has ended.
+    long laterId = pool.call(connection -> Sql.queryOne(connection, "SELECT pg_current_xact_id()::text::int8", row -> row.getLong(1)));
+    while (captureVisible(pool) <= laterId) {
+      Thread.sleep(POLL_INTERVAL.toMillis());
+    }
+    pool.run(connection -> Sql.update(connection, "UPDATE rowship.local_state SET slot_name = ?", slotName.join()));
   }
 
-  private void captureOutbox(Connection connection) throws SQLException, InterruptedException {
-    // The outbox has no statistics, and a nested loop over it would be quadratic.
-    Sql.execute(connection, "SET LOCAL enable_nestloop = off");
-    CopyReader reader = new CopyReader(connection, OutboxOrder.getRowQuery());
+  /** Captures what has committed since the last call, and returns the oldest open transaction ID. */
+  private long captureVisible(ConnectionPool pool) throws SQLException, InterruptedException, ExecutionException {
+    Map<Long, CompletableFuture<Void>> dueMarkers = Map.copyOf(markers);
+    String snapshot;
+    try (ConnectionPool.Lease lease = pool.borrow()) {
+      Connection connection = lease.getConnection();
+      connection.setAutoCommit(false);
+      // The outbox has no statistics, and a nested loop over it would be quadratic.
+      Sql.execute(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET LOCAL enable_nestloop = off");
+      snapshot = Sql.queryOne(connection, "SELECT pg_current_snapshot()::text", row -> row.getString(1));
+      captureRows(connection, previousSnapshot == null ? "true" : "NOT pg_visible_in_snapshot(transaction_id, " + Sql.quoteLiteral(previousSnapshot) + ")");
+      assembler.appendAfterCommitted(List.of()).get();
+      if (previousSnapshot == null) {
+        unlogged.scanStamps(connection);
+      }
+    }
+    previousSnapshot = snapshot;
+    markers.keySet().removeAll(dueMarkers.keySet());
+    dueMarkers.values().forEach(marker -> marker.complete(null));
+    return Long.parseLong(snapshot.substring(0, snapshot.indexOf(':')));
+  }
+
+  private void captureRows(Connection connection, String condition) throws SQLException, InterruptedException {
+    VersionVector captured = log.getLogged();
+    CopyReader reader = new CopyReader(connection, OutboxOrder.getRowQuery(condition));
     long previousCounter = 0;
     for (byte[] image = reader.read(); image != null; image = reader.read()) {
       long lastCounter = ByteBuffer.wrap(image).getLong(image.length - Long.BYTES);

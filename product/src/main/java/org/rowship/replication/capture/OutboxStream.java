@@ -2,59 +2,100 @@ package org.rowship.replication.capture;
 
 import java.nio.ByteBuffer;
 import java.sql.Connection;
-import java.sql.SQLException;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import org.postgresql.PGConnection;
-import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
+import java.sql.SQLException;
 import org.rowship.platform.database.Sql;
+import java.util.concurrent.locks.ReentrantLock;
+import org.postgresql.copy.CopyDual;
 
 /**
  * The pgoutput messages of the outbox. A small transaction arrives whole, after its commit. A large
  * one is streamed while it is open, between the others, and its commit or abort follows in order.
- * So the WAL sender need not write it to disk, nor a large apply transaction, which it discards.
+ *
+ * <p>The driver's own stream always reports a position, which would let {@code
+ * synchronous_standby_names} choose the agent. This one withdraws each position at once.
  */
 final class OutboxStream {
   /**
-   * The log's backpressure can keep this client silent for longer than the default timeout. The WAL
-   * sender streams when its memory is full, and other commits wait meanwhile, so it gets little.
+   * The timeout keeps a frozen agent from blocking a shutdown. The WAL sender streams when its
+   * memory is full, and other commits wait meanwhile, so it gets little.
    */
-  private static final String SETTINGS =
-      "SET wal_sender_timeout = 0; SET logical_decoding_work_mem = '8MB'";
+  private static final String SETTINGS = "SET wal_sender_timeout = '60s'; SET logical_decoding_work_mem = '8MB'";
 
-  private final PGReplicationStream stream;
+  private static final String START =
+      "START_REPLICATION SLOT %s LOGICAL 0/0 (proto_version '2', streaming 'true', publication_names 'rowship_outbox', \"binary\" 'true')";
+
+  /** The server sends a keepalive after half of its own timeout. */
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(5);
+  private static final byte KEEPALIVE = 'k';
+  private static final byte STATUS_UPDATE = 'r';
+  private static final int DATA_HEADER_BYTES = 1 + 3 * Long.BYTES;
+  private static final int STATUS_UPDATE_BYTES = 2 + 4 * Long.BYTES;
+  private static final long INVALID_LSN = 0;
+
+  private final CopyDual copy;
+  private final ReentrantLock lock = new ReentrantLock();
+  private volatile long confirmedLsn = INVALID_LSN;
+  private long reportedLsn = INVALID_LSN;
+  private long reportedAtNanos = System.nanoTime();
 
   OutboxStream(Connection replication, String slotName) throws SQLException {
     Sql.execute(replication, SETTINGS);
-    // The driver ignores a timeout in the middle of a message and loses its position in the stream.
-    replication.setNetworkTimeout(Runnable::run, 0);
-    stream =
-        replication
-            .unwrap(PGConnection.class)
-            .getReplicationAPI()
-            .replicationStream()
-            .logical()
-            .withSlotName(slotName)
-            .withSlotOption("proto_version", 2)
-            .withSlotOption("streaming", true)
-            .withSlotOption("publication_names", "rowship_outbox")
-            .withSlotOption("binary", true)
-            .withAutomaticFlush(false)
-            .withStatusInterval(1, TimeUnit.SECONDS)
-            .start();
+    replication.setNetworkTimeout(Runnable::run, (int) READ_TIMEOUT.toMillis());
+    copy = replication.unwrap(PGConnection.class).getCopyAPI().copyDual(START.formatted(slotName));
   }
 
-  /** Lets the slot advance to {@code end}. It is thread-safe. */
-  void confirm(LogSequenceNumber end) {
-    stream.setFlushedLSN(end);
+  /** Lets the slot advance to {@code lsn} after the next message. It is thread-safe. */
+  void confirm(long lsn) {
+    confirmedLsn = lsn;
+  }
+
+  /** Keeps the server from timing out while backpressure stops the reader. It is thread-safe. */
+  void sendHeartbeat() throws SQLException {
+    if (lock.tryLock()) {
+      try {
+        if (System.nanoTime() - reportedAtNanos > HEARTBEAT_INTERVAL.toNanos()) {
+          sendStatus(INVALID_LSN);
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
   }
 
   /** Returns the next message, positioned at its type. */
   ByteBuffer read() throws SQLException {
-    ByteBuffer message = stream.read();
-    if (message == null) {
-      throw new SQLException("the database ended the replication stream");
+    lock.lock();
+    try {
+      while (true) {
+        if (confirmedLsn != reportedLsn) {
+          reportedLsn = confirmedLsn;
+          sendStatus(reportedLsn, INVALID_LSN);
+        }
+        byte[] message = copy.readFromCopy();
+        if (message == null) {
+          throw new SQLException("the database ended the replication stream");
+        } else if (message[0] != KEEPALIVE) {
+          return ByteBuffer.wrap(message).position(DATA_HEADER_BYTES);
+        } else if (message[message.length - 1] != 0) {
+          sendStatus(INVALID_LSN);
+        }
+      }
+    } finally {
+      lock.unlock();
     }
-    return message;
+  }
+
+  private void sendStatus(long... flushLsns) throws SQLException {
+    for (long flushLsn : flushLsns) {
+      ByteBuffer status = ByteBuffer.allocate(STATUS_UPDATE_BYTES);
+      status.put(STATUS_UPDATE).putLong(INVALID_LSN).putLong(flushLsn);
+      copy.writeToCopy(status.array(), 0, STATUS_UPDATE_BYTES);
+    }
+    copy.flushCopy();
+    reportedAtNanos = System.nanoTime();
   }
 }

@@ -1,5 +1,8 @@
 package org.rowship.replication.capture;
 
+import org.rowship.platform.database.ConnectionPool;
+import java.time.Duration;
+import org.postgresql.util.PSQLException;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -28,6 +31,10 @@ import org.rowship.storage.log.SegmentLog;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 public final class SegmentWriter {
+  private static final Duration SLOT_INTERVAL = Duration.ofSeconds(1);
+
+  private static final byte BEGIN = 'B';
+  private static final byte RELATION = 'R';
   private static final byte INSERT = 'I';
   private static final byte COMMIT = 'C';
   private static final byte STREAM_START = 'S';
@@ -39,36 +46,43 @@ public final class SegmentWriter {
   private static final int NOT_STREAMED = 0;
 
   private final SegmentLog log;
-  private final LogFlusher flusher;
-  private final BacklogGaps backlogGaps = new BacklogGaps();
+  private final LogWriter writer;
+  private final UnloggedChanges unlogged;
   private final SegmentAssembler assembler;
   private final Map<Long, CompletableFuture<Void>> markers = new ConcurrentHashMap<>();
 
   public SegmentWriter(
-      int officeId, SegmentLog log, LogWriter writer, LogFlusher flusher, Constraints constraints) {
-    this.flusher = flusher;
+      int officeId, SegmentLog log, LogWriter writer, UnloggedChanges unlogged, Constraints constraints) {
+    this.writer = writer;
+ this.unlogged = unlogged;
     this.log = log;
     assembler = new SegmentAssembler(officeId, writer, log.getStore(), constraints, backlogGaps);
     writer.setBeforeCommit(assembler::flush);
   }
 
-  /** Replaces the slot if it was lost, and starts capturing in a new thread. */
-  public void start(Database database, Connection connection, TaskGroup tasks) throws Exception {
+  /** Replaces the slot unless it is intact, and captures until a failure. */
+  public void run(Database database, ConnectionPool pool, TaskGroup tasks) throws Exception {
     Connection replication = database.connectForReplication(tasks);
-    boolean isFragmented = backlogGaps.readUnusedCounters(connection, log.getLogged());
-    if (!ReplicationSlot.isIntact(connection)) {
-      new OutboxRecovery(log.getLogged(), assembler).replaceSlot(connection, replication);
+    if (!pool.call(ReplicationSlot::isIntact)) {
+      new OutboxRecovery(log, assembler, unlogged, markers).replaceSlot(pool, replication, tasks);
     }
-    OutboxStream stream = new OutboxStream(replication, ReplicationSlot.getName(connection));
-    StreamedTransactions streamed =
-        new StreamedTransactions(database, tasks, log.getStore(), assembler);
-    VersionVector capturedBefore = log.getLogged();
-    tasks.start("sealer", () -> captureStream(stream, streamed, capturedBefore));
-    if (isFragmented) {
-      // Until then, each reader of the visible version vector would hold all of the backlog's gaps.
-      writeMarker(connection).get();
-      backlogGaps.clear();
+    try {
+      OutboxStream stream = new OutboxStream(replication, pool.call(ReplicationSlot::getName));
+      SlotAdvancer advancer = new SlotAdvancer(stream);
+      tasks.startPeriodic("slot-heartbeat", SLOT_INTERVAL, stream::sendHeartbeat);
+      tasks.startPeriodic("slot-advancer", SLOT_INTERVAL, () -> pool.run(advancer::run));
+      captureStream(stream, advancer, new StreamedTransactions(database, tasks, log.getStore(), assembler), pool);
+    } catch (PSQLException e) {
+      if (isSlotFailure(e)) {
+        pool.run(ReplicationSlot::invalidate);
+      }
+      throw e;
     }
+  }
+
+  /** Excludes a lost connection, a lack of resources, a shutdown and a slot that is in use. */
+  private static boolean isSlotFailure(PSQLException failure) {
+    return failure.getServerErrorMessage() != null && !String.valueOf(failure.getSQLState()).matches("(08|53|57).*|55006");
   }
 
   /**
@@ -89,14 +103,19 @@ public final class SegmentWriter {
   }
 
   private void captureStream(
-      OutboxStream stream, StreamedTransactions streamed, VersionVector capturedBefore)
+      OutboxStream stream, SlotAdvancer advancer, StreamedTransactions streamed, ConnectionPool pool)
       throws SQLException, InterruptedException {
+ VersionVector capturedBefore = log.getLogged();
     // A marker's transaction has no subtransactions, but it can be streamed like any other.
     Map<Integer, CompletableFuture<Void>> decodedMarkers = new HashMap<>();
     int streamedId = NOT_STREAMED;
     while (true) {
       ByteBuffer message = stream.read();
       switch (message.get()) {
+        // The commit's LSN and time precede the transaction's ID.
+        case BEGIN -> writer.requireVisible(message.getInt(message.position() + 2 * Long.BYTES));
+        // It precedes the first row after any change of the publication.
+        case RELATION -> pool.run(ReplicationSlot::checkFingerprint);
         case INSERT -> {
           int writerId = streamedId == NOT_STREAMED ? NOT_STREAMED : message.getInt();
           Change change = OutboxRow.decodeInsert(message);
@@ -112,7 +131,7 @@ public final class SegmentWriter {
         }
         case COMMIT -> {
           assembler.commitTransaction();
-          confirmMarker(stream, decodedMarkers.remove(NOT_STREAMED), message);
+          confirmMarker(advancer, decodedMarkers.remove(NOT_STREAMED), message);
         }
         case STREAM_START -> streamedId = message.getInt();
         case STREAM_STOP -> {
@@ -121,8 +140,9 @@ public final class SegmentWriter {
         }
         case STREAM_COMMIT -> {
           int transactionId = message.getInt();
+          writer.requireVisible(transactionId);
           streamed.commitTransaction(transactionId);
-          confirmMarker(stream, decodedMarkers.remove(transactionId), message);
+          confirmMarker(advancer, decodedMarkers.remove(transactionId), message);
         }
         // The transaction's ID is followed by the aborted one, which is equal or a subtransaction.
         case STREAM_ABORT ->
@@ -134,17 +154,16 @@ public final class SegmentWriter {
 
   /** {@code commit} is positioned at its flags, which the commit's LSN and then its end follow. */
   private void confirmMarker(
-      OutboxStream stream, @Nullable CompletableFuture<Void> marker, ByteBuffer commit) {
+      SlotAdvancer advancer, @Nullable CompletableFuture<Void> marker, ByteBuffer commit) {
     if (marker == null) {
       return;
     }
-    LogSequenceNumber end =
-        LogSequenceNumber.valueOf(commit.getLong(commit.position() + 1 + Long.BYTES));
+    long endLsn = commit.getLong(commit.position() + 1 + Long.BYTES);
     assembler
         .appendAfterCommitted(List.of())
         .thenRun(
             () -> {
-              flusher.runAfterFlush(() -> stream.confirm(end));
+              advancer.recordLogged(endLsn);
               marker.complete(null);
             });
   }

@@ -134,6 +134,7 @@ public final class ConstraintMonitor {
       return 0;
     }
     Sql.execute(connection, SETTINGS);
+    catalogs.getApplicationSettings().applyToTransaction(connection);
     // Evictions come first, because they queue checks of their own.
     long startNanos = System.nanoTime();
     settleViolations(connection, definitions, ViolationStore.EVICTION, applied);
@@ -242,12 +243,13 @@ public final class ConstraintMonitor {
     new OrphanChecker(connection, table).checkRows(keys, dependencyVector);
   }
 
-  private static void commitIfCurrent(Connection connection, Constraints.Definitions definitions)
+  private void commitIfCurrent(Connection connection, Constraints.Definitions definitions)
       throws SQLException {
     if (CatalogReader.readVersion(connection) != definitions.catalog().getVersion()) {
       throw new RetryException("a table's definition changed");
     }
     connection.commit();
     Sql.execute(connection, SETTINGS);
+    catalogs.getApplicationSettings().applyToTransaction(connection);
   }
 }

@@ -1,5 +1,6 @@
 package org.rowship.replication.constraint;
 
+import org.rowship.platform.database.ApplicationSettings;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Comparator;
@@ -31,7 +32,7 @@ public final class Constraints {
       boolean isEmpty,
       Comparator<Change> rank) {
     static Definitions read(Connection connection, Catalog catalog) throws SQLException {
-      Map<Integer, TableConstraints> tables = ConstraintReader.readConstraints(connection, catalog);
+      Map<Integer, TableConstraints> tables = ApplicationSettings.callWithFixedSettings(connection, fixed -> ConstraintReader.readConstraints(fixed, catalog));
       return new Definitions(
           catalog,
           tables,

@@ -1,5 +1,6 @@
 package org.rowship.replication.ship;
 
+import org.rowship.replication.capture.UnloggedChanges;
 import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.replication.snapshot.SnapshotReceiver;
 import org.rowship.replication.snapshot.SnapshotSender;
@@ -19,6 +20,7 @@ public record LocalOffice(
     LogFlusher flusher,
     AppliedVersionVector applied,
     Marks marks,
+ UnloggedChanges unloggedChanges,
     SnapshotSender snapshotSender,
     SnapshotReceiver snapshotReceiver,
     HistoryGuard historyGuard) {}

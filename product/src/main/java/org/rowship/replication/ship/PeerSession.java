@@ -210,6 +210,7 @@ final class PeerSession implements LinkListener {
   }
 
   private Shipper startShipper(Message.Hello hello) throws SQLException {
+    local.unloggedChanges().recordHello(link.getPeerId(), hello.logged());
     Mark resumePoint = markTracker.resumeMark(hello);
     Shipper started = new Shipper(local.log(), frames, peer, resumePoint, hello.chunkCounts());
     snapshots = new SnapshotProtocol(local, hello, started, frames, this::runInSession);

@@ -1,5 +1,6 @@
 package org.rowship.storage.log;
 
+import org.rowship.platform.database.ConnectionPool;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -17,7 +18,6 @@ import org.rowship.platform.database.Sql;
 public final class LogFlusher {
   private final SegmentLog log;
   private final AppliedVersionVector applied;
-  private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
   private volatile VersionVector flushed = VersionVector.EMPTY;
   private volatile VersionVector flushedApplied = VersionVector.EMPTY;
 
@@ -36,23 +36,15 @@ public final class LogFlusher {
     return flushedApplied;
   }
 
-  /** Runs {@code action} once everything that is in the log now is on disk. */
-  public void runAfterFlush(Runnable action) {
-    actions.add(action);
-  }
-
-  /** Flushes if either version vector has grown. {@code connection} is in auto-commit mode. */
-  public void run(Connection connection) throws SQLException {
-    List<Runnable> dueActions = new ArrayList<>();
-    actions.drainTo(dueActions);
+  /** Flushes if either version vector has grown. */
+  public void run(ConnectionPool pool) throws SQLException {
     VersionVector logged = log.getLogged();
     VersionVector visible = applied.get();
     if (!logged.equals(flushed) || !visible.equals(flushedApplied)) {
-      flushWal(connection);
+      pool.run(LogFlusher::flushWal);
       flushed = logged;
       flushedApplied = visible;
     }
-    dueActions.forEach(Runnable::run);
   }
 
   /** A commit waits for all earlier WAL, but only if its transaction has written some itself. */

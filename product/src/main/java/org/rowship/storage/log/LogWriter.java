@@ -1,5 +1,8 @@
 package org.rowship.storage.log;
 
+import org.rowship.platform.database.MvccSnapshot;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -24,10 +27,11 @@ import org.rowship.platform.database.WireType;
  */
 public final class LogWriter {
   private static final int MAX_COMMIT_BYTES = 1 << 20;
+  private static final int MAX_VISIBILITY_POLL_MILLIS = 50;
 
   private static final String APPEND =
       """
-      WITH sealed AS (INSERT INTO rowship.knowledge SELECT 'applied', k FROM (SELECT ?::bytea) v (k) WHERE k IS NOT NULL)
+      WITH captured AS (INSERT INTO rowship.knowledge SELECT 'applied', k FROM (SELECT ?::bytea) v (k) WHERE k IS NOT NULL)
       INSERT INTO rowship.segment (position, row_total, byte_total, parcel_id, lane, source, encoded)
       SELECT unnest(?), unnest(?), unnest(?), unnest(?), unnest(?), unnest(?), unnest(?)
       """;
@@ -37,6 +41,7 @@ public final class LogWriter {
       List<Chunk> chunks,
       List<Segment> segments,
       boolean needsFlush,
+      @Nullable List<Integer> decodedIds,
       CompletableFuture<Void> logged) {
     long getByteCount() {
       long byteCount = 0;
@@ -55,6 +60,8 @@ public final class LogWriter {
   private final AppliedVersionVector applied;
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
   private final CommitTimer timer;
+  private final VisibilityQueue<Request> invisible = new VisibilityQueue<>();
+  private final List<Integer> decodedIds = new ArrayList<>();
   private volatile Runnable beforeCommit = () -> {};
   private long position;
 
@@ -68,12 +75,26 @@ public final class LogWriter {
   }
 
   /**
-   * Queues chunks and then segments. Futures complete in order, on the writer's thread.
+   * Queues chunks and then segments. A source's segments stay in order, and futures complete on the writer's thread.
    *
    * @param sourceId the peer that sent them, or this office for what it has captured
    */
   public CompletableFuture<Void> append(int sourceId, List<Chunk> chunks, List<Segment> segments) {
-    return queueRequest(new Request(sourceId, chunks, segments, false, new CompletableFuture<>()));
+    synchronized (decodedIds) {
+      List<Integer> awaitedIds = null;
+      if (sourceId == officeId && (chunks.isEmpty() || !segments.isEmpty())) {
+        awaitedIds = List.copyOf(decodedIds);
+        decodedIds.clear();
+      }
+      return queueRequest(new Request(sourceId, chunks, segments, false, awaitedIds, new CompletableFuture<>()));
+    }
+  }
+
+  /** Holds back this office's later segments until the decoded transaction is visible. */
+  public void requireVisible(int transactionId) {
+    synchronized (decodedIds) {
+      decodedIds.add(transactionId);
+    }
   }
 
   /**
@@ -81,7 +102,7 @@ public final class LogWriter {
    */
   public CompletableFuture<Void> appendDurably(int sourceId, Segment segment) {
     return queueRequest(
-        new Request(sourceId, List.of(), List.of(segment), true, new CompletableFuture<>()));
+        new Request(sourceId, List.of(), List.of(segment), true, null, new CompletableFuture<>()));
   }
 
   private CompletableFuture<Void> queueRequest(Request request) {
@@ -99,25 +120,46 @@ public final class LogWriter {
     // The previous agent can have ended between a durable append and its flush.
     LogFlusher.flushWal(connection);
     Sql.execute(connection, "SET synchronous_commit = off");
-    while (true) {
-      timer.awaitCommitTime();
-      List<Request> batch = new ArrayList<>(List.of(requests.take()));
-      long byteCount = batch.get(0).getByteCount();
-      beforeCommit.run();
-      timer.reset();
-      for (Request next; byteCount < MAX_COMMIT_BYTES && (next = requests.poll()) != null; ) {
-        batch.add(next);
-        byteCount += next.getByteCount();
+    for (int pollMillis = 0; ; ) {
+      List<Request> batch = new ArrayList<>();
+      for (Request request : takeRequests(pollMillis)) {
+        if (request.decodedIds() == null) {
+          batch.add(request);
+        } else {
+          invisible.add(request, request.decodedIds());
+        }
       }
-      timer.recordTaken(byteCount);
+      batch.addAll(invisible.takeVisible(invisible.hasTransactions() ? MvccSnapshot.read(connection)::hasEnded : id -> false));
+      pollMillis = invisible.isEmpty() ? 0 : Math.min(pollMillis + 1, MAX_VISIBILITY_POLL_MILLIS);
       writeChunks(connection, batch);
       writeSegments(connection, batch);
       batch.forEach(request -> request.logged().complete(null));
-      if (requests.isEmpty()) {
+      if (requests.isEmpty() && invisible.isEmpty()) {
         // The batch can include the request that was to start the commit of later changes.
         beforeCommit.run();
       }
     }
+  }
+
+  /** While captured requests are held back, this waits only {@code pollMillis} and adds no more. */
+  private List<Request> takeRequests(int pollMillis) throws InterruptedException {
+    List<Request> taken = new ArrayList<>();
+    Request next;
+    if (invisible.isEmpty()) {
+      timer.awaitCommitTime();
+      next = requests.take();
+      beforeCommit.run();
+    } else {
+      next = requests.poll(pollMillis, TimeUnit.MILLISECONDS);
+    }
+    timer.reset();
+    long byteCount = 0;
+    for (; next != null; next = byteCount < MAX_COMMIT_BYTES ? requests.poll() : null) {
+      taken.add(next);
+      byteCount += next.getByteCount();
+    }
+    timer.recordTaken(byteCount);
+    return taken;
   }
 
   private static void writeChunks(Connection connection, List<Request> batch) throws SQLException {

@@ -33,8 +33,12 @@ public final class SegmentStore {
 
   private final Connection connection;
 
-  public SegmentStore(Connection connection) throws SQLException {
+  public SegmentStore(Connection connection) {
     this.connection = connection;
+  }
+
+  /** The log's tables are queues, whose statistics would mislead the planner. */
+  public void forceIndexScans() throws SQLException {
     Sql.execute(
         connection,
         "SET enable_seqscan = off; SET enable_bitmapscan = off; SET plan_cache_mode = force_generic_plan");

@@ -1,0 +1,111 @@
+package org.rowship.replication.capture;
+
+import org.rowship.storage.log.AppliedVersionVector;
+import java.util.ArrayList;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.core.version.ChangeId;
+import java.sql.Connection;
+import org.rowship.platform.database.ConnectionPool;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.codec.Decoder;
+import java.util.HashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.sql.SQLException;
+import org.rowship.storage.log.SegmentLog;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.store.StoredChanges;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TombstoneTable;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.log.VersionVectorStore;
+/**
+ * Finds this office's changes that are in the tables but in no log or outbox. A dump has them if
+ * the outbox was truncated after its snapshot, as in a dump from a standby. Their bases are lost,
+ * so they are added to the log start, and neighbors get them by snapshot transfer.
+ *
+ * <p>A change that a neighbor already has is not added, because its replay also tells which earlier
+ * changes it replaced.
+ */
+public final class UnloggedChanges {
+  /** The rows that a table had when it was added have counter 0. */
+  private static final String UNKNOWN_RANGES =
+      """
+      SELECT origin, min(counter), max(counter) FROM (
+        SELECT s.*, s.counter - dense_rank() OVER (PARTITION BY s.origin ORDER BY s.counter) AS run
+        FROM (SELECT %s) s (origin, counter) WHERE s.origin >> 48 = %s AND s.counter > 0 AND %s) s
+      GROUP BY origin, run ORDER BY 1, 2
+      """;
+
+  private static final Logger LOG = LoggerFactory.getLogger(UnloggedChanges.class);
+
+  private final long origin;
+  private final SegmentLog log;
+  private final AppliedVersionVector applied;
+  private final ConnectionPool pool;
+  private final Map<Integer, VersionVector> loggedByPeer = new HashMap<>();
+  private VersionVector pending = VersionVector.EMPTY;
+
+  public UnloggedChanges(long origin, SegmentLog log, AppliedVersionVector applied, ConnectionPool pool) throws SQLException {
+    this.origin = origin;
+    this.log = log;
+    this.applied = applied;
+    this.pool = pool;
+    pool.run(connection -> Sql.forEachRow(connection, "TABLE rowship.unlogged_change", row -> pending = new Decoder(row.getBytes(1)).readVersionVector()));
+  }
+
+  /** Must precede all shipping to a peer that has stated {@code peerLogged} in its hello. */
+  public synchronized void recordHello(int peerId, VersionVector peerLogged) throws SQLException {
+    if (!pending.isEmpty()) {
+      loggedByPeer.put(peerId, peerLogged);
+      pool.run(connection -> addToLogStart(connection, getUndelivered()));
+    }
+  }
+
+  /** Runs in the snapshot whose outbox rows were just logged, and commits. */
+  void scanStamps(Connection connection) throws SQLException {
+    if (!applied.hasRows()) {
+      return;
+    }
+    List<String> sources = new ArrayList<>(List.of("origin, counter FROM rowship.conflict_entry", "base_origin, base_counter FROM rowship.outbox WHERE table_id > 0"));
+    for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+      sources.add("_origin, _origin_counter FROM " + table.name());
+      sources.add("origin, counter FROM " + new TombstoneTable(table.schemaVersion()).getName());
+    }
+    int officeId = ChangeId.getOfficeId(origin);
+    String isUnknown = StoredChanges.getUnknownCondition(log.getLogged().filterOffice(officeId), "s.origin", "s.counter");
+    VersionVector.Builder found = new VersionVector.Builder();
+    Sql.forEachRow(connection, UNKNOWN_RANGES.formatted(String.join(" UNION ALL SELECT ", sources), officeId, isUnknown), row -> found.add(row.getLong(1), CounterSet.ofRange(row.getLong(2), row.getLong(3))));
+    connection.commit();
+    recordFound(connection, found.build());
+  }
+
+  private synchronized void recordFound(Connection connection, VersionVector found) throws SQLException {
+    if (!found.isEmpty()) {
+      LOG.warn("{} of this office's changes are in the tables but in no log; neighbors that lack them will get a snapshot transfer", found.getCount());
+      pending = pending.union(found);
+      // No neighbor sends changes of the current origin, and its gaps would be closed meanwhile.
+      addToLogStart(connection, loggedByPeer.isEmpty() ? pending.filterOrigin(origin) : getUndelivered());
+    }
+  }
+
+  private VersionVector getUndelivered() {
+    return loggedByPeer.values().stream().reduce(pending, VersionVector::subtract);
+  }
+
+  private void addToLogStart(Connection connection, VersionVector addition) throws SQLException {
+    pending = pending.subtract(addition);
+    if (!loggedByPeer.isEmpty()) {
+      pending = pending.subtract(applied.get());
+    }
+    connection.setAutoCommit(false);
+    VersionVectorStore.APPLIED.append(connection, addition);
+    VersionVectorStore.LOG_START.append(connection, addition);
+    Sql.update(connection, "WITH old AS (DELETE FROM rowship.unlogged_change) INSERT INTO rowship.unlogged_change VALUES (?)", VersionVectorStore.encode(pending));
+    connection.commit();
+    log.raiseLogStart(addition);
+    applied.add(addition);
+  }
+}

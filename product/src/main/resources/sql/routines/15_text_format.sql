@@ -1,0 +1,3 @@
+CREATE OR REPLACE FUNCTION rowship.format_in_utc(value anyelement) RETURNS text
+LANGUAGE sql STABLE PARALLEL SAFE SET TimeZone = 'UTC' AS 'SELECT pg_catalog.concat(value)';
+GRANT EXECUTE ON FUNCTION rowship.format_in_utc TO PUBLIC;
