@@ -1,8 +1,6 @@
--- The query of ApplicationSettings. It needs no privilege and no object of Rowship.
--- The time zone is null if it is the server's.
+-- The query of ApplicationSettings. time_zone is null if it is the server's.
 WITH relation AS MATERIALIZED (
-  SELECT oid, relnamespace, relowner FROM pg_class WHERE oid = ANY (?::int8[]::oid[] || ARRAY(
-    SELECT tgrelid FROM pg_trigger WHERE tgname = '~rowship_stamp'))
+  SELECT oid, relnamespace, relowner FROM pg_class WHERE oid IN (SELECT tgrelid FROM pg_trigger WHERE tgname = '~rowship_stamp')
     AND relnamespace IS DISTINCT FROM to_regnamespace('rowship')
 ), check_constraint AS MATERIALIZED (
   SELECT c.oid, a.atttypid AS type_id, c.conbin::text AS tree
@@ -51,9 +49,9 @@ SELECT
   concat_ws(', ', 'pg_catalog',
     CASE WHEN EXISTS (SELECT FROM user_function WHERE coalesce(proconfig::text, '') !~ 'search_path=')
       THEN (SELECT string_agg(quote_ident(nspname), ', ' ORDER BY rank, nspname) FROM trusted_schema) END,
-    'pg_temp'),
+    'pg_temp') AS search_path,
   -- 1184 is the type ID of timestamptz in an expression tree.
-  CASE WHEN EXISTS (SELECT FROM user_function) OR EXISTS (
-      SELECT FROM check_constraint WHERE tree ~ '[tT]ype(Id)? 1184 ' OR type_id::regtype::text ~ 'tstz|with time zone')
-    THEN (SELECT value FROM setting WHERE name = 'timezone' ORDER BY rank LIMIT 1) ELSE 'UTC' END,
-  EXISTS (SELECT FROM pg_proc WHERE proname = 'get_server_time_zone' AND pronamespace = to_regnamespace('rowship'))
+  EXISTS (SELECT FROM user_function) OR EXISTS (
+      SELECT FROM check_constraint WHERE tree ~ '[tT]ype(Id)? 1184 ' OR type_id::regtype::text ~ 'tstz|with time zone') AS needs_time_zone,
+  (SELECT value FROM setting WHERE name = 'timezone' ORDER BY rank LIMIT 1) AS time_zone,
+  EXISTS (SELECT FROM pg_proc WHERE proname = 'get_server_time_zone' AND pronamespace = to_regnamespace('rowship')) AS can_read_server_zone

@@ -44,7 +44,9 @@ CREATE TABLE rowship.retention (
   recent_log_bytes bigint NOT NULL DEFAULT pg_size_bytes('64MB') CHECK (recent_log_bytes >= 0),
   -- Older segments are deleted even if a peer lacks them. That peer then gets a state transfer.
   max_log_bytes bigint NOT NULL DEFAULT pg_size_bytes('8GB') CHECK (max_log_bytes >= recent_log_bytes),
-  resolved_conflict_age interval NOT NULL DEFAULT '90 days' CHECK (resolved_conflict_age >= '0')
+  resolved_conflict_age interval NOT NULL DEFAULT '90 days' CHECK (resolved_conflict_age >= '0'),
+  -- A segment that every peer has is deleted at this age, even within recent_log_bytes.
+  recent_log_age interval NOT NULL DEFAULT '7 days' CHECK (recent_log_age >= '0')
 );
 CREATE UNIQUE INDEX ON rowship.retention ((true));
 INSERT INTO rowship.retention DEFAULT VALUES;

@@ -37,15 +37,24 @@ public final class FlushBlocker implements AutoCloseable {
     return new FlushBlocker(cluster, office, List.of("rowship.retention"), false);
   }
 
-  private FlushBlocker(TestCluster cluster, String office, List<String> lockedTables, boolean blocksFlusher)
+  private FlushBlocker(
+      TestCluster cluster, String office, List<String> lockedTables, boolean blocksFlusher)
       throws SQLException, IOException {
     this.cluster = cluster;
     this.office = office;
     connection = cluster.connectAsAdmin(office);
     if (Sql.queryBoolean(connection, "SELECT to_regnamespace('flush_hook') IS NULL")) {
-      Sql.execute(connection, FLUSH_HOOK.formatted(cluster.queryString(office, "SELECT oid::regprocedure FROM pg_proc WHERE prosrc = 'pg_logical_emit_message_text'")));
+      Sql.execute(
+          connection,
+          FLUSH_HOOK.formatted(
+              cluster.queryString(
+                  office,
+                  "SELECT oid::regprocedure FROM pg_proc WHERE prosrc = 'pg_logical_emit_message_text'")));
     }
-    Sql.execute(connection, "BEGIN; LOCK TABLE rowship.slot_state IN SHARE MODE; LOCK TABLE " + String.join(", ", lockedTables));
+    Sql.execute(
+        connection,
+        "BEGIN; LOCK TABLE rowship.slot_state IN SHARE MODE; LOCK TABLE "
+            + String.join(", ", lockedTables));
     if (blocksFlusher) {
       Sql.execute(connection, "SELECT pg_advisory_xact_lock(7)");
     }

@@ -1,7 +1,5 @@
 package org.rowship.app.agent;
 
-import org.rowship.replication.capture.ReplicationSlot;
-import org.rowship.replication.capture.UnloggedChanges;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
@@ -21,9 +19,13 @@ import org.rowship.platform.link.EnrolmentHandler;
 import org.rowship.platform.link.LinkConfig;
 import org.rowship.platform.link.LinkManager;
 import org.rowship.platform.routing.Router;
+import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.apply.Applier;
+import org.rowship.replication.capture.ReplicationSlot;
 import org.rowship.replication.capture.SegmentWriter;
+import org.rowship.replication.capture.UnloggedChanges;
+import org.rowship.replication.progress.Receipts;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.LocalOffice;
 import org.rowship.replication.ship.PeerStatus;
@@ -53,8 +55,10 @@ final class Engine implements Replication {
     apply = new ApplyWiring(office);
     tokens = new TokenWiring(office, apply);
     snapshots = new SnapshotWiring(office, apply.applier);
-    UnloggedChanges unlogged = new UnloggedChanges(office.origin, office.log, office.applied, office.pool);
-    segmentWriter = new SegmentWriter(office.officeId, office.log, office.writer, unlogged, apply.constraints);
+    UnloggedChanges unlogged =
+        new UnloggedChanges(office.origin, office.log, office.applied, office.pool);
+    segmentWriter =
+        new SegmentWriter(office.officeId, office.log, office.writer, unlogged, apply.constraints);
     LocalOffice local =
         new LocalOffice(
             office.origin,
@@ -63,7 +67,8 @@ final class Engine implements Replication {
             office.writer,
             office.flusher,
             office.applied,
-            office.marks, unlogged,
+            office.marks,
+            unlogged,
             snapshots.sender,
             snapshots.receiver,
             EntropyWiring.createHistoryGuard(office, this));
@@ -80,7 +85,10 @@ final class Engine implements Replication {
     if (!isResumable) {
       // A restored office must know all that its disk holds before it meets a neighbor.
       office.pool.call(segmentWriter::writeMarker).get();
-      office.pool.run(connection -> Sql.update(connection, "UPDATE rowship.local_state SET started_origin = ?", office.origin));
+      office.pool.run(
+          connection ->
+              Sql.update(
+                  connection, "UPDATE rowship.local_state SET started_origin = ?", office.origin));
     }
     apply.start();
     links.complete(
@@ -93,7 +101,11 @@ final class Engine implements Replication {
   }
 
   private boolean canResumeCapture(Connection connection) throws SQLException {
-    return ReplicationSlot.isIntact(connection) && Sql.queryBoolean(connection, "SELECT started_origin IS NOT DISTINCT FROM ? FROM rowship.local_state", office.origin);
+    return ReplicationSlot.isIntact(connection)
+        && Sql.queryBoolean(
+            connection,
+            "SELECT started_origin IS NOT DISTINCT FROM ? FROM rowship.local_state",
+            office.origin);
   }
 
   private void serveCaptureRequests() throws SQLException, InterruptedException {
@@ -111,6 +123,13 @@ final class Engine implements Replication {
       office.pool.run(LogFlusher::flushWal);
       request.complete(null);
     }
+  }
+
+  void startReceipts(Rpc rpc) {
+    office.scheduler.schedule(
+        "receipts",
+        OfficeContext.REFRESH_INTERVAL,
+        new Receipts(this, rpc, office.flusher, peers::getParentVersionVector)::run);
   }
 
   OfficeContext getContext() {

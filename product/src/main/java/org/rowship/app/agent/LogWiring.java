@@ -1,10 +1,10 @@
 package org.rowship.app.agent;
 
-import java.sql.SQLException;
-import org.rowship.platform.database.Sql;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.Confirmations;
 import org.rowship.replication.ship.Peers;
 import org.rowship.replication.snapshot.SnapshotSender;
@@ -26,14 +26,21 @@ final class LogWiring {
     office.claimConnection.setNetworkTimeout(Runnable::run, (int) READ_TIMEOUT.toMillis());
     office.log.getStore().forceIndexScans();
     office.tasks.start("log-writer", () -> office.writer.run(connection));
-    office.tasks.startPeriodic("log-flusher", OfficeContext.REFRESH_INTERVAL, () -> office.flusher.run(office.pool));
+    office.tasks.startPeriodic(
+        "log-flusher", OfficeContext.REFRESH_INTERVAL, () -> office.flusher.run(office.pool));
     // Losing the claim, or a server that has stopped answering, fails the session.
-    office.tasks.startPeriodic("claim-check", OfficeContext.REFRESH_INTERVAL, () -> Sql.queryBoolean(office.claimConnection, "SELECT true"));
+    office.tasks.startPeriodic(
+        "claim-check",
+        OfficeContext.REFRESH_INTERVAL,
+        () -> Sql.queryBoolean(office.claimConnection, "SELECT true"));
   }
 
   static void start(OfficeContext office, SnapshotSender snapshotSender, Peers peers) {
     Confirmations confirmations = new Confirmations(office.officeId);
-    office.scheduler.schedule("refresh", OfficeContext.REFRESH_INTERVAL, connection -> {
+    office.scheduler.schedule(
+        "refresh",
+        OfficeContext.REFRESH_INTERVAL,
+        connection -> {
           office.topology.refresh(connection);
           office.catalogs.refresh(connection);
           peers.refreshResumption(connection);

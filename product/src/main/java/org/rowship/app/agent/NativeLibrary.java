@@ -1,8 +1,8 @@
 package org.rowship.app.agent;
 
-import org.rowship.platform.task.FatalAgentException;
-import java.nio.file.Path;
 import com.github.luben.zstd.util.Native;
+import java.nio.file.Path;
+import org.rowship.platform.task.FatalAgentException;
 
 /** Loads zstd, which is unpacked from the jar into a directory that must allow execution. */
 final class NativeLibrary {

@@ -31,7 +31,10 @@ final class OfficeContext {
   final int officeId;
   final long origin;
 
-  /** Holds the {@link DatabaseClaim} and reads the log. Wiring classes use it only in their constructors. */
+  /**
+   * Holds the {@link DatabaseClaim} and reads the log. Wiring classes use it only in their
+   * constructors.
+   */
   final Connection claimConnection;
 
   /** Accepts connections only while the claim lasts. */

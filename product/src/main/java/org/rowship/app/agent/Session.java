@@ -29,6 +29,7 @@ public final class Session {
     rpc = new Rpc(engine.getRouter(), tasks);
     OfficeContext office = engine.getContext();
     tokens = engine.getTokenWiring().start(engine, rpc, admin, continuity);
+    engine.startReceipts(rpc);
     UpgradeWiring.start(office, engine, rpc);
     SetupWiring.startEnrolment(office, engine, rpc, admin);
     EntropyWiring.start(office, engine, rpc, admin);

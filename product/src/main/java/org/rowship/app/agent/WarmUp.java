@@ -1,6 +1,5 @@
 package org.rowship.app.agent;
 
-import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.sql.DriverManager;
 import org.rowship.platform.config.Json;

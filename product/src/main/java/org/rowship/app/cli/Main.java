@@ -1,11 +1,11 @@
 package org.rowship.app.cli;
 
-import java.util.Locale;
+import com.google.common.net.HostAndPort;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import org.rowship.app.agent.WarmUp;
 import org.rowship.app.extension.Extension;
 import org.rowship.core.version.FormatVersion;

@@ -1,37 +1,91 @@
 package org.rowship.platform.database;
 
 import java.sql.Connection;
-import java.util.List;
-import com.google.common.primitives.Longs;
-import org.jspecify.annotations.Nullable;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
+
 /**
- * The settings that the users' SQL needs when Rowship reads or writes their tables: constraints,
- * index expressions, generated columns and replica triggers. Without such SQL, they are the fixed
+ * The search path and time zone that the users' SQL needs when Rowship writes their tables:
+ * constraints, generated columns and replica triggers. Without such SQL, they are the fixed
  * settings of {@link Database}.
  */
 public record ApplicationSettings(String searchPath, String timeZone) {
-  private static final ApplicationSettings FIXED = new ApplicationSettings("pg_catalog, pg_temp", "UTC");
+  private static final ApplicationSettings FIXED =
+      new ApplicationSettings("pg_catalog, pg_temp", "UTC");
   private static final String QUERY = Sql.readScript("application_settings.sql");
 
-  /** Reads the settings for the replicated tables. */
-  public static ApplicationSettings read(Connection connection) throws SQLException {
-    return read(connection, List.of());
+  /**
+   * Prepares a session that writes replicated rows. It must be repeated when the catalog changes.
+   */
+  public static void applyToSession(Connection connection) throws SQLException {
+    read(connection).setConfig(connection, false);
   }
 
-  /** Reads the settings for the replicated tables and the tables with {@code extraTableOids}. */
-  public static ApplicationSettings read(Connection connection, List<Long> extraTableOids) throws SQLException {
-    record Needs(String searchPath, @Nullable String timeZone, boolean canReadServerZone) {}
-    Needs needs = Sql.queryOne(connection, QUERY, row -> new Needs(row.getString(1), row.getString(2), row.getBoolean(3)), Longs.toArray(extraTableOids));
-    // The driver sends a time zone at login, which hides the server's. initdb sets both to one zone.
-    String serverZone = needs.canReadServerZone() ? "rowship.get_server_time_zone()" : "current_setting('log_timezone')";
-    return new ApplicationSettings(needs.searchPath(), needs.timeZone() != null ? needs.timeZone() : Sql.queryOne(connection, "SELECT " + serverZone, row -> row.getString(1)));
+  /** Like {@link #applyToSession}, until the end of the open transaction. */
+  public static void applyToTransaction(Connection connection) throws SQLException {
+    read(connection).setConfig(connection, true);
   }
 
-  /** Changes a session that has the fixed settings. */
-  public void applyTo(Connection connection) throws SQLException {
-    if (!equals(FIXED)) {
-      Sql.forEachRow(connection, "SELECT set_config('search_path', ?, false), set_config('TimeZone', ?, false)", row -> {}, searchPath, timeZone);
+  /** Runs a query whose result needs qualified names, in a session that may have these settings. */
+  public static <T> T callWithFixedSettings(Connection connection, ConnectionPool.Query<T> query)
+      throws SQLException {
+    ApplicationSettings current =
+        Sql.queryOne(
+            connection,
+            "SELECT current_setting('search_path'), current_setting('TimeZone')",
+            row -> new ApplicationSettings(row.getString(1), row.getString(2)));
+    if (current.equals(FIXED)) {
+      return query.run(connection);
     }
+    boolean isInTransaction =
+        connection.unwrap(BaseConnection.class).getTransactionState() != TransactionState.IDLE;
+    FIXED.setConfig(connection, isInTransaction);
+    T result = query.run(connection);
+    current.setConfig(connection, isInTransaction);
+    return result;
+  }
+
+  /** Returns the time zone of an application that sets none. */
+  public static String readDefaultTimeZone(Connection connection) throws SQLException {
+    return Sql.queryOne(connection, QUERY, row -> readTimeZone(connection, row));
+  }
+
+  private static ApplicationSettings read(Connection connection) throws SQLException {
+    return Sql.queryOne(
+        connection,
+        QUERY,
+        row ->
+            new ApplicationSettings(
+                row.getString("search_path"),
+                row.getBoolean("needs_time_zone")
+                    ? readTimeZone(connection, row)
+                    : FIXED.timeZone));
+  }
+
+  private static String readTimeZone(Connection connection, ResultSet row) throws SQLException {
+    // The driver sends a time zone at login, which hides the server's. initdb sets both to one
+    // zone.
+    String serverZone =
+        row.getBoolean("can_read_server_zone")
+            ? "rowship.get_server_time_zone()"
+            : "current_setting('log_timezone')";
+    return Sql.queryOne(
+        connection,
+        "SELECT coalesce(?, " + serverZone + ")",
+        zone -> zone.getString(1),
+        row.getString("time_zone"));
+  }
+
+  private void setConfig(Connection connection, boolean isLocal) throws SQLException {
+    Sql.forEachRow(
+        connection,
+        "SELECT set_config('search_path', ?, ?), set_config('TimeZone', ?, ?)",
+        row -> {},
+        searchPath,
+        isLocal,
+        timeZone,
+        isLocal);
   }
 }

@@ -1,16 +1,14 @@
 package org.rowship.platform.database;
 
-import org.postgresql.core.BaseConnection;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import org.postgresql.core.TransactionState;
-import java.util.concurrent.BlockingDeque;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.time.Duration;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 import org.rowship.platform.task.TaskGroup;
 
 /**
@@ -66,7 +64,8 @@ public final class ConnectionPool {
       if (!connection.getAutoCommit()) {
         connection.rollback();
         connection.setAutoCommit(true);
-      } else if (connection.unwrap(BaseConnection.class).getTransactionState() != TransactionState.IDLE) {
+      } else if (connection.unwrap(BaseConnection.class).getTransactionState()
+          != TransactionState.IDLE) {
         Sql.execute(connection, "ROLLBACK");
       }
       idleConnections.push(new IdleConnection(connection, System.nanoTime()));
@@ -85,7 +84,9 @@ public final class ConnectionPool {
   public Lease borrow() throws SQLException {
     try {
       for (int attempt = 1; ; attempt++) {
-        IdleConnection idle = idleConnections.poll(GROWTH_DELAY.toMillis() * Math.min(attempt, 20), TimeUnit.MILLISECONDS);
+        IdleConnection idle =
+            idleConnections.poll(
+                GROWTH_DELAY.toMillis() * Math.min(attempt, 20), TimeUnit.MILLISECONDS);
         if (idle != null) {
           return new Lease(idle.connection());
         }
@@ -106,7 +107,8 @@ public final class ConnectionPool {
 
   private void closeExpiredConnections() throws SQLException {
     for (IdleConnection idle : idleConnections.stream().skip(RESERVED_COUNT).toList()) {
-      if (System.nanoTime() - idle.returnedAtNanos() > IDLE_TIMEOUT.toNanos() && idleConnections.remove(idle)) {
+      if (System.nanoTime() - idle.returnedAtNanos() > IDLE_TIMEOUT.toNanos()
+          && idleConnections.remove(idle)) {
         idle.connection().close();
       }
     }

@@ -1,18 +1,18 @@
 package org.rowship.platform.database;
 
-import org.postgresql.core.BaseConnection;
+import com.google.common.collect.ImmutableMap;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.rowship.platform.task.TaskGroup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.sql.SQLException;
-import org.rowship.platform.task.TaskGroup;
-import com.google.common.collect.ImmutableMap;
-import java.util.Properties;
-import org.postgresql.PGConnection;
 
 /** Opens connections to one office's database. */
 public final class Database {
@@ -30,7 +30,6 @@ public final class Database {
           "lc_monetary", "C",
           "array_nulls", "on",
           "xmloption", "content");
-
 
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
   private static final String TOO_MANY_CONNECTIONS = "53300";
@@ -53,19 +52,25 @@ public final class Database {
    */
   private static final String AGENT_SETTINGS =
       "SET application_name = '%s'; SET synchronous_commit = local; SET tcp_keepalives_idle = %s; SET tcp_keepalives_interval = %s; SET tcp_keepalives_count = %s"
-          .formatted(AGENT_APPLICATION_NAME, KeepAliveSocketFactory.IDLE_SECONDS, KeepAliveSocketFactory.INTERVAL_SECONDS, KeepAliveSocketFactory.PROBE_COUNT);
+          .formatted(
+              AGENT_APPLICATION_NAME,
+              KeepAliveSocketFactory.IDLE_SECONDS,
+              KeepAliveSocketFactory.INTERVAL_SECONDS,
+              KeepAliveSocketFactory.PROBE_COUNT);
 
-  private static final ImmutableMap<String, String> DEFAULT_PROPERTIES = ImmutableMap.of(
-      "ApplicationName", "rowship",
-      "loginTimeout", "60",
-      "tcpKeepAlive", "true",
-      "socketFactory", KeepAliveSocketFactory.class.getName(),
-      "prepareThreshold", "1",
-      "maxSendBufferSize", "65536",
-      "binaryTransferEnable", WireType.getArrayOids());
+  private static final ImmutableMap<String, String> DEFAULT_PROPERTIES =
+      ImmutableMap.of(
+          "ApplicationName", "rowship",
+          "loginTimeout", "60",
+          "tcpKeepAlive", "true",
+          "socketFactory", KeepAliveSocketFactory.class.getName(),
+          "prepareThreshold", "1",
+          "maxSendBufferSize", "65536",
+          "binaryTransferEnable", WireType.getArrayOids());
 
-  private static final ImmutableMap<String, String> REPLICATION_PROPERTIES = ImmutableMap.of(
-      "replication", "database", "assumeMinServerVersion", "15", "preferQueryMode", "simple");
+  private static final ImmutableMap<String, String> REPLICATION_PROPERTIES =
+      ImmutableMap.of(
+          "replication", "database", "assumeMinServerVersion", "15", "preferQueryMode", "simple");
 
   private final String url;
   private final DatabaseUrl parsedUrl;
@@ -89,7 +94,9 @@ public final class Database {
   /** Returns the same database with another login, whose parts need no percent-encoding. */
   public Database withLogin(String user, String password) {
     String query = String.join("&", parsedUrl.rawParameters());
-    return new Database("postgresql://%s:%s@%s%s".formatted(user, password, parsedUrl.address(), query.isEmpty() ? "" : "?" + query));
+    return new Database(
+        "postgresql://%s:%s@%s%s"
+            .formatted(user, password, parsedUrl.address(), query.isEmpty() ? "" : "?" + query));
   }
 
   /**
@@ -118,7 +125,9 @@ public final class Database {
   public Connection connect(TaskGroup tasks) throws SQLException {
     Connection connection = tryConnect(tasks);
     if (connection == null) {
-      LOG.warn("task {} waits for a database connection: max_connections is used up", Thread.currentThread().getName());
+      LOG.warn(
+          "task {} waits for a database connection: max_connections is used up",
+          Thread.currentThread().getName());
     }
     for (; connection == null; connection = tryConnect(tasks)) {
       try {
@@ -147,13 +156,12 @@ public final class Database {
     return openForAgent(REPLICATION_PROPERTIES, tasks);
   }
 
-  /** Makes a session independent of the server's defaults, except for {@link ApplicationSettings}. */
+  /** Makes a session independent of the server's defaults. */
   public static void applySettings(Connection connection) throws SQLException {
     StringBuilder script = new StringBuilder(SESSION_SETTINGS);
     TEXT_FORMAT_SETTINGS.forEach(
         (name, value) -> script.append("SET " + name + " = '" + value + "';"));
     Sql.execute(connection, script.toString());
-    ApplicationSettings.read(connection).applyTo(connection);
   }
 
   static SQLException convertInterruption(InterruptedException cause) {
@@ -161,20 +169,27 @@ public final class Database {
     return new SQLException("interrupted while waiting for a database connection", cause);
   }
 
-  private Connection openForAgent(Map<String, String> overrides, TaskGroup tasks) throws SQLException {
-    return open(overrides, connection -> {
-      tasks.registerUntilClosed(() -> connection.abort(Runnable::run), connection.unwrap(BaseConnection.class).getQueryExecutor()::isClosed);
-      initializeSession(connection);
-      Sql.execute(connection, AGENT_SETTINGS);
-    });
+  private Connection openForAgent(Map<String, String> overrides, TaskGroup tasks)
+      throws SQLException {
+    return open(
+        overrides,
+        connection -> {
+          tasks.registerUntilClosed(
+              () -> connection.abort(Runnable::run),
+              connection.unwrap(BaseConnection.class).getQueryExecutor()::isClosed);
+          initializeSession(connection);
+          Sql.execute(connection, AGENT_SETTINGS);
+        });
   }
 
-  private Connection open(Map<String, String> overrides, ConnectionPool.Update initializer) throws SQLException {
+  private Connection open(Map<String, String> overrides, ConnectionPool.Update initializer)
+      throws SQLException {
     Properties properties = new Properties();
     properties.putAll(DEFAULT_PROPERTIES);
     properties.putAll(parsedUrl.properties());
     properties.putAll(overrides);
-    Connection connection = DriverManager.getConnection("jdbc:postgresql://" + parsedUrl.address(), properties);
+    Connection connection =
+        DriverManager.getConnection("jdbc:postgresql://" + parsedUrl.address(), properties);
     try {
       initializer.run(connection);
       // This follows the setting of application_name, by which the next agent ends old backends.
@@ -193,9 +208,12 @@ public final class Database {
    * without its session's settings and locks, and an applied row would be captured as a local edit.
    */
   private void initializeSession(Connection connection) throws SQLException {
-    if (Sql.queryOne(connection, "SELECT pg_catalog.pg_backend_pid()", row -> row.getInt(1)) != connection.unwrap(PGConnection.class).getBackendPID()) {
-      throw new SQLException(parsedUrl.address() + " is a connection pooler such as PgBouncer, and Rowship needs sessions of its own;"
-          + " put PostgreSQL's own host and port in the database URL (applications may keep the pooler)");
+    if (Sql.queryOne(connection, "SELECT pg_catalog.pg_backend_pid()", row -> row.getInt(1))
+        != connection.unwrap(PGConnection.class).getBackendPID()) {
+      throw new SQLException(
+          parsedUrl.address()
+              + " is a connection pooler such as PgBouncer, and Rowship needs sessions of its own;"
+              + " put PostgreSQL's own host and port in the database URL (applications may keep the pooler)");
     }
     applySettings(connection);
   }

@@ -1,24 +1,24 @@
 package org.rowship.platform.database;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import com.google.common.net.HostAndPort;
-import com.google.common.collect.ImmutableMap;
-import com.google.common.primitives.Ints;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.google.common.base.Splitter;
-import java.nio.charset.StandardCharsets;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Ints;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A libpq URL, translated for the JDBC driver.
@@ -30,8 +30,16 @@ import org.postgresql.PGProperty;
 record DatabaseUrl(String address, List<String> rawParameters, Map<String, String> properties) {
   private static final Logger LOG = LoggerFactory.getLogger(DatabaseUrl.class);
 
-  private static final ImmutableMap<String, String> SERVER_TYPES = ImmutableMap.of(
-      "read-write", "primary", "read-only", "secondary", "standby", "secondary", "prefer-standby", "preferSecondary");
+  private static final ImmutableMap<String, String> SERVER_TYPES =
+      ImmutableMap.of(
+          "read-write",
+          "primary",
+          "read-only",
+          "secondary",
+          "standby",
+          "secondary",
+          "prefer-standby",
+          "preferSecondary");
 
   static DatabaseUrl parse(String url) {
     URI uri = parseUrl(url);
@@ -39,7 +47,8 @@ record DatabaseUrl(String address, List<String> rawParameters, Map<String, Strin
     String authority = uri.getRawAuthority();
     int hostIndex = authority.lastIndexOf('@') + 1;
     if (hostIndex > 0) {
-      List<String> login = Splitter.on(':').limit(2).splitToList(authority.substring(0, hostIndex - 1));
+      List<String> login =
+          Splitter.on(':').limit(2).splitToList(authority.substring(0, hostIndex - 1));
       properties.put("user", decodePercent(login.get(0)));
       if (login.size() == 2) {
         properties.put("password", decodePercent(login.get(1)));
@@ -47,30 +56,39 @@ record DatabaseUrl(String address, List<String> rawParameters, Map<String, Strin
     }
     Map<String, String> parameters = new LinkedHashMap<>();
     List<String> rawParameters = new ArrayList<>();
-    for (String parameter : Splitter.on('&').omitEmptyStrings().split(Objects.toString(uri.getRawQuery(), ""))) {
+    for (String parameter :
+        Splitter.on('&').omitEmptyStrings().split(Objects.toString(uri.getRawQuery(), ""))) {
       List<String> pair = Splitter.on('=').limit(2).splitToList(parameter);
-      parameters.put(decodePercent(pair.get(0)), pair.size() == 2 ? decodePercent(pair.get(1)) : "");
+      parameters.put(
+          decodePercent(pair.get(0)), pair.size() == 2 ? decodePercent(pair.get(1)) : "");
       if (!List.of("user", "password").contains(pair.get(0))) {
         rawParameters.add(parameter);
       }
     }
     String databaseName = parameters.remove("dbname");
-    String path = databaseName == null ? uri.getRawPath() : "/" + URLEncoder.encode(databaseName, StandardCharsets.UTF_8);
-    String hosts = overrideHost(authority.substring(hostIndex), parameters.remove("host"), parameters.remove("port"));
+    String path =
+        databaseName == null
+            ? uri.getRawPath()
+            : "/" + URLEncoder.encode(databaseName, StandardCharsets.UTF_8);
+    String hosts =
+        overrideHost(
+            authority.substring(hostIndex), parameters.remove("host"), parameters.remove("port"));
     parameters.forEach((name, value) -> properties.putAll(translateParameter(name, value)));
     return new DatabaseUrl(hosts + (path.isEmpty() ? "/" : path), rawParameters, properties);
   }
 
   private static String overrideHost(String hosts, @Nullable String host, @Nullable String port) {
     if (decodePercent(hosts).startsWith("/") || (host != null && host.startsWith("/"))) {
-      throw new IllegalArgumentException("the database URL's host is a Unix socket directory; expected a TCP host such as localhost");
+      throw new IllegalArgumentException(
+          "the database URL's host is a Unix socket directory; expected a TCP host such as localhost");
     } else if (host == null && port == null) {
       return hosts;
     }
     HostAndPort written = HostAndPort.fromString(hosts).withDefaultPort(5432);
     Integer portNumber = port == null ? Integer.valueOf(written.getPort()) : Ints.tryParse(port);
     if (portNumber == null) {
-      throw new IllegalArgumentException("the database URL has port=" + port + "; expected a number");
+      throw new IllegalArgumentException(
+          "the database URL has port=" + port + "; expected a number");
     }
     return HostAndPort.fromParts(host == null ? written.getHost() : host, portNumber).toString();
   }
@@ -86,7 +104,8 @@ record DatabaseUrl(String address, List<String> rawParameters, Map<String, Strin
       case "krbsrvname" -> Map.of("kerberosServerName", value);
       case "require_auth" -> Map.of(PGProperty.REQUIRE_AUTH.getName(), value);
       case "sslnegotiation" -> Map.of("sslNegotiation", value);
-      case "target_session_attrs" -> Map.of("targetServerType", SERVER_TYPES.getOrDefault(value, value));
+      case "target_session_attrs" ->
+          Map.of("targetServerType", SERVER_TYPES.getOrDefault(value, value));
       default -> {
         if (PGProperty.forName(name) != null) {
           yield Map.of(name, value);

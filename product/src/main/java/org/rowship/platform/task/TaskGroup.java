@@ -1,18 +1,16 @@
 package org.rowship.platform.task;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +26,10 @@ public final class TaskGroup implements AutoCloseable {
 
   private record Resource(AutoCloseable closer, BooleanSupplier isClosed) {}
 
-  private final ExecutorService workers = Executors.newCachedThreadPool(ThreadPools.createFactory(IDLE_THREAD_NAME));
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(ThreadPools.createFactory("task-timer"));
+  private final ExecutorService workers =
+      Executors.newCachedThreadPool(ThreadPools.createFactory(IDLE_THREAD_NAME));
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(ThreadPools.createFactory("task-timer"));
   private final Deque<Resource> resources = new ArrayDeque<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile boolean closed;
@@ -49,10 +49,12 @@ public final class TaskGroup implements AutoCloseable {
 
   /** Runs {@code task} now, and again {@code interval} after each run ends. */
   public void startPeriodic(String name, Duration interval, Task task) {
-    start(name, () -> {
-      task.run();
-      runLater(interval, () -> startPeriodic(name, interval, task));
-    });
+    start(
+        name,
+        () -> {
+          task.run();
+          runLater(interval, () -> startPeriodic(name, interval, task));
+        });
   }
 
   /**
@@ -71,7 +73,10 @@ public final class TaskGroup implements AutoCloseable {
           if (closed) {
             return;
           } else if (!e.toString().equals(lastCause)) {
-            LOG.warn("task {} failed and will be repeated: {}", Thread.currentThread().getName(), e.toString());
+            LOG.warn(
+                "task {} failed and will be repeated: {}",
+                Thread.currentThread().getName(),
+                e.toString());
           }
           lastCause = e.toString();
         }

@@ -19,8 +19,12 @@ public final class CaptureMaintenance {
   private static final long ROTATION_BYTES = 1 << 20;
   private static final long MAX_RETAINED_WAL_BYTES = 8 << 20;
 
+  /** A table that was not truncated for this many passes has its captured rows deleted. */
+  private static final int PASSES_PER_SWEEP = 6;
+
   private final SegmentLog log;
   private final SegmentWriter segmentWriter;
+  private final int[] passCounts = new int[OUTBOX_COUNT];
 
   public CaptureMaintenance(SegmentLog log, SegmentWriter segmentWriter) {
     this.log = log;
@@ -30,9 +34,14 @@ public final class CaptureMaintenance {
   /** Runs one pass on an auto-commit connection. */
   public void run(Connection connection) throws SQLException {
     rotateOutbox(connection);
+    for (int index = 0; index < OUTBOX_COUNT; index++) {
+      if (++passCounts[index] % PASSES_PER_SWEEP == 0) {
+        deleteCapturedRows(connection, "rowship.outbox_" + index);
+      }
+    }
     if (Sql.queryBoolean(
         connection,
-        "SELECT pg_current_wal_lsn() - confirmed_flush_lsn > ? FROM pg_replication_slots WHERE slot_name = ?",
+        "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE pg_current_wal_lsn() - confirmed_flush_lsn > ? AND slot_name = ?)",
         MAX_RETAINED_WAL_BYTES,
         ReplicationSlot.getName(connection))) {
       segmentWriter.writeMarker(connection);
@@ -91,6 +100,7 @@ public final class CaptureMaintenance {
       }
       Sql.execute(connection, "TRUNCATE " + table);
       connection.commit();
+      passCounts[index] = 0;
       return true;
     } catch (SQLException e) {
       if (!SqlStates.isLockNotAvailable(e)) {
@@ -103,14 +113,34 @@ public final class CaptureMaintenance {
     }
   }
 
+  /** Erased values would otherwise stay at a quiet office, or behind an open transaction. */
+  private void deleteCapturedRows(Connection connection, String table) throws SQLException {
+    int rowCount = 0;
+    for (long origin : readOrigins(connection, table)) {
+      rowCount +=
+          Sql.update(
+              connection,
+              "DELETE FROM "
+                  + table
+                  + " WHERE origin = ? AND counter <@ (SELECT ?::int8multirange)",
+              origin,
+              log.getLogged().getCounters(origin).toString());
+    }
+    if (rowCount > 0) {
+      Sql.execute(connection, "VACUUM (SKIP_LOCKED, TRUNCATE false) " + table);
+    }
+  }
+
+  private static List<Long> readOrigins(Connection connection, String table) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT DISTINCT origin FROM " + table + " WHERE table_id <> 0",
+        row -> row.getLong(1));
+  }
+
   private static boolean isCaptured(Connection connection, String table, VersionVector logged)
       throws SQLException {
-    List<Long> origins =
-        Sql.query(
-            connection,
-            "SELECT DISTINCT origin FROM " + table + " WHERE table_id <> 0",
-            row -> row.getLong(1));
-    for (long origin : origins) {
+    for (long origin : readOrigins(connection, table)) {
       if (Sql.queryBoolean(
           connection,
           "SELECT EXISTS (SELECT FROM "

@@ -59,7 +59,10 @@ public final class OutboxOrder {
     return TRANSACTIONS.formatted(changeQuery);
   }
 
-  /** Selects, in order, each outbox row that meets {@code condition}, followed by the last counter of its transaction. */
+  /**
+   * Selects, in order, each outbox row that meets {@code condition}, followed by the last counter
+   * of its transaction.
+   */
   static String getRowQuery(String condition) {
     String changeQuery =
         IntStream.range(0, CaptureMaintenance.OUTBOX_COUNT)

@@ -1,24 +1,25 @@
 package org.rowship.replication.capture;
 
 import java.nio.ByteBuffer;
-import org.rowship.core.change.Change;
-import java.util.concurrent.CompletableFuture;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.CopyReader;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.List;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.storage.log.SegmentLog;
+import org.rowship.storage.store.StoredChanges;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.sql.SQLException;
-import org.rowship.storage.log.SegmentLog;
-import org.rowship.platform.database.Sql;
-import org.rowship.storage.store.StoredChanges;
-import org.rowship.platform.task.TaskGroup;
-import org.rowship.core.version.VersionVector;
+
 /**
  * Captures from the outbox tables while the slot is replaced, as after a restore. A new slot waits
  * for all open transactions, even prepared ones, so the tables are polled until it can take over.
@@ -34,7 +35,11 @@ final class OutboxRecovery {
   private final Map<Long, CompletableFuture<Void>> markers;
   private @Nullable String previousSnapshot;
 
-  OutboxRecovery(SegmentLog log, SegmentAssembler assembler, UnloggedChanges unlogged, Map<Long, CompletableFuture<Void>> markers) {
+  OutboxRecovery(
+      SegmentLog log,
+      SegmentAssembler assembler,
+      UnloggedChanges unlogged,
+      Map<Long, CompletableFuture<Void>> markers) {
     this.log = log;
     this.assembler = assembler;
     this.unlogged = unlogged;
@@ -42,8 +47,10 @@ final class OutboxRecovery {
   }
 
   /** Creates a slot, and captures at least what committed before the slot's start. */
-  void replaceSlot(ConnectionPool pool, Connection replication, TaskGroup tasks) throws SQLException, InterruptedException, ExecutionException {
-    LOG.warn("the replication slot is missing or invalid; capturing from the outbox tables until a new slot has waited for the open transactions");
+  void replaceSlot(ConnectionPool pool, Connection replication, TaskGroup tasks)
+      throws SQLException, InterruptedException, ExecutionException {
+    LOG.warn(
+        "the replication slot is missing or invalid; capturing from the outbox tables until a new slot has waited for the open transactions");
     pool.run(ReplicationSlot::invalidate);
     CompletableFuture<String> slotName = new CompletableFuture<>();
     tasks.start("slot-creation", () -> slotName.complete(ReplicationSlot.create(replication)));
@@ -51,25 +58,45 @@ final class OutboxRecovery {
       captureVisible(pool);
       Thread.sleep(slotName.isDone() ? 0 : POLL_INTERVAL.toMillis());
     } while (!slotName.isDone());
-    // A commit before the slot's start is certain to be visible only when its transaction has ended.
-    long laterId = pool.call(connection -> Sql.queryOne(connection, "SELECT pg_current_xact_id()::text::int8", row -> row.getLong(1)));
+    // A commit before the slot's start is certain to be visible only when its transaction has
+    // ended.
+    long laterId =
+        pool.call(
+            connection ->
+                Sql.queryOne(
+                    connection, "SELECT pg_current_xact_id()::text::int8", row -> row.getLong(1)));
     while (captureVisible(pool) <= laterId) {
       Thread.sleep(POLL_INTERVAL.toMillis());
     }
-    pool.run(connection -> Sql.update(connection, "UPDATE rowship.local_state SET slot_name = ?", slotName.join()));
+    pool.run(
+        connection ->
+            Sql.update(
+                connection, "UPDATE rowship.local_state SET slot_name = ?", slotName.join()));
   }
 
-  /** Captures what has committed since the last call, and returns the oldest open transaction ID. */
-  private long captureVisible(ConnectionPool pool) throws SQLException, InterruptedException, ExecutionException {
+  /**
+   * Captures what has committed since the last call, and returns the oldest open transaction ID.
+   */
+  private long captureVisible(ConnectionPool pool)
+      throws SQLException, InterruptedException, ExecutionException {
     Map<Long, CompletableFuture<Void>> dueMarkers = Map.copyOf(markers);
     String snapshot;
     try (ConnectionPool.Lease lease = pool.borrow()) {
       Connection connection = lease.getConnection();
       connection.setAutoCommit(false);
       // The outbox has no statistics, and a nested loop over it would be quadratic.
-      Sql.execute(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET LOCAL enable_nestloop = off");
-      snapshot = Sql.queryOne(connection, "SELECT pg_current_snapshot()::text", row -> row.getString(1));
-      captureRows(connection, previousSnapshot == null ? "true" : "NOT pg_visible_in_snapshot(transaction_id, " + Sql.quoteLiteral(previousSnapshot) + ")");
+      Sql.execute(
+          connection,
+          "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET LOCAL enable_nestloop = off");
+      snapshot =
+          Sql.queryOne(connection, "SELECT pg_current_snapshot()::text", row -> row.getString(1));
+      captureRows(
+          connection,
+          previousSnapshot == null
+              ? "true"
+              : "NOT pg_visible_in_snapshot(transaction_id, "
+                  + Sql.quoteLiteral(previousSnapshot)
+                  + ")");
       assembler.appendAfterCommitted(List.of()).get();
       if (previousSnapshot == null) {
         unlogged.scanStamps(connection);
@@ -81,7 +108,8 @@ final class OutboxRecovery {
     return Long.parseLong(snapshot.substring(0, snapshot.indexOf(':')));
   }
 
-  private void captureRows(Connection connection, String condition) throws SQLException, InterruptedException {
+  private void captureRows(Connection connection, String condition)
+      throws SQLException, InterruptedException {
     VersionVector captured = log.getLogged();
     CopyReader reader = new CopyReader(connection, OutboxOrder.getRowQuery(condition));
     long previousCounter = 0;

@@ -2,12 +2,12 @@ package org.rowship.replication.capture;
 
 import java.nio.ByteBuffer;
 import java.sql.Connection;
-import java.time.Duration;
-import org.postgresql.PGConnection;
 import java.sql.SQLException;
-import org.rowship.platform.database.Sql;
+import java.time.Duration;
 import java.util.concurrent.locks.ReentrantLock;
+import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
+import org.rowship.platform.database.Sql;
 
 /**
  * The pgoutput messages of the outbox. A small transaction arrives whole, after its commit. A large
@@ -21,7 +21,8 @@ final class OutboxStream {
    * The timeout keeps a frozen agent from blocking a shutdown. The WAL sender streams when its
    * memory is full, and other commits wait meanwhile, so it gets little.
    */
-  private static final String SETTINGS = "SET wal_sender_timeout = '60s'; SET logical_decoding_work_mem = '8MB'";
+  private static final String SETTINGS =
+      "SET wal_sender_timeout = '60s'; SET logical_decoding_work_mem = '8MB'";
 
   private static final String START =
       "START_REPLICATION SLOT %s LOGICAL 0/0 (proto_version '2', streaming 'true', publication_names 'rowship_outbox', \"binary\" 'true')";

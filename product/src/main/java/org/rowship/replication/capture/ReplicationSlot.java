@@ -1,9 +1,9 @@
 package org.rowship.replication.capture;
 
-import org.rowship.storage.catalog.SchemaScripts;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.SchemaScripts;
 
 /** The logical replication slot from which the segment writer learns the commit order. */
 public final class ReplicationSlot {
@@ -43,19 +43,33 @@ public final class ReplicationSlot {
     dropAll(connection);
     if (!Sql.queryBoolean(connection, IS_PUBLICATION_CORRECT, CaptureMaintenance.OUTBOX_COUNT)) {
       if (!SchemaScripts.isInstalled(connection, "superuser/30_publication.sql")) {
-        throw new SQLException("the publication rowship_outbox is missing or altered; run 'rowship upgrade' as a superuser");
+        throw new SQLException(
+            "the publication rowship_outbox is missing or altered; run 'rowship upgrade' as a superuser");
       }
       Sql.execute(connection, "SELECT rowship.restore_publication()");
     }
     String name = getName(connection);
-    Sql.execute(connection, "DELETE FROM rowship.slot_state; INSERT INTO rowship.slot_state SELECT " + FINGERPRINT + ", '0/0'");
-    recordConfirmed(connection, Sql.queryOne(connection, "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot(?::name, 'pgoutput')", row -> row.getLong(1), name));
+    Sql.execute(
+        connection,
+        "DELETE FROM rowship.slot_state; INSERT INTO rowship.slot_state SELECT "
+            + FINGERPRINT
+            + ", '0/0'");
+    recordConfirmed(
+        connection,
+        Sql.queryOne(
+            connection,
+            "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot(?::name, 'pgoutput')",
+            row -> row.getLong(1),
+            name));
     return name;
   }
 
   /** Must be durable before the slot advances to {@code lsn}. */
   static void recordConfirmed(Connection connection, long lsn) throws SQLException {
-    Sql.update(connection, "UPDATE rowship.slot_state SET confirmed_lsn = '0/0'::pg_lsn + ?::numeric", lsn);
+    Sql.update(
+        connection,
+        "UPDATE rowship.slot_state SET confirmed_lsn = '0/0'::pg_lsn + ?::numeric",
+        lsn);
   }
 
   /** Makes the next session replace the slot and capture from the outbox tables. */
@@ -72,7 +86,8 @@ public final class ReplicationSlot {
 
   /** Returns whether the slot will deliver each outbox row that is not captured. */
   public static boolean isIntact(Connection connection) throws SQLException {
-    return hasSameFingerprint(connection) && Sql.queryBoolean(connection, IS_INTACT, getName(connection));
+    return hasSameFingerprint(connection)
+        && Sql.queryBoolean(connection, IS_INTACT, getName(connection));
   }
 
   /** Fails if the running slot may have skipped rows. */
@@ -83,6 +98,8 @@ public final class ReplicationSlot {
   }
 
   private static boolean hasSameFingerprint(Connection connection) throws SQLException {
-    return Sql.queryBoolean(connection, "SELECT EXISTS (SELECT FROM rowship.slot_state WHERE fingerprint = " + FINGERPRINT + ")");
+    return Sql.queryBoolean(
+        connection,
+        "SELECT EXISTS (SELECT FROM rowship.slot_state WHERE fingerprint = " + FINGERPRINT + ")");
   }
 }

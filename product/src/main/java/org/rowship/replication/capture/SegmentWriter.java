@@ -1,11 +1,9 @@
 package org.rowship.replication.capture;
 
-import org.rowship.platform.database.ConnectionPool;
-import java.time.Duration;
-import org.postgresql.util.PSQLException;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,14 +11,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.util.PSQLException;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.constraint.Constraints;
-import org.rowship.storage.log.LogFlusher;
 import org.rowship.storage.log.LogWriter;
 import org.rowship.storage.log.SegmentLog;
 
@@ -52,9 +50,13 @@ public final class SegmentWriter {
   private final Map<Long, CompletableFuture<Void>> markers = new ConcurrentHashMap<>();
 
   public SegmentWriter(
-      int officeId, SegmentLog log, LogWriter writer, UnloggedChanges unlogged, Constraints constraints) {
+      int officeId,
+      SegmentLog log,
+      LogWriter writer,
+      UnloggedChanges unlogged,
+      Constraints constraints) {
     this.writer = writer;
- this.unlogged = unlogged;
+    this.unlogged = unlogged;
     this.log = log;
     assembler = new SegmentAssembler(officeId, writer, log.getStore(), constraints, backlogGaps);
     writer.setBeforeCommit(assembler::flush);
@@ -71,7 +73,11 @@ public final class SegmentWriter {
       SlotAdvancer advancer = new SlotAdvancer(stream);
       tasks.startPeriodic("slot-heartbeat", SLOT_INTERVAL, stream::sendHeartbeat);
       tasks.startPeriodic("slot-advancer", SLOT_INTERVAL, () -> pool.run(advancer::run));
-      captureStream(stream, advancer, new StreamedTransactions(database, tasks, log.getStore(), assembler), pool);
+      captureStream(
+          stream,
+          advancer,
+          new StreamedTransactions(database, tasks, log.getStore(), assembler),
+          pool);
     } catch (PSQLException e) {
       if (isSlotFailure(e)) {
         pool.run(ReplicationSlot::invalidate);
@@ -82,7 +88,8 @@ public final class SegmentWriter {
 
   /** Excludes a lost connection, a lack of resources, a shutdown and a slot that is in use. */
   private static boolean isSlotFailure(PSQLException failure) {
-    return failure.getServerErrorMessage() != null && !String.valueOf(failure.getSQLState()).matches("(08|53|57).*|55006");
+    return failure.getServerErrorMessage() != null
+        && !String.valueOf(failure.getSQLState()).matches("(08|53|57).*|55006");
   }
 
   /**
@@ -103,9 +110,12 @@ public final class SegmentWriter {
   }
 
   private void captureStream(
-      OutboxStream stream, SlotAdvancer advancer, StreamedTransactions streamed, ConnectionPool pool)
+      OutboxStream stream,
+      SlotAdvancer advancer,
+      StreamedTransactions streamed,
+      ConnectionPool pool)
       throws SQLException, InterruptedException {
- VersionVector capturedBefore = log.getLogged();
+    VersionVector capturedBefore = log.getLogged();
     // A marker's transaction has no subtransactions, but it can be streamed like any other.
     Map<Integer, CompletableFuture<Void>> decodedMarkers = new HashMap<>();
     int streamedId = NOT_STREAMED;

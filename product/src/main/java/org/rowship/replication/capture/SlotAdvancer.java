@@ -3,6 +3,7 @@ package org.rowship.replication.capture;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.rowship.platform.database.Sql;
+
 /** Lets the slot advance over markers whose earlier transactions are in the log. */
 final class SlotAdvancer {
   /**

@@ -1,26 +1,27 @@
 package org.rowship.replication.capture;
 
-import org.rowship.storage.log.AppliedVersionVector;
-import java.util.ArrayList;
-import org.rowship.storage.catalog.CatalogReader;
-import org.rowship.core.version.ChangeId;
 import java.sql.Connection;
-import org.rowship.platform.database.ConnectionPool;
-import org.rowship.core.version.CounterSet;
-import org.rowship.core.codec.Decoder;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import java.sql.SQLException;
-import org.rowship.storage.log.SegmentLog;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
-import org.rowship.storage.store.StoredChanges;
+import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
-import org.rowship.core.version.VersionVector;
+import org.rowship.storage.log.AppliedVersionVector;
+import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.log.VersionVectorStore;
+import org.rowship.storage.store.StoredChanges;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Finds this office's changes that are in the tables but in no log or outbox. A dump has them if
  * the outbox was truncated after its snapshot, as in a dump from a standby. Their bases are lost,
@@ -48,12 +49,19 @@ public final class UnloggedChanges {
   private final Map<Integer, VersionVector> loggedByPeer = new HashMap<>();
   private VersionVector pending = VersionVector.EMPTY;
 
-  public UnloggedChanges(long origin, SegmentLog log, AppliedVersionVector applied, ConnectionPool pool) throws SQLException {
+  public UnloggedChanges(
+      long origin, SegmentLog log, AppliedVersionVector applied, ConnectionPool pool)
+      throws SQLException {
     this.origin = origin;
     this.log = log;
     this.applied = applied;
     this.pool = pool;
-    pool.run(connection -> Sql.forEachRow(connection, "TABLE rowship.unlogged_change", row -> pending = new Decoder(row.getBytes(1)).readVersionVector()));
+    pool.run(
+        connection ->
+            Sql.forEachRow(
+                connection,
+                "TABLE rowship.unlogged_change",
+                row -> pending = new Decoder(row.getBytes(1)).readVersionVector()));
   }
 
   /** Must precede all shipping to a peer that has stated {@code peerLogged} in its hello. */
@@ -69,25 +77,38 @@ public final class UnloggedChanges {
     if (!applied.hasRows()) {
       return;
     }
-    List<String> sources = new ArrayList<>(List.of("origin, counter FROM rowship.conflict_entry", "base_origin, base_counter FROM rowship.outbox WHERE table_id > 0"));
+    List<String> sources =
+        new ArrayList<>(
+            List.of(
+                "origin, counter FROM rowship.conflict_entry",
+                "base_origin, base_counter FROM rowship.outbox WHERE table_id > 0"));
     for (Table table : CatalogReader.readCatalog(connection).getTables()) {
       sources.add("_origin, _origin_counter FROM " + table.name());
       sources.add("origin, counter FROM " + new TombstoneTable(table.schemaVersion()).getName());
     }
     int officeId = ChangeId.getOfficeId(origin);
-    String isUnknown = StoredChanges.getUnknownCondition(log.getLogged().filterOffice(officeId), "s.origin", "s.counter");
+    String isUnknown =
+        StoredChanges.getUnknownCondition(
+            log.getLogged().filterOffice(officeId), "s.origin", "s.counter");
     VersionVector.Builder found = new VersionVector.Builder();
-    Sql.forEachRow(connection, UNKNOWN_RANGES.formatted(String.join(" UNION ALL SELECT ", sources), officeId, isUnknown), row -> found.add(row.getLong(1), CounterSet.ofRange(row.getLong(2), row.getLong(3))));
+    Sql.forEachRow(
+        connection,
+        UNKNOWN_RANGES.formatted(String.join(" UNION ALL SELECT ", sources), officeId, isUnknown),
+        row -> found.add(row.getLong(1), CounterSet.ofRange(row.getLong(2), row.getLong(3))));
     connection.commit();
     recordFound(connection, found.build());
   }
 
-  private synchronized void recordFound(Connection connection, VersionVector found) throws SQLException {
+  private synchronized void recordFound(Connection connection, VersionVector found)
+      throws SQLException {
     if (!found.isEmpty()) {
-      LOG.warn("{} of this office's changes are in the tables but in no log; neighbors that lack them will get a snapshot transfer", found.getCount());
+      LOG.warn(
+          "{} of this office's changes are in the tables but in no log; neighbors that lack them will get a snapshot transfer",
+          found.getCount());
       pending = pending.union(found);
       // No neighbor sends changes of the current origin, and its gaps would be closed meanwhile.
-      addToLogStart(connection, loggedByPeer.isEmpty() ? pending.filterOrigin(origin) : getUndelivered());
+      addToLogStart(
+          connection, loggedByPeer.isEmpty() ? pending.filterOrigin(origin) : getUndelivered());
     }
   }
 
@@ -103,7 +124,10 @@ public final class UnloggedChanges {
     connection.setAutoCommit(false);
     VersionVectorStore.APPLIED.append(connection, addition);
     VersionVectorStore.LOG_START.append(connection, addition);
-    Sql.update(connection, "WITH old AS (DELETE FROM rowship.unlogged_change) INSERT INTO rowship.unlogged_change VALUES (?)", VersionVectorStore.encode(pending));
+    Sql.update(
+        connection,
+        "WITH old AS (DELETE FROM rowship.unlogged_change) INSERT INTO rowship.unlogged_change VALUES (?)",
+        VersionVectorStore.encode(pending));
     connection.commit();
     log.raiseLogStart(addition);
     applied.add(addition);

@@ -1,7 +1,7 @@
 package org.rowship.replication.ship;
 
-import org.rowship.replication.capture.UnloggedChanges;
 import org.rowship.coordination.recovery.HistoryGuard;
+import org.rowship.replication.capture.UnloggedChanges;
 import org.rowship.replication.snapshot.SnapshotReceiver;
 import org.rowship.replication.snapshot.SnapshotSender;
 import org.rowship.storage.catalog.CatalogCache;
@@ -20,7 +20,7 @@ public record LocalOffice(
     LogFlusher flusher,
     AppliedVersionVector applied,
     Marks marks,
- UnloggedChanges unloggedChanges,
+    UnloggedChanges unloggedChanges,
     SnapshotSender snapshotSender,
     SnapshotReceiver snapshotReceiver,
     HistoryGuard historyGuard) {}

@@ -16,7 +16,9 @@ public record Column(
     String name, String declaredType, String castType, String baseType, WireType wireType) {
   private static final Set<String> STRING_TYPES = Set.of("text", "varchar");
   private static final Set<String> MAY_HOLD_JSON = Set.of("json", "_json", "other");
-  private static final Set<String> MAY_HOLD_TIMESTAMPTZ = Set.of("_timestamptz", "tstzrange", "_tstzrange", "tstzmultirange", "_tstzmultirange", "other");
+  private static final Set<String> MAY_HOLD_TIMESTAMPTZ =
+      Set.of(
+          "_timestamptz", "tstzrange", "_tstzrange", "tstzmultirange", "_tstzmultirange", "other");
   private static final Set<String> FIXED_FORMAT_TYPES =
       Set.of("text", "varchar", "bpchar", "enum", "json", "jsonb", "inet");
 
@@ -60,7 +62,8 @@ public record Column(
   public String toText(String value) {
     if (MAY_HOLD_TIMESTAMPTZ.contains(baseType)) {
       // The agent's session has the database's time zone if a constraint may depend on it.
-      return "CASE WHEN num_nulls(%1$s) = 1 THEN NULL WHEN current_setting('TimeZone') = 'UTC' THEN concat(%1$s) ELSE rowship.format_in_utc(%1$s) END".formatted(value);
+      return "CASE WHEN num_nulls(%1$s) = 1 THEN NULL WHEN current_setting('TimeZone') = 'UTC' THEN concat(%1$s) ELSE rowship.format_in_utc(%1$s) END"
+          .formatted(value);
     }
     // The output function of xml rewrites the XML declaration, and its cast does not.
     return STRING_TYPES.contains(baseType) || baseType.equals("xml")

@@ -1,13 +1,9 @@
 package org.rowship.storage.log;
 
-import org.rowship.platform.database.ConnectionPool;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 
 /**

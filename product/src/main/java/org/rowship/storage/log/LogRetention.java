@@ -7,9 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.Encoder;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 
@@ -17,6 +20,9 @@ import org.rowship.platform.database.Sql;
  * Stores the marks, and deletes the applied segments that every peer has or that exceed the budget.
  */
 public final class LogRetention {
+
+  /** A sweep also deletes small amounts and old segments, so that erased values leave the log. */
+  private static final int RUNS_PER_SWEEP = 15;
 
   private static final long MIN_DELETE_BYTES = 4 << 20;
   private static final long MAX_DELETE_BYTES = 32 << 20;
@@ -28,12 +34,27 @@ public final class LogRetention {
       SELECT encoded FROM deleted
       """;
 
+  private static final String CLEAR =
+      """
+      WITH old AS (SELECT * FROM rowship.segment WHERE lane = ? AND position = ? AND encoded <> ?),
+        cleared AS (UPDATE rowship.segment s SET encoded = ?, parcel_id = NULL FROM old WHERE (s.lane, s.position) = (old.lane, old.position)),
+        deleted_parts AS (DELETE FROM rowship.part WHERE parcel_id = (SELECT parcel_id FROM old))
+      SELECT encoded FROM old
+      """;
+
+  private static final String LAST_EXPIRED_POSITION =
+      """
+      SELECT coalesce((SELECT position - 1 FROM rowship.segment WHERE lane = ? AND position > ?
+        AND now() - logged_at < (SELECT recent_log_age FROM rowship.retention) ORDER BY position LIMIT 1), ?)
+      """;
+
   private record Budget(long recentBytes, long maxBytes) {}
 
   private final int officeId;
   private final SegmentLog log;
   private final Marks marks;
   private final Map<Integer, Long> deletedPositions = new HashMap<>();
+  private long runCount;
 
   public LogRetention(int officeId, SegmentLog log, Marks marks) {
     this.officeId = officeId;
@@ -42,7 +63,7 @@ public final class LogRetention {
   }
 
   /**
-   * Deletes the parts of chunked payloads that were never completed. No link or segment writer may
+   * Deletes the chunks of chunked payloads that were never completed. No link or segment writer may
    * be running.
    */
   public static void deleteAbandonedChunks(Connection connection, int officeId)
@@ -70,21 +91,33 @@ public final class LogRetention {
             connection,
             "SELECT recent_log_bytes, max_log_bytes FROM rowship.retention",
             row -> new Budget(row.getLong(1), row.getLong(2)));
+    boolean isSweep = ++runCount % RUNS_PER_SWEEP == 0;
     for (Map.Entry<Integer, ChannelPosition> channelEnd : channelEnds.entrySet()) {
       int channel = channelEnd.getKey();
-      // A channel's last entry stays, because it carries the channel's totals.
-      long limit =
-          Math.min(
-              channelEnd.getValue().position() - 1,
-              storedMarks.getOrDefault(officeId, Mark.START).getPosition(channel).position());
+      long end = channelEnd.getValue().position();
+      long appliedPosition =
+          storedMarks.getOrDefault(officeId, Mark.START).getPosition(channel).position();
       List<Long> peerPositions =
           neighborIds.stream()
               .map(id -> storedMarks.getOrDefault(id, Mark.START).getPosition(channel).position())
               .toList();
-      deleteEntries(
-          connection,
-          channel,
-          Math.min(limit, getPeerLimit(channel, peerPositions, logEnd, budget)));
+      long limit = getPeerLimit(channel, peerPositions, logEnd, budget);
+      if (isSweep) {
+        long expiredPosition =
+            Sql.queryOne(
+                connection,
+                LAST_EXPIRED_POSITION,
+                row -> row.getLong(1),
+                channel,
+                deletedPositions.getOrDefault(channel, 0L),
+                end);
+        limit = Math.max(limit, peerPositions.stream().reduce(expiredPosition, Math::min));
+      }
+      limit = Math.min(limit, appliedPosition);
+      deleteEntries(connection, channel, Math.min(limit, end - 1), isSweep ? 1 : MIN_DELETE_BYTES);
+      if (isSweep && limit >= end && deletedPositions.getOrDefault(channel, 0L) == end - 1) {
+        clearLastEntry(connection, channel, end);
+      }
     }
     VersionVectorStore.APPLIED.compact(connection);
     VersionVectorStore.LOG_START.compact(connection);
@@ -107,9 +140,10 @@ public final class LogRetention {
         logEnd - budget.recentBytes(), Math.max(Collections.min(peerPositions), overBudget));
   }
 
-  private void deleteEntries(Connection connection, int channel, long limit) throws SQLException {
+  private void deleteEntries(Connection connection, int channel, long limit, long minBytes)
+      throws SQLException {
     long start = deletedPositions.getOrDefault(channel, 0L);
-    if (limit - start < MIN_DELETE_BYTES) {
+    if (limit - start < minBytes) {
       return;
     }
     long first =
@@ -120,19 +154,32 @@ public final class LogRetention {
             channel,
             start);
     long end = Math.min(limit, first + MAX_DELETE_BYTES);
+    discardSegments(connection, DELETE, channel, start, end);
+    deletedPositions.put(channel, end);
+  }
+
+  /** The entry stays for the channel's totals. Without counters, every reader skips its segment. */
+  private void clearLastEntry(Connection connection, int channel, long position)
+      throws SQLException {
+    Encoder empty = new Encoder();
+    Segment.ofChanges((long) channel << ChangeId.INCARNATION_BITS, CounterSet.EMPTY, List.of())
+        .encode(empty);
+    discardSegments(connection, CLEAR, channel, position, empty.toByteArray(), empty.toByteArray());
+  }
+
+  /** Runs a statement that returns the segments that it removed, and adds them to the log start. */
+  private void discardSegments(Connection connection, String sql, Object... parameters)
+      throws SQLException {
     VersionVector.Builder deleted = new VersionVector.Builder();
     Sql.forEachRow(
         connection,
-        DELETE,
+        sql,
         row -> {
           Segment segment = Segment.decode(new Decoder(row.getBytes(1)));
           deleted.add(segment.origin(), segment.counters());
         },
-        channel,
-        start,
-        end);
+        parameters);
     VersionVectorStore.LOG_START.append(connection, deleted.build());
     log.raiseLogStart(deleted.build());
-    deletedPositions.put(channel, end);
   }
 }

@@ -1,8 +1,5 @@
 package org.rowship.storage.log;
 
-import org.rowship.platform.database.MvccSnapshot;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -12,12 +9,15 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.Message.Chunk;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.BinaryArray;
+import org.rowship.platform.database.MvccSnapshot;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
 
@@ -75,7 +75,8 @@ public final class LogWriter {
   }
 
   /**
-   * Queues chunks and then segments. A source's segments stay in order, and futures complete on the writer's thread.
+   * Queues chunks and then segments. A source's segments stay in order, and futures complete on the
+   * writer's thread.
    *
    * @param sourceId the peer that sent them, or this office for what it has captured
    */
@@ -86,7 +87,8 @@ public final class LogWriter {
         awaitedIds = List.copyOf(decodedIds);
         decodedIds.clear();
       }
-      return queueRequest(new Request(sourceId, chunks, segments, false, awaitedIds, new CompletableFuture<>()));
+      return queueRequest(
+          new Request(sourceId, chunks, segments, false, awaitedIds, new CompletableFuture<>()));
     }
   }
 
@@ -129,7 +131,9 @@ public final class LogWriter {
           invisible.add(request, request.decodedIds());
         }
       }
-      batch.addAll(invisible.takeVisible(invisible.hasTransactions() ? MvccSnapshot.read(connection)::hasEnded : id -> false));
+      batch.addAll(
+          invisible.takeVisible(
+              invisible.hasTransactions() ? MvccSnapshot.read(connection)::hasEnded : id -> false));
       pollMillis = invisible.isEmpty() ? 0 : Math.min(pollMillis + 1, MAX_VISIBILITY_POLL_MILLIS);
       writeChunks(connection, batch);
       writeSegments(connection, batch);

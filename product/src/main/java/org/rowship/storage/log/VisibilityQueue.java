@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
+
 /**
  * Holds back captured items, in order, until their transactions are visible. Logical decoding shows
  * a commit once it is flushed, but queries see it only after its backend has finished, which can

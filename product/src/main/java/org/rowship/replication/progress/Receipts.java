@@ -1,0 +1,110 @@
+package org.rowship.replication.progress;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.config.Json;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.routing.Endpoint;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.storage.log.LogFlusher;
+
+/**
+ * Confirms the receipts of {@code rowship.create_receipt()}. A receipt stands for this office's
+ * changes that are logged after the next marker. They have reached an office once it has applied
+ * and flushed them.
+ */
+public final class Receipts {
+  private static final Endpoint<Json.Empty, Flushed> GET_FLUSHED =
+      new Endpoint<>("receipts.flushed", Json.Empty.class, Flushed.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Further receipts share the last entry, which can only delay their confirmation. */
+  private static final int MAX_PENDING_COUNT = 1000;
+
+  private record Flushed(VersionVector applied) {}
+
+  private record Receipt(long number, VersionVector changes) {}
+
+  private final Replication replication;
+  private final Rpc rpc;
+  private final Supplier<VersionVector> parentApplied;
+  private final Deque<Receipt> pendingAtParent = new ArrayDeque<>();
+  private final Deque<Receipt> pendingAtHeadOffice = new ArrayDeque<>();
+  private long lastNumber;
+  private @Nullable CompletableFuture<?> capture;
+  private CompletableFuture<?> call = CompletableFuture.completedFuture(null);
+  private volatile VersionVector headOfficeApplied = VersionVector.EMPTY;
+
+  public Receipts(
+      Replication replication, Rpc rpc, LogFlusher flusher, Supplier<VersionVector> parentApplied) {
+    this.replication = replication;
+    this.rpc = rpc;
+    this.parentApplied = parentApplied;
+    rpc.register(
+        GET_FLUSHED,
+        (senderId, request) -> new Flushed(flusher.getFlushedApplied().filterOffice(senderId)));
+  }
+
+  /** Runs one pass, without waiting. */
+  public void run(Connection connection) throws SQLException {
+    int officeId = replication.getOfficeId();
+    if (capture != null && capture.isDone()) {
+      Receipt receipt =
+          new Receipt(lastNumber, replication.getLoggedVersionVector().filterOffice(officeId));
+      for (Deque<Receipt> pending : List.of(pendingAtParent, pendingAtHeadOffice)) {
+        if (pending.size() == MAX_PENDING_COUNT) {
+          pending.removeLast();
+        }
+        pending.add(receipt);
+      }
+      capture = null;
+    }
+    long number =
+        Sql.queryOne(
+            connection,
+            "SELECT pg_sequence_last_value('rowship.receipt_counter')",
+            row -> row.getLong(1));
+    if (capture == null && number != lastNumber) {
+      lastNumber = number;
+      capture = replication.captureCommitted();
+    }
+    int headOfficeId = replication.getTopology().getHead().id();
+    VersionVector atParent =
+        officeId == headOfficeId ? replication.getLoggedVersionVector() : parentApplied.get();
+    if (officeId == headOfficeId
+        || replication.getTopology().getParentId(officeId) == headOfficeId) {
+      headOfficeApplied = atParent;
+    } else if (!pendingAtHeadOffice.isEmpty() && call.isDone()) {
+      call =
+          rpc.callAsync(headOfficeId, GET_FLUSHED, new Json.Empty(), CALL_TIMEOUT)
+              .thenAccept(flushed -> headOfficeApplied = flushed.applied());
+    }
+    confirmReceipts(connection, "parent", pendingAtParent, atParent);
+    confirmReceipts(connection, "head", pendingAtHeadOffice, headOfficeApplied);
+  }
+
+  private void confirmReceipts(
+      Connection connection, String destination, Deque<Receipt> pending, VersionVector applied)
+      throws SQLException {
+    long number = 0;
+    while (!pending.isEmpty() && applied.containsAll(pending.element().changes())) {
+      number = pending.remove().number();
+    }
+    if (number > 0) {
+      Sql.update(
+          connection,
+          "INSERT INTO rowship.confirmed_receipt VALUES (?, ?, ?) ON CONFLICT (origin, destination) DO UPDATE SET last_number = excluded.last_number",
+          replication.getOrigin(),
+          destination,
+          number);
+    }
+  }
+}

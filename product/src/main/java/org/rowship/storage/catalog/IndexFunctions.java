@@ -1,0 +1,23 @@
+package org.rowship.storage.catalog;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.rowship.platform.database.Sql;
+
+/**
+ * The planner inlines the SQL functions of a table's indexes. If one of them has an unqualified
+ * name, any query on the table fails under Rowship's search path, as do autovacuum's {@code
+ * ANALYZE} and a restore. So such a function gets a search path of its own.
+ */
+public final class IndexFunctions {
+  private static final String SCRIPT = Sql.readScript("index_functions.sql");
+
+  private IndexFunctions() {}
+
+  /** Changes nothing unless a query on the table would fail. It needs the functions' owner. */
+  public static void pinSearchPath(Connection connection, String tableName) throws SQLException {
+    Sql.execute(
+        connection,
+        "DO " + Sql.quoteLiteral(SCRIPT.replace("${table}", Sql.quoteLiteral(tableName))));
+  }
+}

@@ -1,0 +1,56 @@
+-- Tells an application whether its committed transactions have reached the parent or the head office.
+
+-- Returns a receipt for all transactions that have committed at this office.
+CREATE OR REPLACE FUNCTION rowship.create_receipt() RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NOT NULL AND EXISTS (
+      SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
+        AND relation = ANY ('{rowship.outbox_0, rowship.outbox_1, rowship.outbox_2}'::regclass[])) THEN
+    RAISE active_sql_transaction USING MESSAGE = 'this transaction has uncommitted changes to a replicated table',
+      HINT = 'Commit first. A receipt covers the transactions that committed before it.';
+  END IF;
+  RETURN rowship.get_origin() || '/' || nextval('rowship.receipt_counter');
+END $$;
+
+-- Returns null if the receipt was unconfirmed when the database restarted, since a restore may have lost its transactions.
+CREATE OR REPLACE FUNCTION rowship.has_reached(destination text, receipt text) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  numbers numeric[] := regexp_match(receipt, '^([0-9]{1,19})/([0-9]{1,19})$');
+BEGIN
+  IF (destination IN ('parent', 'head')) IS NOT TRUE THEN
+    RAISE invalid_parameter_value USING MESSAGE = format('destination is %L, expected ''parent'' or ''head''', destination);
+  ELSIF div(numbers[1], 1::bigint << 48) IS DISTINCT FROM rowship.get_office_id() THEN
+    RAISE invalid_parameter_value USING MESSAGE = format('receipt is %L, expected a result of rowship.create_receipt() at this office', receipt);
+  END IF;
+  RETURN EXISTS (SELECT FROM rowship.confirmed_receipt c
+      WHERE c.origin = numbers[1]::bigint AND c.destination = has_reached.destination AND c.last_number >= numbers[2])
+    OR CASE WHEN numbers[1] = rowship.get_origin()
+      THEN EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0) END;
+END $$;
+
+-- Returns false after the timeout. Without a receipt, it waits for all transactions that have committed.
+CREATE OR REPLACE FUNCTION rowship.wait_until_reached(destination text, timeout interval DEFAULT '30 s', receipt text DEFAULT NULL)
+RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  started_at timestamptz := clock_timestamp();
+  has_reached boolean;
+BEGIN
+  IF (timeout >= '0') IS NOT TRUE THEN
+    RAISE invalid_parameter_value USING MESSAGE = format('timeout is %L, expected an interval of at least 0', timeout);
+  ELSIF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+    RAISE invalid_transaction_state USING
+      MESSAGE = format('a %s transaction cannot see a later confirmation', current_setting('transaction_isolation')),
+      HINT = 'Call rowship.wait_until_reached at the isolation level READ COMMITTED.';
+  END IF;
+  receipt := coalesce(receipt, rowship.create_receipt());
+  LOOP
+    has_reached := rowship.has_reached(destination, receipt);
+    EXIT WHEN has_reached IS NOT FALSE OR clock_timestamp() - started_at >= timeout;
+    PERFORM pg_sleep(0.02);
+  END LOOP;
+  RETURN has_reached;
+END $$;
+
+GRANT EXECUTE ON FUNCTION rowship.create_receipt, rowship.has_reached, rowship.wait_until_reached TO PUBLIC;
