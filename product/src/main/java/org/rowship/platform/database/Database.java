@@ -68,9 +68,7 @@ public final class Database {
           "maxSendBufferSize", "65536",
           "binaryTransferEnable", WireType.getArrayOids());
 
-  private static final ImmutableMap<String, String> REPLICATION_PROPERTIES =
-      ImmutableMap.of(
-          "replication", "database", "assumeMinServerVersion", "15", "preferQueryMode", "simple");
+  private static final ImmutableMap<String, String> REPLICATION_PROPERTIES = ImmutableMap.<String, String>builder().putAll(DEFAULT_PROPERTIES).put("replication", "database").put("assumeMinServerVersion", "15").put("preferQueryMode", "simple").buildOrThrow();
 
   private final String url;
   private final DatabaseUrl parsedUrl;
@@ -115,7 +113,7 @@ public final class Database {
 
   /** Opens an auto-commit connection with the settings of {@link #applySettings}. */
   public Connection connect() throws SQLException {
-    return open(Map.of(), this::initializeSession);
+    return open(DEFAULT_PROPERTIES, this::initializeSession);
   }
 
   /**
@@ -142,7 +140,7 @@ public final class Database {
   /** Like {@link #connect(TaskGroup)}, but returns null instead of waiting. */
   public @Nullable Connection tryConnect(TaskGroup tasks) throws SQLException {
     try {
-      return openForAgent(Map.of(), tasks);
+      return openForAgent(DEFAULT_PROPERTIES, tasks);
     } catch (SQLException e) {
       if (TOO_MANY_CONNECTIONS.equals(e.getSQLState())) {
         return null;
@@ -169,10 +167,10 @@ public final class Database {
     return new SQLException("interrupted while waiting for a database connection", cause);
   }
 
-  private Connection openForAgent(Map<String, String> overrides, TaskGroup tasks)
+  private Connection openForAgent(Map<String, String> defaults, TaskGroup tasks)
       throws SQLException {
     return open(
-        overrides,
+        defaults,
         connection -> {
           tasks.registerUntilClosed(
               () -> connection.abort(Runnable::run),
@@ -182,12 +180,11 @@ public final class Database {
         });
   }
 
-  private Connection open(Map<String, String> overrides, ConnectionPool.Update initializer)
+  private Connection open(Map<String, String> defaults, ConnectionPool.Update initializer)
       throws SQLException {
     Properties properties = new Properties();
-    properties.putAll(DEFAULT_PROPERTIES);
+    properties.putAll(defaults);
     properties.putAll(parsedUrl.properties());
-    properties.putAll(overrides);
     Connection connection =
         DriverManager.getConnection("jdbc:postgresql://" + parsedUrl.address(), properties);
     try {

@@ -40,6 +40,13 @@ public final class UnloggedChanges {
       GROUP BY origin, run ORDER BY 1, 2
       """;
 
+  /** An edit after the restore can have replaced such a change. A link's ID is no change. */
+  private static final String OUTBOX_BASES =
+      """
+      base_origin, base_counter FROM rowship.outbox o
+      WHERE NOT EXISTS (SELECT FROM rowship.outbox link WHERE link.shape_id = 0 AND link.transaction_id = o.transaction_id)
+      """;
+
   private static final Logger LOG = LoggerFactory.getLogger(UnloggedChanges.class);
 
   private final long origin;
@@ -81,7 +88,7 @@ public final class UnloggedChanges {
         new ArrayList<>(
             List.of(
                 "origin, counter FROM rowship.conflict_entry",
-                "base_origin, base_counter FROM rowship.outbox WHERE table_id > 0"));
+                OUTBOX_BASES));
     for (Table table : CatalogReader.readCatalog(connection).getTables()) {
       sources.add("_origin, _origin_counter FROM " + table.name());
       sources.add("origin, counter FROM " + new TombstoneTable(table.schemaVersion()).getName());
