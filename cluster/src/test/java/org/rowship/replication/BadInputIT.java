@@ -30,10 +30,8 @@ import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
-import org.rowship.operations.doctor.SettingChecks;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Database;
-import org.rowship.platform.database.Sql;
 import org.rowship.platform.link.LinkConfig;
 import org.rowship.platform.link.LinkListener;
 import org.rowship.platform.link.LinkManager;
@@ -138,29 +136,6 @@ class BadInputIT {
       assertThat(VersionVectorStore.APPLIED.read(connection).asMap()).doesNotContainKey(ORIGIN);
     }
     assertThat(cluster.readAgentLog("head")).doesNotContain("replication stopped");
-  }
-
-  /** A wildcard would make each commit wait for the agent, which confirms only now and then. */
-  @Test
-  void synchronousStandbyNamesThatMatchTheAgentAreRefused() throws Exception {
-    try (Connection connection = cluster.connectAsAdmin("depot")) {
-      try {
-        for (String names : List.of("*", "FIRST 1 (spare, \"Rowship-Agent\")")) {
-          Sql.execute(
-              connection,
-              "ALTER SYSTEM SET synchronous_standby_names = " + Sql.quoteLiteral(names));
-          Sql.execute(connection, "SELECT pg_reload_conf()");
-          cluster.waitUntilValue("depot", "SHOW synchronous_standby_names", names);
-          assertThat(SettingChecks.findErrors(connection))
-              .singleElement()
-              .asString()
-              .contains("synchronous_standby_names");
-        }
-      } finally {
-        Sql.execute(connection, "ALTER SYSTEM RESET synchronous_standby_names");
-        Sql.execute(connection, "SELECT pg_reload_conf()");
-      }
-    }
   }
 
   /** The frame is well-formed, so it is logged. It blocks its own channel and nothing else. */

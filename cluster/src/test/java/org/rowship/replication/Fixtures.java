@@ -41,6 +41,13 @@ final class Fixtures {
     return connection;
   }
 
+  static void setServerSetting(TestCluster cluster, String office, String name, String value)
+      throws SQLException {
+    cluster.executeAsAdmin(office, "ALTER SYSTEM SET " + name + " = " + Sql.quoteLiteral(value));
+    cluster.executeAsAdmin(office, "SELECT pg_reload_conf()");
+    cluster.waitUntilValue(office, "SHOW " + name, value);
+  }
+
   static long queryLong(Connection connection, String sql) throws SQLException {
     return Sql.queryOne(connection, sql, row -> row.getLong(1));
   }

@@ -22,7 +22,6 @@ import org.rowship.platform.routing.Router;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.apply.Applier;
-import org.rowship.replication.capture.ReplicationSlot;
 import org.rowship.replication.capture.SegmentWriter;
 import org.rowship.replication.capture.UnloggedChanges;
 import org.rowship.replication.progress.Receipts;
@@ -78,11 +77,10 @@ final class Engine implements Replication {
 
   private void start(TaskGroup tasks) throws Exception {
     LogWiring.startWriter(office);
-    boolean isResumable = office.pool.call(this::canResumeCapture);
-    tasks.start("segment-writer", () -> segmentWriter.run(office.database, office.pool, tasks));
+    segmentWriter.start(office.database, tasks);
     tasks.start("capture-requests", this::serveCaptureRequests);
     tasks.start("flush-requests", this::serveFlushRequests);
-    if (!isResumable) {
+    if (office.pool.call(this::isNewIncarnation)) {
       // A restored office must know all that its disk holds before it meets a neighbor.
       office.pool.call(segmentWriter::writeMarker).get();
       office.pool.run(
@@ -100,12 +98,11 @@ final class Engine implements Replication {
     ConflictWiring.start(office);
   }
 
-  private boolean canResumeCapture(Connection connection) throws SQLException {
-    return ReplicationSlot.isIntact(connection)
-        && Sql.queryBoolean(
-            connection,
-            "SELECT started_origin IS NOT DISTINCT FROM ? FROM rowship.local_state",
-            office.origin);
+  private boolean isNewIncarnation(Connection connection) throws SQLException {
+    return Sql.queryBoolean(
+        connection,
+        "SELECT started_origin IS DISTINCT FROM ? FROM rowship.local_state",
+        office.origin);
   }
 
   private void serveCaptureRequests() throws SQLException, InterruptedException {

@@ -50,7 +50,8 @@ final class LogWiring {
               peers.getParentVersionVector(),
               office.applied.get());
         });
-    office.scheduler.schedule("application-settings", SETTINGS_INTERVAL, office.catalogs::refreshApplicationSettings);
+    office.scheduler.schedule(
+        "application-settings", SETTINGS_INTERVAL, office.catalogs::refreshApplicationSettings);
     LogRetention retention = new LogRetention(office.officeId, office.log, office.marks);
     office.scheduler.schedule(
         "retention",

@@ -84,8 +84,16 @@ public final class SettingChecks {
 
   /** PostgreSQL cannot exclude Rowship's own tables, and a subscriber that lacks one stops. */
   private static Check checkPublications(Connection connection) throws SQLException {
-    List<String> names = Sql.query(connection, "SELECT quote_ident(pubname) FROM pg_publication WHERE puballtables ORDER BY 1", row -> row.getString(1));
-    return Check.recommend("publications of all tables", names.isEmpty(), "none", names.isEmpty() ? "none" : String.join(", ", names),
+    List<String> names =
+        Sql.query(
+            connection,
+            "SELECT quote_ident(pubname) FROM pg_publication WHERE puballtables ORDER BY 1",
+            row -> row.getString(1));
+    return Check.recommend(
+        "publications of all tables",
+        names.isEmpty(),
+        "none",
+        names.isEmpty() ? "none" : String.join(", ", names),
         "such a publication includes the schema rowship, which its subscribers lack; create it FOR TABLES IN SCHEMA with your own schemas");
   }
 

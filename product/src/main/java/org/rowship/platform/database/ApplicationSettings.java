@@ -16,16 +16,11 @@ public record ApplicationSettings(String searchPath, String timeZone) {
       new ApplicationSettings("pg_catalog, pg_temp", "UTC");
   private static final String QUERY = Sql.readScript("application_settings.sql");
 
-  /**
-   * Prepares a session that writes replicated rows. It must be repeated when the catalog changes.
-   */
-  public static void applyToSession(Connection connection) throws SQLException {
-    read(connection).setConfig(connection, false);
-  }
-
-  /** Like {@link #applyToSession}, until the end of the open transaction. */
-  public static void applyToTransaction(Connection connection) throws SQLException {
-    read(connection).setConfig(connection, true);
+  /** Sets both until the end of the transaction. It sends nothing if they are the fixed ones. */
+  public void applyToTransaction(Connection connection) throws SQLException {
+    if (!equals(FIXED)) {
+      setConfig(connection, true);
+    }
   }
 
   /** Runs a query whose result needs qualified names, in a session that may have these settings. */
@@ -52,7 +47,7 @@ public record ApplicationSettings(String searchPath, String timeZone) {
     return Sql.queryOne(connection, QUERY, row -> readTimeZone(connection, row));
   }
 
-  private static ApplicationSettings read(Connection connection) throws SQLException {
+  public static ApplicationSettings read(Connection connection) throws SQLException {
     return Sql.queryOne(
         connection,
         QUERY,

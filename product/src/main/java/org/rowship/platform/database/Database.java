@@ -68,7 +68,13 @@ public final class Database {
           "maxSendBufferSize", "65536",
           "binaryTransferEnable", WireType.getArrayOids());
 
-  private static final ImmutableMap<String, String> REPLICATION_PROPERTIES = ImmutableMap.<String, String>builder().putAll(DEFAULT_PROPERTIES).put("replication", "database").put("assumeMinServerVersion", "15").put("preferQueryMode", "simple").buildOrThrow();
+  private static final ImmutableMap<String, String> REPLICATION_PROPERTIES =
+      ImmutableMap.<String, String>builder()
+          .putAll(DEFAULT_PROPERTIES)
+          .put("replication", "database")
+          .put("assumeMinServerVersion", "15")
+          .put("preferQueryMode", "simple")
+          .buildOrThrow();
 
   private final String url;
   private final DatabaseUrl parsedUrl;

@@ -31,18 +31,14 @@ final class OutboxRecovery {
 
   private final SegmentLog log;
   private final SegmentAssembler assembler;
-  private final UnloggedChanges unlogged;
   private final Map<Long, CompletableFuture<Void>> markers;
   private @Nullable String previousSnapshot;
 
   OutboxRecovery(
-      SegmentLog log,
-      SegmentAssembler assembler,
-      UnloggedChanges unlogged,
-      Map<Long, CompletableFuture<Void>> markers) {
+      SegmentLog log, SegmentAssembler assembler, Map<Long, CompletableFuture<Void>> markers) {
+
     this.log = log;
     this.assembler = assembler;
-    this.unlogged = unlogged;
     this.markers = markers;
   }
 
@@ -98,9 +94,6 @@ final class OutboxRecovery {
                   + Sql.quoteLiteral(previousSnapshot)
                   + ")");
       assembler.appendAfterCommitted(List.of()).get();
-      if (previousSnapshot == null) {
-        unlogged.scanStamps(connection);
-      }
     }
     previousSnapshot = snapshot;
     markers.keySet().removeAll(dueMarkers.keySet());

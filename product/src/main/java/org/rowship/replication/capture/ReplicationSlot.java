@@ -85,7 +85,7 @@ public final class ReplicationSlot {
   }
 
   /** Returns whether the slot will deliver each outbox row that is not captured. */
-  public static boolean isIntact(Connection connection) throws SQLException {
+  static boolean isIntact(Connection connection) throws SQLException {
     return hasSameFingerprint(connection)
         && Sql.queryBoolean(connection, IS_INTACT, getName(connection));
   }

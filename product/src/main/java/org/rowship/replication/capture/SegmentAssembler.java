@@ -14,6 +14,8 @@ import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.Sql;
 import org.rowship.replication.constraint.Constraints;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.ChunkWriter;
@@ -35,6 +37,7 @@ final class SegmentAssembler {
   private final int officeId;
   private final LogWriter writer;
   private final SegmentStore store;
+  private final ConnectionPool pool;
   private final Constraints constraints;
   private final BacklogGaps backlogGaps;
   private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_SEGMENT_COUNT);
@@ -54,9 +57,11 @@ final class SegmentAssembler {
       int officeId,
       LogWriter writer,
       SegmentStore store,
+      ConnectionPool pool,
       Constraints constraints,
       BacklogGaps backlogGaps) {
     this.store = store;
+    this.pool = pool;
     this.backlogGaps = backlogGaps;
     this.constraints = constraints;
     this.officeId = officeId;
@@ -93,6 +98,12 @@ final class SegmentAssembler {
     Segment segment = large.mayBreakChain() ? sortLargeTransaction(large.finish()) : large.finish();
     boolean isConstrained = large.getTableIds().stream().anyMatch(constraints::isConstrained);
     appendAfterCommitted(List.of(segment.withDependencyVector(getDependencyVector(isConstrained))));
+  }
+
+  void deletePayload(ChunkedPayload payload) throws SQLException {
+    pool.run(
+        connection ->
+            Sql.update(connection, "DELETE FROM rowship.part WHERE parcel_id = ?", payload.id()));
   }
 
   LargeTransaction createLargeTransaction() {
@@ -136,13 +147,13 @@ final class SegmentAssembler {
     }
   }
 
-  /** The unsorted payload is later deleted as abandoned. */
   private Segment sortLargeTransaction(Segment unsorted) throws SQLException, InterruptedException {
     try (TransactionOrder order = new TransactionOrder(unsorted.getVersionVector())) {
       ChunkReader reader = new ChunkReader(store, requireNonNull(unsorted.chunkedPayload()));
       while (reader.hasNextBlock()) {
         order.addRows(reader.readBlock());
       }
+      deletePayload(requireNonNull(unsorted.chunkedPayload()));
       LargeTransaction sorted = createLargeTransaction();
       order.emitBlocks(sorted::writeBlock);
       return sorted.finish();

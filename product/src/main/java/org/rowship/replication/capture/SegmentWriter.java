@@ -45,7 +45,9 @@ public final class SegmentWriter {
 
   private final SegmentLog log;
   private final LogWriter writer;
+  private final ConnectionPool pool;
   private final UnloggedChanges unlogged;
+  private final BacklogGaps backlogGaps = new BacklogGaps();
   private final SegmentAssembler assembler;
   private final Map<Long, CompletableFuture<Void>> markers = new ConcurrentHashMap<>();
 
@@ -53,31 +55,53 @@ public final class SegmentWriter {
       int officeId,
       SegmentLog log,
       LogWriter writer,
+      ConnectionPool pool,
       UnloggedChanges unlogged,
       Constraints constraints) {
     this.writer = writer;
     this.unlogged = unlogged;
     this.log = log;
-    assembler = new SegmentAssembler(officeId, writer, log.getStore(), constraints, backlogGaps);
+    this.pool = pool;
+    assembler =
+        new SegmentAssembler(officeId, writer, log.getStore(), pool, constraints, backlogGaps);
     writer.setBeforeCommit(assembler::flush);
   }
 
-  /** Replaces the slot unless it is intact, and captures until a failure. */
-  public void run(Database database, ConnectionPool pool, TaskGroup tasks) throws Exception {
+  /** Replaces the slot unless it is intact, and starts capturing in another thread. */
+  public void start(Database database, TaskGroup tasks) throws Exception {
     Connection replication = database.connectForReplication(tasks);
-    if (!pool.call(ReplicationSlot::isIntact)) {
-      new OutboxRecovery(log, assembler, unlogged, markers).replaceSlot(pool, replication, tasks);
+    boolean isIntact = pool.call(ReplicationSlot::isIntact);
+    if (!isIntact) {
+      pool.run(unlogged::scanStamps);
     }
+    boolean isFragmented =
+        pool.call(
+            connection ->
+                backlogGaps.readUnusedCounters(
+                    connection, log.getLogged().union(unlogged.getPending())));
+    tasks.start(
+        "segment-writer",
+        () -> {
+          if (!isIntact) {
+            new OutboxRecovery(log, assembler, markers).replaceSlot(pool, replication, tasks);
+          }
+          captureSlot(replication, tasks);
+        });
+    if (isFragmented || !isIntact) {
+      // Until then, each reader of the visible version vector would hold all of the backlog's gaps.
+      pool.call(this::writeMarker).get();
+      backlogGaps.clear();
+    }
+  }
+
+  private void captureSlot(Connection replication, TaskGroup tasks)
+      throws SQLException, InterruptedException {
     try {
       OutboxStream stream = new OutboxStream(replication, pool.call(ReplicationSlot::getName));
       SlotAdvancer advancer = new SlotAdvancer(stream);
       tasks.startPeriodic("slot-heartbeat", SLOT_INTERVAL, stream::sendHeartbeat);
       tasks.startPeriodic("slot-advancer", SLOT_INTERVAL, () -> pool.run(advancer::run));
-      captureStream(
-          stream,
-          advancer,
-          new StreamedTransactions(database, tasks, log.getStore(), assembler),
-          pool);
+      captureStream(stream, advancer, new StreamedTransactions(pool, log.getStore(), assembler));
     } catch (PSQLException e) {
       if (isSlotFailure(e)) {
         pool.run(ReplicationSlot::invalidate);
@@ -110,10 +134,7 @@ public final class SegmentWriter {
   }
 
   private void captureStream(
-      OutboxStream stream,
-      SlotAdvancer advancer,
-      StreamedTransactions streamed,
-      ConnectionPool pool)
+      OutboxStream stream, SlotAdvancer advancer, StreamedTransactions streamed)
       throws SQLException, InterruptedException {
     VersionVector capturedBefore = log.getLogged();
     // A marker's transaction has no subtransactions, but it can be streamed like any other.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
+import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.platform.database.BinaryArray;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
@@ -100,9 +101,8 @@ final class StreamedTransaction {
     assembler.commitTransaction();
   }
 
-  void deletePayload(Connection connection) throws SQLException, InterruptedException {
-    Sql.update(
-        connection, "DELETE FROM rowship.part WHERE parcel_id = ?", chunkWriter.finish().id());
+  ChunkedPayload finishPayload() throws InterruptedException {
+    return chunkWriter.finish();
   }
 
   private void writeBlock() throws InterruptedException {

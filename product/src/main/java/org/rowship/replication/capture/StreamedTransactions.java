@@ -1,14 +1,10 @@
 package org.rowship.replication.capture;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
-import org.rowship.platform.database.Database;
-import org.rowship.platform.database.Sql;
-import org.rowship.platform.task.TaskGroup;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.storage.log.SegmentStore;
 
 /**
@@ -16,17 +12,13 @@ import org.rowship.storage.log.SegmentStore;
  * sender streams them again from their start, and their old chunks are deleted as abandoned.
  */
 final class StreamedTransactions {
-  private final Database database;
-  private final TaskGroup tasks;
+  private final ConnectionPool pool;
   private final SegmentStore store;
   private final SegmentAssembler assembler;
   private final Map<Integer, StreamedTransaction> transactions = new HashMap<>();
-  private @Nullable Connection connection;
 
-  StreamedTransactions(
-      Database database, TaskGroup tasks, SegmentStore store, SegmentAssembler assembler) {
-    this.database = database;
-    this.tasks = tasks;
+  StreamedTransactions(ConnectionPool pool, SegmentStore store, SegmentAssembler assembler) {
+    this.pool = pool;
     this.store = store;
     this.assembler = assembler;
   }
@@ -53,8 +45,10 @@ final class StreamedTransactions {
       return;
     }
     if (transaction.hasSubtransactions()) {
-      transaction.recaptureCommittedRows(getConnection(), store, assembler);
-      transaction.deletePayload(getConnection());
+      try (ConnectionPool.Lease lease = pool.borrow()) {
+        transaction.recaptureCommittedRows(lease.getConnection(), store, assembler);
+      }
+      assembler.deletePayload(transaction.finishPayload());
     } else {
       assembler.commitLargeTransaction(transaction.getLargeTransaction());
     }
@@ -64,16 +58,7 @@ final class StreamedTransactions {
   void abortTransaction(int transactionId) throws SQLException, InterruptedException {
     StreamedTransaction transaction = transactions.remove(transactionId);
     if (transaction != null) {
-      transaction.deletePayload(getConnection());
+      assembler.deletePayload(transaction.finishPayload());
     }
-  }
-
-  private Connection getConnection() throws SQLException {
-    if (connection == null) {
-      connection = database.connect(tasks);
-      // A synchronous standby that is down must not stop the segment writer.
-      Sql.execute(connection, "SET synchronous_commit = off");
-    }
-    return connection;
   }
 }

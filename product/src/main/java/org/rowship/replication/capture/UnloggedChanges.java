@@ -36,15 +36,9 @@ public final class UnloggedChanges {
       """
       SELECT origin, min(counter), max(counter) FROM (
         SELECT s.*, s.counter - dense_rank() OVER (PARTITION BY s.origin ORDER BY s.counter) AS run
-        FROM (SELECT %s) s (origin, counter) WHERE s.origin >> 48 = %s AND s.counter > 0 AND %s) s
+        FROM (SELECT %s) s (origin, counter) WHERE s.origin >> 48 = %s AND s.counter > 0 AND %s
+          AND NOT EXISTS (SELECT FROM rowship.outbox o WHERE o.origin = s.origin AND o.counter = s.counter)) s
       GROUP BY origin, run ORDER BY 1, 2
-      """;
-
-  /** An edit after the restore can have replaced such a change. A link's ID is no change. */
-  private static final String OUTBOX_BASES =
-      """
-      base_origin, base_counter FROM rowship.outbox o
-      WHERE NOT EXISTS (SELECT FROM rowship.outbox link WHERE link.shape_id = 0 AND link.transaction_id = o.transaction_id)
       """;
 
   private static final Logger LOG = LoggerFactory.getLogger(UnloggedChanges.class);
@@ -79,16 +73,21 @@ public final class UnloggedChanges {
     }
   }
 
-  /** Runs in the snapshot whose outbox rows were just logged, and commits. */
+  synchronized VersionVector getPending() {
+    return pending;
+  }
+
+  /** Reads all replicated tables. Neither capture nor a link may be running. */
   void scanStamps(Connection connection) throws SQLException {
     if (!applied.hasRows()) {
       return;
     }
+    // An edit after the restore can have replaced such a change, and names it as its base.
     List<String> sources =
         new ArrayList<>(
             List.of(
                 "origin, counter FROM rowship.conflict_entry",
-                OUTBOX_BASES));
+                "base_origin, base_counter FROM rowship.outbox"));
     for (Table table : CatalogReader.readCatalog(connection).getTables()) {
       sources.add("_origin, _origin_counter FROM " + table.name());
       sources.add("origin, counter FROM " + new TombstoneTable(table.schemaVersion()).getName());
@@ -97,12 +96,13 @@ public final class UnloggedChanges {
     String isUnknown =
         StoredChanges.getUnknownCondition(
             log.getLogged().filterOffice(officeId), "s.origin", "s.counter");
+    connection.setAutoCommit(false);
+    Sql.execute(connection, "SET LOCAL enable_nestloop = off");
     VersionVector.Builder found = new VersionVector.Builder();
     Sql.forEachRow(
         connection,
         UNKNOWN_RANGES.formatted(String.join(" UNION ALL SELECT ", sources), officeId, isUnknown),
         row -> found.add(row.getLong(1), CounterSet.ofRange(row.getLong(2), row.getLong(3))));
-    connection.commit();
     recordFound(connection, found.build());
   }
 
@@ -114,8 +114,7 @@ public final class UnloggedChanges {
           found.getCount());
       pending = pending.union(found);
       // No neighbor sends changes of the current origin, and its gaps would be closed meanwhile.
-      addToLogStart(
-          connection, loggedByPeer.isEmpty() ? pending.filterOrigin(origin) : getUndelivered());
+      addToLogStart(connection, pending.filterOrigin(origin));
     }
   }
 

@@ -1,6 +1,5 @@
 package org.rowship.replication.constraint;
 
-import org.rowship.platform.database.ApplicationSettings;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Comparator;
@@ -12,6 +11,7 @@ import org.rowship.core.change.Change;
 import org.rowship.core.constraint.DependencyVectorWaits;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.log.AppliedVersionVector;
 
@@ -32,7 +32,9 @@ public final class Constraints {
       boolean isEmpty,
       Comparator<Change> rank) {
     static Definitions read(Connection connection, Catalog catalog) throws SQLException {
-      Map<Integer, TableConstraints> tables = ApplicationSettings.callWithFixedSettings(connection, fixed -> ConstraintReader.readConstraints(fixed, catalog));
+      Map<Integer, TableConstraints> tables =
+          ApplicationSettings.callWithFixedSettings(
+              connection, fixed -> ConstraintReader.readConstraints(fixed, catalog));
       return new Definitions(
           catalog,
           tables,

@@ -1,8 +1,8 @@
 package org.rowship.storage.catalog;
 
-import org.rowship.platform.database.ApplicationSettings;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.rowship.platform.database.ApplicationSettings;
 
 /** Holds the newest catalog that any of the agent's threads has read. */
 public final class CatalogCache {
@@ -18,7 +18,9 @@ public final class CatalogCache {
     return applicationSettings;
   }
 
-  /** The settings also depend on functions and server settings, which the catalog's version omits. */
+  /**
+   * The settings also depend on functions and server settings, which the catalog's version omits.
+   */
   public synchronized void refreshApplicationSettings(Connection connection) throws SQLException {
     applicationSettings = ApplicationSettings.read(connection);
   }
@@ -30,9 +32,10 @@ public final class CatalogCache {
   /** Reads the catalog again if DDL has changed it. */
   public synchronized Catalog refresh(Connection connection) throws SQLException {
     if (CatalogReader.readVersion(connection) != catalog.getVersion()) {
-      Catalog current = ApplicationSettings.callWithFixedSettings(connection, CatalogReader::readCatalog);
- refreshApplicationSettings(connection);
- catalog = current;
+      Catalog current =
+          ApplicationSettings.callWithFixedSettings(connection, CatalogReader::readCatalog);
+      refreshApplicationSettings(connection);
+      catalog = current;
     }
     return catalog;
   }
