@@ -57,7 +57,8 @@ final class Engine implements Replication {
     UnloggedChanges unlogged =
         new UnloggedChanges(office.origin, office.log, office.applied, office.pool);
     segmentWriter =
-        new SegmentWriter(office.officeId, office.log, office.writer, unlogged, apply.constraints);
+        new SegmentWriter(
+            office.officeId, office.log, office.writer, office.pool, unlogged, apply.constraints);
     LocalOffice local =
         new LocalOffice(
             office.origin,

@@ -18,7 +18,7 @@ final class EntropyWiring {
 
   static AntiEntropy startAntiEntropy(OfficeContext office, Replication replication, Rpc rpc) {
     AntiEntropy antiEntropy = new AntiEntropy(replication, office.catalogs::get, office.pool, rpc);
-    office.tasks.start("anti-entropy", antiEntropy::run);
+    office.tasks.start("anti-entropy", office.tasks.isolateFailures(antiEntropy::run));
     return antiEntropy;
   }
 

@@ -1,7 +1,6 @@
 package org.rowship.app.agent;
 
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import org.rowship.app.console.ConflictEndpoints;
 import org.rowship.app.console.ConsoleSite;
@@ -18,6 +17,7 @@ import org.rowship.operations.status.StatusService;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.progress.Replication;
 
@@ -50,9 +50,9 @@ final class Operations implements AutoCloseable {
     TaskGroup tasks = session.getTasks();
     Replication replication = session.getReplication();
     ReleaseExchange releases = new ReleaseExchange(replication, session.getRpc());
-    Connection connection = session.getDatabase().connect(tasks);
+    ConnectionPool pool = session.getContext().pool;
     tasks.startPeriodic(
-        "releases", ReleaseExchange.INTERVAL, () -> releases.synchronizeReleases(connection));
+        "releases", ReleaseExchange.INTERVAL, () -> pool.run(releases::synchronizeReleases));
     AntiEntropy antiEntropy =
         EntropyWiring.startAntiEntropy(session.getContext(), replication, session.getRpc());
     StatusService status =
@@ -63,7 +63,7 @@ final class Operations implements AutoCloseable {
             tokens::getWaitingCalls,
             releases::getReleases,
             antiEntropy::getStatus);
-    status.start(session.getDatabase(), tasks);
+    status.start(pool, tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
     tasks.register(monitoring.attachSession(status, replication));

@@ -94,7 +94,8 @@ public final class ComparisonService {
               repairs.repairRows(
                   snapshots.renewLease(request.target()).getScannedSchemaVersion(), request));
     }
-    tasks.startPeriodic("verify-expiry", EXPIRY_INTERVAL, snapshots::closeExpiredSnapshots);
+    tasks.startPeriodic(
+        "verify-expiry", EXPIRY_INTERVAL, tasks.isolateFailures(snapshots::closeExpiredSnapshots));
   }
 
   private <Q extends ComparisonProtocol.Request, R> void serveEndpoint(

@@ -15,7 +15,7 @@ import org.rowship.core.topology.OfficeRelease;
 import org.rowship.core.topology.Topology;
 import org.rowship.operations.status.NetworkStatus.Problem;
 import org.rowship.operations.status.NetworkStatus.Severity;
-import org.rowship.platform.database.Database;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
@@ -61,17 +61,19 @@ public final class StatusService {
             StatusService::getMonotonicMillis);
   }
 
-  public void start(Database database, TaskGroup tasks) {
+  public void start(ConnectionPool pool, TaskGroup tasks) {
     tasks.startPeriodic(
         "status-sampler",
         ReportSampler.INTERVAL,
-        () -> {
-          sampler.recordSample();
-          exchange.pullDueReports();
-        });
+        tasks.isolateFailures(
+            () -> {
+              sampler.recordSample();
+              exchange.pullDueReports();
+            }));
     tasks.start(
         "status-store",
-        () -> store.run(database.connect(tasks), exchange, () -> createStatus(StatusRequest.ONCE)));
+        tasks.isolateFailures(
+            () -> store.run(pool, exchange, () -> createStatus(StatusRequest.ONCE))));
   }
 
   /** Asks the reachable offices for current reports. Blocks for a few seconds at most. */

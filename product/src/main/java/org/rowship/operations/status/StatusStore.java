@@ -14,6 +14,7 @@ import org.rowship.operations.conflict.ConflictCounter;
 import org.rowship.operations.status.OfficeReport.Aged;
 import org.rowship.operations.status.OfficeReport.Batch;
 import org.rowship.platform.config.Json;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -30,20 +31,32 @@ final class StatusStore {
   private final ConflictCounter conflictCounter = new ConflictCounter();
 
   /** Runs until it is interrupted or the connection fails. */
-  void run(Connection connection, ReportExchange exchange, Supplier<NetworkStatus> status)
+  void run(ConnectionPool pool, ReportExchange exchange, Supplier<NetworkStatus> status)
       throws SQLException, InterruptedException {
-    exchange.mergeReports(readReports(connection));
+    exchange.mergeReports(pool.call(StatusStore::readReports));
     boolean requested = true;
     while (true) {
       CountDownLatch pass = nextPass;
       nextPass = new CountDownLatch(1);
-      openConflictCount = conflictCounter.countOpen(connection, requested);
-      writeSnapshot(connection, status.get(), exchange.getReports());
+      update(pool, exchange, status, requested);
       lastPassNanos = System.nanoTime();
       pass.countDown();
       requested = requests.tryAcquire(WRITE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
       requests.drainPermits();
     }
+  }
+
+  private void update(
+      ConnectionPool pool,
+      ReportExchange exchange,
+      Supplier<NetworkStatus> status,
+      boolean requested)
+      throws SQLException {
+    pool.run(
+        connection -> {
+          openConflictCount = conflictCounter.countOpen(connection, requested);
+          writeSnapshot(connection, status.get(), exchange.getReports());
+        });
   }
 
   /** Updates the count and the views, and returns false if that takes longer than the timeout. */
