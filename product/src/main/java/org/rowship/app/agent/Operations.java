@@ -73,7 +73,7 @@ final class Operations implements AutoCloseable {
             replication,
             session.getRpc(),
             lossDetector::requestCheck,
-            antiEntropy::expediteUrgentWork,
+            () -> antiEntropy.expediteUrgentWork() || tokens.isRestoringEdits(),
             tasks);
     tasks.start(
         "loss-detector", () -> lossDetector.run(session.getDatabase().connect(tasks), probes));
