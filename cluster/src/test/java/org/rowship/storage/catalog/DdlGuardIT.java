@@ -99,6 +99,16 @@ final class DdlGuardIT {
   }
 
   @Test
+  void refusesASubscriptionToAReplicatedTable() throws SQLException {
+    cluster.executeAsAdmin("head", "CREATE PUBLICATION feed FOR TABLE item");
+    String statement =
+        "CREATE SUBSCRIPTION feed CONNECTION '%s' PUBLICATION feed WITH (create_slot = false)"
+            .formatted(cluster.getOffice("head").getServer().getAdminUrl());
+    assertThatThrownBy(() -> cluster.executeAsAdmin("head", statement))
+        .hasMessageContaining("public.item would not reach");
+  }
+
+  @Test
   void migrationDoesNotLockOtherTables() throws Exception {
     try (Connection connection = cluster.connect("head")) {
       Sql.execute(connection, "BEGIN; LOCK TABLE item");

@@ -14,22 +14,38 @@ import org.rowship.storage.catalog.TombstoneTable;
  */
 final class CaptureUpgrade implements UpgradeStep {
   private static final String IS_TOMBSTONE = " WHERE table_id = ? AND placeholder_counter IS NULL";
-  private static final String CHANGED_KEYS = "FROM rowship.changed_tombstone c WHERE c.table_id = ?";
+  private static final String CHANGED_KEYS =
+      "FROM rowship.changed_tombstone c WHERE c.table_id = ?";
 
   @Override
   public void prepareTable(Connection connection, Table table) throws SQLException {
     TombstoneTable tombstones = new TombstoneTable(table.schemaVersion());
     if (Sql.queryBoolean(connection, "SELECT to_regclass(?) IS NULL", tombstones.getName())) {
       tombstones.create(connection);
-      Sql.update(connection, tombstones.getInsert("rowship.tombstone u") + IS_TOMBSTONE + " ORDER BY key", table.id());
+      Sql.update(
+          connection,
+          tombstones.getInsert("rowship.tombstone u") + IS_TOMBSTONE + " ORDER BY key",
+          table.id());
     }
   }
 
   @Override
   public void upgradeTable(Connection connection, Table table) throws SQLException {
     TombstoneTable tombstones = new TombstoneTable(table.schemaVersion());
-    Sql.update(connection, "DELETE FROM %s WHERE compact_key = ANY (ARRAY(SELECT %s %s))".formatted(tombstones.getName(), tombstones.compactImage("c.key"), CHANGED_KEYS), table.id());
-    Sql.update(connection, tombstones.getInsert("rowship.tombstone u") + IS_TOMBSTONE + " AND key IN (SELECT c.key " + CHANGED_KEYS + ")", table.id(), table.id());
+    Sql.update(
+        connection,
+        "DELETE FROM %s WHERE compact_key = ANY (ARRAY(SELECT %s %s))"
+            .formatted(tombstones.getName(), tombstones.compactImage("c.key"), CHANGED_KEYS),
+        table.id());
+    Sql.update(
+        connection,
+        tombstones.getInsert("rowship.tombstone u")
+            + IS_TOMBSTONE
+            + " AND key IN (SELECT c.key "
+            + CHANGED_KEYS
+            + ")",
+        table.id(),
+        table.id());
     Sql.execute(
         connection,
         StampColumns.NAMES.stream()

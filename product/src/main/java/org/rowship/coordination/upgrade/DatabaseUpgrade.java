@@ -54,7 +54,8 @@ public final class DatabaseUpgrade {
     Catalog catalog = CatalogReader.readCatalog(connection);
     for (Table table : catalog.getTables()) {
       for (UpgradeStep step : UpgradeStep.listSteps()) {
-        runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, () -> step.prepareTable(connection, table));
+        runTransaction(
+            LockBackoff.DEADLOCK_SAFE_TIMEOUT, () -> step.prepareTable(connection, table));
       }
       runTransaction(MAX_TABLE_LOCK_TIMEOUT, () -> upgradeTable(table));
     }

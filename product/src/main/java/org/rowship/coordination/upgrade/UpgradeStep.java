@@ -14,7 +14,9 @@ interface UpgradeStep {
   /** Runs once, after the routines were replaced and in the same transaction. */
   default void upgradeDatabase(Connection connection) throws SQLException {}
 
-  /** Does the long part of {@link #upgradeTable} while the table is not locked. It can be repeated. */
+  /**
+   * Does the long part of {@link #upgradeTable} while the table is not locked. It can be repeated.
+   */
   default void prepareTable(Connection connection, Table table) throws SQLException {}
 
   /** Runs once for each table, which is locked, before its triggers are generated again. */
