@@ -29,3 +29,7 @@ BEGIN
   END IF;
   RETURN (${office_id}::bigint << 51) | counter;
 END $$;
+
+-- For the WHEN clause of a trigger that must not fire for a merge. Like next_key(), a schema can name it before "init".
+CREATE OR REPLACE FUNCTION rowship.is_merging() RETURNS boolean LANGUAGE sql STABLE
+RETURN coalesce(current_setting('rowship.is_merging', true) = 'on', false);

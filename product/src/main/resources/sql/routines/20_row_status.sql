@@ -25,12 +25,40 @@ BEGIN
   RETURN (SELECT string_agg(format('t.%I = %L', name, key ->> name), ' AND ') FROM unnest(key_columns) name);
 END $$;
 
--- Like to_jsonb. A json value that jsonb cannot hold, such as one with a NUL escape, becomes a string.
+-- Like to_jsonb. A value that jsonb cannot hold, or whose type's cast to json fails, becomes its text form.
 CREATE OR REPLACE FUNCTION rowship.convert_to_jsonb(value anyelement) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN to_jsonb(value);
-EXCEPTION WHEN data_exception THEN
+EXCEPTION WHEN OTHERS THEN
   RETURN to_jsonb(concat(value));
+END $$;
+
+-- Like convert_to_jsonb for a literal, which stays a string if the type rejects it.
+CREATE OR REPLACE FUNCTION rowship.convert_text_to_jsonb(literal text, type_name text) RETURNS jsonb
+LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+  converted_value jsonb;
+BEGIN
+  EXECUTE format('SELECT pg_catalog.to_jsonb($1::%s)', type_name::regtype) INTO converted_value USING literal;
+  RETURN converted_value;
+EXCEPTION WHEN OTHERS THEN
+  RETURN to_jsonb(literal);
+END $$;
+
+-- Like convert_to_jsonb for each column of a table's row.
+CREATE OR REPLACE FUNCTION rowship.convert_row_to_jsonb(table_row anyelement) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET extra_float_digits = 3 AS $$
+DECLARE
+  converted_row jsonb;
+BEGIN
+  RETURN to_jsonb(table_row);
+EXCEPTION WHEN OTHERS THEN
+  EXECUTE format('SELECT pg_catalog.to_jsonb(r.*) FROM (SELECT %s) r',
+    (SELECT string_agg(format('rowship.convert_to_jsonb(($1).%1$I) AS %1$I', attname), ', ')
+      FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.typrelid = attrelid
+      WHERE t.oid = pg_typeof(table_row) AND attnum > 0 AND NOT attisdropped))
+  INTO converted_row USING table_row;
+  RETURN converted_row;
 END $$;
 
 -- Returns the row with its stamp, or null if there is none.
@@ -39,14 +67,7 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   stamped_row jsonb;
 BEGIN
-  EXECUTE format('SELECT to_jsonb(t.*) FROM %s t WHERE %s', relation, rowship.get_key_condition(relation, key))
-  INTO stamped_row;
-  RETURN stamped_row;
-EXCEPTION WHEN untranslatable_character OR numeric_value_out_of_range OR invalid_text_representation THEN
-  EXECUTE format('SELECT to_jsonb(r.*) FROM (SELECT %s FROM %s t WHERE %s) r',
-    (SELECT string_agg(format('rowship.convert_to_jsonb(t.%1$I) AS %1$I', attname), ', ')
-      FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
-    relation, rowship.get_key_condition(relation, key))
+  EXECUTE format('SELECT rowship.convert_row_to_jsonb(t.*) FROM %s t WHERE %s', relation, rowship.get_key_condition(relation, key))
   INTO stamped_row;
   RETURN stamped_row;
 END $$;

@@ -38,11 +38,12 @@ CREATE TABLE rowship.conflict_entry (
 );
 CREATE INDEX ON rowship.conflict_entry (table_id, key) WHERE is_head;
 CREATE INDEX ON rowship.conflict_entry (detected_at) WHERE NOT is_reported;
+CREATE INDEX conflict_entry_unreported ON rowship.conflict_entry (table_id, key) WHERE NOT is_reported;
 
 -- Replicated.
 CREATE TABLE rowship.resolution (
   conflict_id bigint PRIMARY KEY,
-  keep text NOT NULL CHECK (keep IN ('winner', 'loser')),
+  keep text NOT NULL CHECK (keep IN ('winner', 'loser', 'merged')),
   resolved_at timestamptz NOT NULL DEFAULT now(),
   resolved_by text NOT NULL DEFAULT current_user
 );

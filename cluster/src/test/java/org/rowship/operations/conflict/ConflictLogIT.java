@@ -60,8 +60,8 @@ class ConflictLogIT {
           connection,
           """
           INSERT INTO rowship.conflict_entry (origin, counter, version, edited_at, token_epoch, token_holder,
-            conflict_id, table_id, shape_id, is_head, is_reported, key, row_key)
-          SELECT 1, n, 1, now(), 0, 0, n, table_id, 0, true, true, int4send(n), '{}'
+            conflict_id, table_id, shape_id, is_head, is_reported, key, row_key, row_values)
+          SELECT 1, n, 1, now(), 0, 0, n, table_id, 0, true, true, int4send(n), '{}', ''
           FROM generate_series(1, %d) n, rowship.replicated_table WHERE relation = 'public.scan'::regclass;
           INSERT INTO rowship.resolution VALUES (0, 'winner', now() - interval '10 years');
           SELECT pg_stat_force_next_flush()

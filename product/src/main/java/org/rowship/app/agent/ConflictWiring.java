@@ -2,15 +2,28 @@ package org.rowship.app.agent;
 
 import java.time.Duration;
 import org.rowship.operations.conflict.ConflictRetention;
+import org.rowship.operations.conflict.Format1ReplacedRows;
+import org.rowship.operations.merge.Merger;
+import org.rowship.replication.progress.Replication;
 
 /** Starts the periodic jobs for conflicts. */
 final class ConflictWiring {
-  private static final Duration RETENTION_INTERVAL = Duration.ofMinutes(10);
+  private static final Duration RETENTION_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration PUBLICATION_INTERVAL = Duration.ofSeconds(5);
 
   private ConflictWiring() {}
 
   static void start(OfficeContext office) {
     office.scheduler.schedule(
         "conflict-retention", RETENTION_INTERVAL, ConflictRetention::deleteResolvedConflicts);
+    office.scheduler.schedule(
+        "format1-replaced-rows", PUBLICATION_INTERVAL, Format1ReplacedRows::publishRows);
+  }
+
+  static Merger startMerger(OfficeContext office, Replication replication) {
+    Merger merger =
+        new Merger(replication, office.database, office.pool, office.catalogs::get, office.tasks);
+    office.tasks.start("merger", merger::run);
+    return merger;
   }
 }

@@ -12,6 +12,7 @@ import org.rowship.coordination.upgrade.ReleaseExchange;
 import org.rowship.operations.antientropy.AntiEntropy;
 import org.rowship.operations.convergence.LossDetector;
 import org.rowship.operations.convergence.ProbeService;
+import org.rowship.operations.merge.Merger;
 import org.rowship.operations.status.MonitoringEndpoints;
 import org.rowship.operations.status.StatusService;
 import org.rowship.platform.admin.AdminServer;
@@ -67,16 +68,17 @@ final class Operations implements AutoCloseable {
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
     tasks.register(monitoring.attachSession(status, replication));
-    LossDetector lossDetector = new LossDetector(replication);
+    Merger merger = ConflictWiring.startMerger(session.getContext(), replication);
+    LossDetector lossDetector = new LossDetector(replication, merger);
     ProbeService probes =
         new ProbeService(
             replication,
             session.getRpc(),
             lossDetector::requestCheck,
+            merger::requestDrain,
             () -> antiEntropy.expediteUrgentWork() || tokens.isRestoringEdits(),
             tasks);
-    tasks.start(
-        "loss-detector", () -> lossDetector.run(session.getDatabase().connect(tasks), probes));
+    tasks.start("loss-detector", () -> lossDetector.run(session.getContext().pool, probes));
     tasks.register(probes.registerEndpoint(admin));
     admin.setUnavailableCause(null);
     tasks.<AutoCloseable>register(() -> admin.setUnavailableCause(CONNECTING));

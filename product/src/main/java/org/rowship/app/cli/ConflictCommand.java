@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       ConflictListCommand.class,
       ConflictShowCommand.class,
-      ConflictResolveCommand.class
+      ConflictResolveCommand.class,
+      ConflictMergeCommand.class
     })
 final class ConflictCommand {}

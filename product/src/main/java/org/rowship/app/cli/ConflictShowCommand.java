@@ -4,8 +4,12 @@ import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.operations.conflict.Conflict;
 import org.rowship.operations.conflict.ConflictReader;
@@ -61,7 +65,34 @@ final class ConflictShowCommand implements Callable<Integer> {
     String title =
         "%s %s: %s, %s"
             .formatted(conflict.tableName(), conflict.rowKey(), conflict.kind(), conflict.state());
-    return TextTable.escapeControls(title) + "\n\n" + table;
+    return Stream.concat(Stream.of(title), listDetails(comparison).stream())
+            .map(TextTable::escapeControls)
+            .collect(Collectors.joining("\n", "", "\n\n"))
+        + table;
+  }
+
+  private static List<String> listDetails(Conflict.Comparison comparison) {
+    Conflict conflict = comparison.conflict();
+    List<String> differingNames =
+        comparison.columns().stream()
+            .filter(Conflict.Column::different)
+            .map(Conflict.Column::name)
+            .toList();
+    List<String> details = new ArrayList<>();
+    details.add(
+        "Differing columns (*): "
+            + (differingNames.isEmpty() ? "none" : String.join(", ", differingNames)));
+    details.add(
+        conflict.kept() == null
+            ? "Winning change: " + Objects.toString(conflict.winningChange(), "-")
+            : "Kept: "
+                + conflict.kept()
+                + ". The winner is shown as it "
+                + (comparison.winnerIsHistorical() ? "was then." : "is now."));
+    if (conflict.mergeError() != null) {
+      details.add("Not merged: " + conflict.mergeError());
+    }
+    return details;
   }
 
   private static String formatValue(boolean rowExists, @Nullable String value) {

@@ -22,9 +22,20 @@ public record Conflict(
     @Nullable String winningOffice,
     @Nullable Instant winningEditedAt,
     @Nullable String losingOffice,
-    @Nullable Instant losingEditedAt) {
+    @Nullable Instant losingEditedAt,
+    @Nullable String winningChange,
+    @Nullable String kept,
+    @Nullable String mergeError) {
+  /** Adds the winner as a resolution found it, which {@link #COLUMNS} prefer to today's. */
+  static final String SOURCE =
+      """
+      rowship.conflict c, LATERAL (SELECT resolved_winning_row, resolved_winning_origin, resolved_winning_edited_at
+        FROM rowship.conflict_detail d WHERE d.conflict_id = c.conflict_id LIMIT 1) d
+      """;
+
   static final String COLUMNS =
-      "conflict_id, table_name, row_key, kind, state, winning_office, winning_edited_at, losing_office, losing_edited_at";
+      "conflict_id, table_name, row_key, kind, state, coalesce(rowship.get_office_name(resolved_winning_origin >> 48), winning_office) AS winning_office,"
+          + " coalesce(resolved_winning_edited_at, winning_edited_at) AS winning_edited_at, losing_office, losing_edited_at, winning_change, kept, merge_error";
 
   /** The state of a conflict, as in SQL. */
   public enum State {
@@ -39,9 +50,18 @@ public record Conflict(
   /** Conflicts in the order of their IDs. {@code nextCursor} is null on the last page. */
   public record Page(List<Conflict> conflicts, @Nullable String nextCursor) {}
 
-  /** A conflict with both rows. A row that does not exist was deleted. */
+  /**
+   * A conflict with both rows. A row that does not exist was deleted.
+   *
+   * @param winnerIsHistorical whether the winner is as its resolution found it, and not as it is
+   *     now
+   */
   public record Comparison(
-      Conflict conflict, boolean winnerExists, boolean loserExists, List<Column> columns) {}
+      Conflict conflict,
+      boolean winnerExists,
+      boolean loserExists,
+      boolean winnerIsHistorical,
+      List<Column> columns) {}
 
   /** One column's values in text form. */
   public record Column(
@@ -60,7 +80,10 @@ public record Conflict(
         row.getString("winning_office"),
         readInstant(row, "winning_edited_at"),
         row.getString("losing_office"),
-        readInstant(row, "losing_edited_at"));
+        readInstant(row, "losing_edited_at"),
+        row.getString("winning_change"),
+        row.getString("kept"),
+        row.getString("merge_error"));
   }
 
   private static @Nullable Instant readInstant(ResultSet row, String column) throws SQLException {

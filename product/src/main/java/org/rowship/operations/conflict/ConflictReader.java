@@ -53,21 +53,37 @@ public final class ConflictReader {
             connection,
             "SELECT "
                 + Conflict.COLUMNS
-                + " FROM rowship.conflict WHERE conflict_id = ANY (?) ORDER BY conflict_id",
+                + " FROM "
+                + Conflict.SOURCE
+                + " WHERE conflict_id = ANY (?) ORDER BY conflict_id",
             Conflict::read,
             (Object) ids.stream().limit(size).mapToLong(Long::longValue).toArray());
     return new Conflict.Page(conflicts, ids.size() > size ? ids.get(size - 1).toString() : null);
   }
 
   public Conflict.Comparison readComparison(long conflictId) throws SQLException {
-    record Rows(Conflict conflict, @Nullable String winner, @Nullable String loser) {}
+    record Rows(
+        Conflict conflict,
+        @Nullable String winner,
+        @Nullable String loser,
+        boolean isHistorical,
+        @Nullable String differingColumns) {}
     List<Rows> matches =
         Sql.query(
             connection,
-            "SELECT winning_row, losing_row, "
+            "SELECT nullif(coalesce(resolved_winning_row, winning_row), 'null'), losing_row, resolved_winning_row IS NOT NULL,"
+                + " CASE WHEN resolved_winning_row IS NULL THEN differing_columns::text END, "
                 + Conflict.COLUMNS
-                + " FROM rowship.conflict WHERE conflict_id = ?",
-            row -> new Rows(Conflict.read(row), row.getString(1), row.getString(2)),
+                + " FROM "
+                + Conflict.SOURCE
+                + " WHERE conflict_id = ?",
+            row ->
+                new Rows(
+                    Conflict.read(row),
+                    row.getString(1),
+                    row.getString(2),
+                    row.getBoolean(3),
+                    row.getString(4)),
             conflictId);
     if (matches.isEmpty()) {
       throw new IllegalArgumentException(
@@ -78,7 +94,7 @@ public final class ConflictReader {
         Sql.query(
             connection,
             """
-            SELECT key, w.value #>> '{}', l.value #>> '{}', w.value IS DISTINCT FROM l.value
+            SELECT key, w.value #>> '{}', l.value #>> '{}', coalesce(key = ANY (?::text[]), w.value::text IS DISTINCT FROM l.value::text)
             FROM jsonb_each(?::jsonb) w FULL JOIN jsonb_each(?::jsonb) l USING (key)
               LEFT JOIN pg_attribute a ON a.attrelid = ?::regclass AND a.attname = key
             WHERE coalesce(a.attgenerated, '') = '' ORDER BY a.attnum, key
@@ -86,11 +102,12 @@ public final class ConflictReader {
             row ->
                 new Conflict.Column(
                     row.getString(1), row.getString(2), row.getString(3), row.getBoolean(4)),
+            rows.differingColumns(),
             rows.winner(),
             rows.loser(),
             rows.conflict().tableName());
     return new Conflict.Comparison(
-        rows.conflict(), rows.winner() != null, rows.loser() != null, columns);
+        rows.conflict(), rows.winner() != null, rows.loser() != null, rows.isHistorical(), columns);
   }
 
   List<Long> findIds(Conflict.Filter filter, @Nullable Long afterId, int limit)

@@ -1,20 +1,24 @@
 package org.rowship.operations.conflict;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 
-/** Calls {@code rowship.resolve_conflict} for many conflicts, in short transactions. */
+/** Resolves and merges conflicts for an operator, in short transactions. */
 public final class ConflictResolver {
   public static final int BATCH_SIZE = 1000;
 
   /** Below the default deadlock_timeout, so that a batch gives way to applications. */
-  private static final String BATCH_LOCK_TIMEOUT = "100ms";
+  public static final String BATCH_LOCK_TIMEOUT = "100ms";
 
   private static final String SINGLE_LOCK_TIMEOUT = "2s";
 
@@ -73,24 +77,96 @@ public final class ConflictResolver {
     }
   }
 
+  /** Fails if the conflict's winner is no longer {@code winningChange}. */
+  public void resolveUnchanged(long conflictId, Keep keep, String winningChange)
+      throws SQLException {
+    runAsOwners(
+        List.of(conflictId),
+        keep,
+        SINGLE_LOCK_TIMEOUT,
+        batch ->
+            Sql.queryOne(
+                connection,
+                "SELECT rowship.resolve_conflict(?, ?, ?)",
+                row -> true,
+                conflictId,
+                keep.name().toLowerCase(Locale.ROOT),
+                winningChange));
+  }
+
+  /**
+   * Merges a conflict with the exact values of one side for each column. Null {@code winningChange}
+   * accepts any winner.
+   */
+  public void mergeSides(
+      long conflictId,
+      @Nullable String winningChange,
+      List<String> winnerColumns,
+      List<String> loserColumns)
+      throws SQLException {
+    checkArgument(
+        Collections.disjoint(winnerColumns, loserColumns),
+        "a column cannot take the values of both the winner and the loser");
+    Conflict.Comparison comparison = new ConflictReader(connection).readComparison(conflictId);
+    checkArgument(
+        comparison.winnerExists() && comparison.loserExists(),
+        "conflict %s has a delete, which cannot be merged; resolve it",
+        conflictId);
+    runAsOwners(
+        List.of(conflictId),
+        Keep.LOSER,
+        SINGLE_LOCK_TIMEOUT,
+        batch ->
+            Sql.forEachRow(
+                connection,
+                """
+            SELECT m.error_message, m.error_code FROM rowship.conflict_detail c,
+              rowship.merge_conflicts(c.relation, ?::text[], ?::text[], ARRAY[c.conflict_id], ARRAY[?::text], ARRAY[c.losing_values]) m
+            WHERE c.conflict_id = ?
+            """,
+                row -> {
+                  throw new SQLException(row.getString(1), row.getString(2));
+                },
+                loserColumns.toArray(String[]::new),
+                winnerColumns.toArray(String[]::new),
+                winningChange != null ? winningChange : comparison.conflict().winningChange(),
+                conflictId));
+  }
+
+  /**
+   * Returns the statements after which a transaction writes as an application of the quoted role
+   * {@code owner}.
+   */
+  public static String getOwnerSettings(String owner, String timeZone, String lockTimeout) {
+    return "SET LOCAL search_path TO DEFAULT; SET LOCAL row_security = on; SET LOCAL TimeZone = %s; SET LOCAL lock_timeout = '%s'; SET LOCAL ROLE %s"
+        .formatted(Sql.quoteLiteral(timeZone), lockTimeout, owner);
+  }
+
   private void resolveInTransaction(List<Long> ids, Keep keep, String lockTimeout)
       throws SQLException {
+    runAsOwners(
+        ids,
+        keep,
+        lockTimeout,
+        batch ->
+            Sql.queryOne(
+                connection,
+                "SELECT pg_catalog.count(rowship.resolve_conflict(id, ?)) FROM pg_catalog.unnest(?::bigint[]) id",
+                row -> row.getLong(1),
+                keep.name().toLowerCase(Locale.ROOT),
+                batch.ids()));
+  }
+
+  private void runAsOwners(List<Long> ids, Keep keep, String lockTimeout, BatchAction action)
+      throws SQLException {
+    String timeZone = ApplicationSettings.readDefaultTimeZone(connection);
     connection.setAutoCommit(false);
     try {
-      // The tables' own triggers fire, and expect an application's search path.
-      Sql.execute(
-          connection,
-          "SET LOCAL search_path TO DEFAULT; SET LOCAL row_security = on; SET LOCAL lock_timeout = '"
-              + lockTimeout
-              + "'");
       for (OwnerBatch batch : groupByOwner(ids)) {
-        Sql.execute(connection, "SET LOCAL ROLE " + (keep == Keep.LOSER ? batch.owner() : "NONE"));
-        Sql.queryOne(
+        Sql.execute(
             connection,
-            "SELECT pg_catalog.count(rowship.resolve_conflict(id, ?)) FROM pg_catalog.unnest(?::bigint[]) id",
-            row -> row.getLong(1),
-            keep.name().toLowerCase(Locale.ROOT),
-            batch.ids());
+            getOwnerSettings(keep == Keep.LOSER ? batch.owner() : "NONE", timeZone, lockTimeout));
+        action.run(batch);
       }
       connection.commit();
     } catch (SQLException e) {
@@ -99,6 +175,11 @@ public final class ConflictResolver {
     } finally {
       connection.setAutoCommit(true);
     }
+  }
+
+  @FunctionalInterface
+  private interface BatchAction {
+    void run(OwnerBatch batch) throws SQLException;
   }
 
   private record OwnerBatch(String owner, String ids) {}

@@ -32,10 +32,29 @@ public final class ConflictRetention {
         AND r.resolved_at < now() - (SELECT resolved_conflict_age FROM rowship.retention)
       """;
 
+  /**
+   * The head office deletes for all. Of concurrent resolutions, the one that is in the table stays
+   * on record.
+   */
+  private static final String DELETE_REPLACED_ROWS =
+      """
+      WITH deleted AS (
+        DELETE FROM rowship.replaced_row WHERE conflict_id = ANY (ARRAY(
+          SELECT conflict_id FROM rowship.replaced_row
+          WHERE EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0)
+          GROUP BY conflict_id HAVING max(resolved_at) < now() - (SELECT resolved_conflict_age FROM rowship.retention) LIMIT 100000))
+        RETURNING conflict_id, resolver_origin, row_index, keep, resolved_by, result_epoch, result_version, result_edited_at)
+      UPDATE rowship.resolution r SET keep = d.keep, resolved_by = d.resolved_by
+      FROM (SELECT DISTINCT ON (conflict_id) * FROM deleted WHERE row_index = 0
+        ORDER BY conflict_id, result_epoch DESC, result_version DESC, result_edited_at DESC, resolver_origin DESC) d
+      WHERE r.conflict_id = d.conflict_id AND r.keep <> d.keep
+      """;
+
   private ConflictRetention() {}
 
   public static void deleteResolvedConflicts(Connection connection) throws SQLException {
     Sql.update(connection, DELETE);
     Sql.update(connection, DELETE_VIOLATIONS);
+    Sql.update(connection, DELETE_REPLACED_ROWS);
   }
 }

@@ -66,6 +66,11 @@ public final class UnreportedConflicts {
             row -> row.getBytes(1));
   }
 
+  /** Returns the number of the last missing base of that moment. */
+  public long getLastSequenceNumber() {
+    return lastSequenceNumber;
+  }
+
   /**
    * Returns whether an unreported entry was logged more than {@code minAge} ago. An entry from
    * before a backward step of the clock has an unknown age, and counts.

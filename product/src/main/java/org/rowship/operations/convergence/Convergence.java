@@ -51,6 +51,11 @@ public final class Convergence {
   /** The last migration that the first round found. A later one does not start another round. */
   private int requiredVersion = Integer.MAX_VALUE;
 
+  /**
+   * Whether the target has the merges of its conflicts. Later merges do not start another round.
+   */
+  private boolean includesMerges;
+
   private @Nullable AdminException unavailability;
 
   /** {@code behind} is empty if {@code converged}. */
@@ -101,6 +106,7 @@ public final class Convergence {
     Duration probeTimeout = FIRST_PROBE_TIMEOUT;
     while (true) {
       boolean wasCaptured = isCaptured();
+      boolean includedMerges = includesMerges;
       Duration remaining = Comparators.max(timeout.minus(stopwatch.elapsed()), MIN_PROBE_TIMEOUT);
       sendProbe(Comparators.min(probeTimeout, remaining));
       double elapsedSeconds = stopwatch.elapsed().toMillis() / 1000.0;
@@ -118,7 +124,7 @@ public final class Convergence {
           Thread.sleep(RETRY_DELAY_MILLIS);
           continue;
         }
-      } else if (isCaptured() && !wasCaptured) {
+      } else if ((isCaptured() && !wasCaptured) || (includesMerges && !includedMerges)) {
         continue;
       }
       if (stopwatch.elapsed().compareTo(timeout) >= 0) {
@@ -151,7 +157,13 @@ public final class Convergence {
       repairingIds.addAll(result.listRepairingIds());
       if (captured) {
         appliedIds.addAll(result.doneIds());
+        if (!includesMerges && !target.containsAll(result.captured())) {
+          includesMerges = true;
+          target = target.union(result.captured());
+          appliedIds.clear();
+        }
       } else {
+        includesMerges = false;
         capturedIds.addAll(result.doneIds());
         target = target.union(result.captured());
         capturedVersions = capturedVersions.merge(result.versions());

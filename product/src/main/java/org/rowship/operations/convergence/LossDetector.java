@@ -1,6 +1,5 @@
 package org.rowship.operations.convergence;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +11,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.conflict.UnreportedConflicts;
+import org.rowship.operations.merge.Merger;
 import org.rowship.platform.admin.AdminException;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.replication.progress.Replication;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,9 +42,11 @@ public final class LossDetector {
   private static final int PROBE_COUNT = 2;
 
   private final Replication replication;
+  private final Merger merger;
   private final BlockingQueue<CompletableFuture<Boolean>> requests = new LinkedBlockingQueue<>();
 
-  public LossDetector(Replication replication) {
+  public LossDetector(Replication replication, Merger merger) {
+    this.merger = merger;
     this.replication = replication;
   }
 
@@ -54,7 +57,7 @@ public final class LossDetector {
     return request;
   }
 
-  public void run(Connection connection, ProbeService probes)
+  public void run(ConnectionPool pool, ProbeService probes)
       throws SQLException, InterruptedException, AdminException {
     while (true) {
       List<CompletableFuture<Boolean>> batch = new ArrayList<>();
@@ -63,10 +66,15 @@ public final class LossDetector {
         batch.add(first);
         requests.drainTo(batch);
       }
-      boolean isComplete =
-          !UnreportedConflicts.hasEntries(
-                  connection, batch.isEmpty() ? MIN_ENTRY_AGE : Duration.ZERO)
-              || tryReport(new UnreportedConflicts(connection), probes);
+      boolean isComplete;
+      try (ConnectionPool.Lease lease = pool.borrow()) {
+        Duration minAge = batch.isEmpty() ? MIN_ENTRY_AGE : Duration.ZERO;
+        boolean isWaiting =
+            merger.isWaitingForBase()
+                || UnreportedConflicts.hasEntries(lease.getConnection(), minAge);
+        isComplete =
+            !isWaiting || tryReport(new UnreportedConflicts(lease.getConnection()), probes);
+      }
       batch.forEach(request -> request.complete(isComplete));
     }
   }
@@ -88,6 +96,7 @@ public final class LossDetector {
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
+    merger.recordDestroyedBases(conflicts.getLastSequenceNumber());
     int entryCount = conflicts.reportEntries();
     if (entryCount > 0) {
       LOG.warn("reported {} conflicts that waited for changes that no office has", entryCount);

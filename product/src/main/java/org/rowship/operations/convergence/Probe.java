@@ -20,7 +20,8 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
       new Endpoint<>("convergence/probe", Probe.class, Result.class);
 
   /**
-   * @param captured the union of what the offices had logged after capturing
+   * @param captured the union of what the offices had logged after capturing; with a target, the
+   *     head office's merges
    * @param versions the migrations that the offices had before capturing
    * @param activeIds the offices that any of the offices counts as a neighbor
    * @param doneIds the offices that have done the step

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.VersionVector;
+import org.rowship.operations.merge.Merger;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.routing.Rpc;
@@ -28,6 +29,7 @@ public final class ProbeService {
 
   private final Replication replication;
   private final Rpc rpc;
+  private final Supplier<CompletableFuture<VersionVector>> mergeDrains;
   private final Supplier<CompletableFuture<Boolean>> lossChecks;
   private final RepairCheck repairCheck;
   private volatile boolean closed;
@@ -38,13 +40,18 @@ public final class ProbeService {
     boolean isRepairPending() throws SQLException;
   }
 
-  /** {@code lossChecks} is {@link LossDetector#requestCheck}. */
+  /**
+   * {@code lossChecks} is {@link LossDetector#requestCheck}, and {@code mergeDrains} is {@link
+   * Merger#requestDrain}.
+   */
   public ProbeService(
       Replication replication,
       Rpc rpc,
       Supplier<CompletableFuture<Boolean>> lossChecks,
+      Supplier<CompletableFuture<VersionVector>> mergeDrains,
       RepairCheck repairCheck,
       TaskGroup tasks) {
+    this.mergeDrains = mergeDrains;
     this.repairCheck = repairCheck;
     this.lossChecks = lossChecks;
     this.replication = replication;
@@ -86,6 +93,7 @@ public final class ProbeService {
     private final Set<Integer> repairingIds = new HashSet<>();
     private MigrationProgress versions = MigrationProgress.EMPTY;
     private @Nullable CompletableFuture<Boolean> lossCheck;
+    private @Nullable CompletableFuture<VersionVector> merges;
     private @Nullable CompletableFuture<Void> flush;
 
     private record Call(long startNanos, CompletableFuture<Probe.Result> result) {}
@@ -117,6 +125,7 @@ public final class ProbeService {
       } else if (!replication.getCheckedVersionVector().containsAll(target)
           || !replication.getUnmergedNeighborIds().isEmpty()
           || !pollLossCheck()
+          || !pollMerges()
           || !pollFlush()) {
         return false;
       }
@@ -141,6 +150,18 @@ public final class ProbeService {
         lossCheck = lossChecks.get();
       }
       return lossCheck.getNow(false);
+    }
+
+    /** The merges are new changes, so the result names them. */
+    private boolean pollMerges() {
+      if (merges == null) {
+        merges = mergeDrains.get();
+      }
+      boolean isDone = merges.isDone();
+      if (isDone) {
+        captured.add(merges.join());
+      }
+      return isDone;
     }
 
     /** Apply and the constraint checks commit asynchronously, so a crash could still undo them. */
@@ -195,6 +216,9 @@ public final class ProbeService {
     }
 
     Probe.Result getResult() {
+      if (merges != null) {
+        merges.cancel(false);
+      }
       activeIds.add(replication.getOfficeId());
       activeIds.addAll(getNeighborIds());
       if (probe.visitedIds().isEmpty()) {

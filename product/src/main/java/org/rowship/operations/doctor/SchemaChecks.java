@@ -27,6 +27,7 @@ final class SchemaChecks {
         return checks;
       }
       checks.addAll(checkTables(connection));
+      checks.addAll(MergeChecks.checkFunctions(connection));
       checks.add(checkEventTriggers(connection));
       checks.add(checkRetainedWal(connection));
     }

@@ -15,7 +15,7 @@ import org.rowship.platform.database.WireType;
 public record Column(
     String name, String declaredType, String castType, String baseType, WireType wireType) {
   private static final Set<String> STRING_TYPES = Set.of("text", "varchar");
-  private static final Set<String> MAY_HOLD_JSON = Set.of("json", "_json", "other");
+  private static final Set<String> MAY_HOLD_JSON = Set.of("json", "_json", "enum", "other");
   private static final Set<String> MAY_HOLD_TIMESTAMPTZ =
       Set.of(
           "_timestamptz", "tstzrange", "_tstzrange", "tstzmultirange", "_tstzmultirange", "other");
@@ -74,6 +74,16 @@ public record Column(
   /** Returns {@code value} in a type on which {@code to_jsonb} cannot fail. */
   public String toJsonInput(String value) {
     return MAY_HOLD_JSON.contains(baseType) ? "rowship.convert_to_jsonb(" + value + ")" : value;
+  }
+
+  /** Like {@link #toJsonInput} for a wire value, which this office's type may also reject. */
+  public String wireToJsonInput(String value) {
+    if (wireType != WireType.TEXT || STRING_TYPES.contains(baseType) || baseType.equals("enum")) {
+      return value;
+    }
+    return baseType.equals("other")
+        ? "rowship.convert_text_to_jsonb(%s, %s)".formatted(value, Sql.quoteLiteral(castType))
+        : toJsonInput(value + "::pg_catalog." + Sql.quoteIdentifier(baseType));
   }
 
   public String fromWire(String value) {

@@ -228,12 +228,12 @@ public final class ConflictStore {
     int keyCount = schemaVersion.keyColumns().size();
     for (Column column : schemaVersion.getColumns()) {
       int index = jsonValues.size();
-      String value = column.fromWire(index < keyCount ? "u.k" + index : "u.v" + (index - keyCount));
+      String value = index < keyCount ? "u.k" + index : "u.v" + (index - keyCount);
       String alias = " AS " + column.getQuotedName();
       if (index < keyCount) {
-        keys.add(value + alias);
+        keys.add(column.wireToJsonInput(value) + alias);
       }
-      jsonValues.add(column.toJsonInput(value) + alias);
+      jsonValues.add(column.wireToJsonInput(value) + alias);
       if (!column.isExactInJson()) {
         exactValues.add(column.toText(value) + alias);
       }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
+import org.rowship.core.version.VersionVector;
 import org.rowship.operations.convergence.Convergence.Delay;
 import org.rowship.operations.status.FakeReplication;
 import org.rowship.operations.status.StatusService;
@@ -55,7 +56,12 @@ class ConvergenceTest {
               replication, rpc, replication::getUnmergedNeighborIds, List::of, Map::of, () -> null);
       ProbeService probes =
           new ProbeService(
-              replication, rpc, () -> CompletableFuture.completedFuture(true), () -> false, tasks);
+              replication,
+              rpc,
+              () -> CompletableFuture.completedFuture(true),
+              () -> CompletableFuture.completedFuture(VersionVector.EMPTY),
+              () -> false,
+              tasks);
       if (office.id() == 4) {
         probes.registerEndpoint(admin);
         admin.register(StatusService.GET, status::getStatus);

@@ -1,0 +1,225 @@
+package org.rowship.operations.conflict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
+import static org.rowship.operations.conflict.ConcurrentEdits.assertRefused;
+import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
+
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.core.change.Change;
+import org.rowship.core.version.ChangeId;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.StoredChanges;
+import org.rowship.testing.TestCluster;
+
+/** Whatever a resolution replaces stays in the log, and its record matches the row. */
+class ResolutionIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              ConcurrentEdits.OFFICES,
+              "item: {}\naccount: {}\ninvoice: {}\ndrawing: {}",
+              """
+      CREATE TABLE item (id int PRIMARY KEY, note text);
+      CREATE TABLE account (id int PRIMARY KEY, email text UNIQUE, phone text UNIQUE);
+      CREATE TABLE invoice (id int PRIMARY KEY, account_id int REFERENCES account ON DELETE CASCADE,
+        corrected_id int REFERENCES invoice ON DELETE CASCADE);
+      CREATE TYPE figure AS ENUM ('line', 'arc');
+      CREATE FUNCTION fail_conversion(figure) RETURNS json LANGUAGE plpgsql AS 'BEGIN RAISE internal_error; END';
+      CREATE CAST (figure AS json) WITH FUNCTION fail_conversion;
+      CREATE TABLE drawing (id int PRIMARY KEY, figure figure)
+      """)
+          .withSeed("INSERT INTO item SELECT generate_series(1, 20), 'seed'");
+
+  private static String selectConflict(String table, int id, String columns) {
+    return "SELECT %s FROM rowship.conflict WHERE table_name = '%s' AND row_key = '{\"id\": %s}'"
+        .formatted(columns, table, id);
+  }
+
+  private static String resolveConflict(String table, int id, String keep) {
+    return selectConflict(table, id, "rowship.resolve_conflict(conflict_id, '" + keep + "')")
+        + " AND state = 'open';";
+  }
+
+  private static void createItemConflicts(String condition) throws Exception {
+    editConcurrently(
+        cluster,
+        "UPDATE item SET note = 'loser' WHERE " + condition,
+        "UPDATE item SET note = 'winner' WHERE " + condition);
+  }
+
+  @Test
+  void keepingTheLoserLogsALaterEdit() throws Exception {
+    createItemConflicts("id = 1");
+    String staleChange = cluster.queryString("head", selectConflict("item", 1, "winning_change"));
+    cluster.execute("head", "UPDATE item SET note = 'later' WHERE id = 1");
+    assertRefused(
+        cluster,
+        "head",
+        selectConflict(
+            "item", 1, "rowship.resolve_conflict(conflict_id, 'loser', '" + staleChange + "')"),
+        "40001",
+        "has changed");
+    cluster.execute("head", resolveConflict("item", 1, "loser"));
+    cluster.waitUntilConverged();
+    assertEverywhere(
+        cluster,
+        selectConflict(
+            "item", 1, "concat_ws(' ', kept, winning_row ->> 'note', replaced_row ->> 'note')"),
+        "loser loser later");
+  }
+
+  @Test
+  void theRecordOfOppositeResolutionsMatchesTheRow() throws Exception {
+    createItemConflicts("id IN (2, 3)");
+    editConcurrently(
+        cluster,
+        resolveConflict("item", 2, "loser") + resolveConflict("item", 3, "winner"),
+        resolveConflict("item", 2, "winner") + resolveConflict("item", 3, "loser"));
+    for (int id : List.of(2, 3)) {
+      assertEverywhere(
+          cluster,
+          selectConflict("item", id, "kept || ' ' || (winning_row ->> 'note')"),
+          "loser loser");
+    }
+  }
+
+  @Test
+  void aResolvedConflictShowsItsWinnerAsItWas() throws Exception {
+    createItemConflicts("id = 4");
+    cluster.execute(
+        "head",
+        resolveConflict("item", 4, "winner") + "UPDATE item SET note = 'today' WHERE id = 4");
+    String conflictId = cluster.queryString("head", selectConflict("item", 4, "conflict_id"));
+    assertThat(cluster.runCommand("conflict", "show", conflictId).assertSuccess().stdout())
+        .contains("was then", "(*): note")
+        .doesNotContain("today");
+    assertThat(cluster.queryString("head", selectConflict("item", 4, "replaced_row IS NULL")))
+        .isEqualTo("t");
+  }
+
+  @Test
+  void aUniqueResolutionLogsEachRowThatItDeletes() throws Exception {
+    editConcurrently(
+        cluster,
+        "INSERT INTO account VALUES (1, 'a', 'a')",
+        "INSERT INTO account VALUES (2, 'a', 'b'), (3, 'c', 'a'); INSERT INTO invoice VALUES (1, 2, 2), (2, NULL, 1), (3, NULL, NULL)");
+    cluster.execute("depot", resolveConflict("account", 1, "loser"));
+    cluster.waitUntilConverged();
+    assertEverywhere(
+        cluster, "SELECT id FROM account WHERE id <= 3 UNION ALL SELECT id FROM invoice", "1", "3");
+    assertEverywhere(cluster, selectConflict("account", 1, "replaced_row ->> 'id'"), "3");
+    assertEverywhere(
+        cluster,
+        "SELECT concat(r ->> 'table', r #> '{row,id}') FROM ("
+            + selectConflict("account", 1, "jsonb_array_elements(other_replaced_rows) AS r")
+            + ") rows",
+        "account2",
+        "invoice1",
+        "invoice2");
+  }
+
+  @Test
+  void oppositeUniqueResolutionsLeaveOneRow() throws Exception {
+    editConcurrently(
+        cluster,
+        "INSERT INTO account VALUES (11, 'same')",
+        "INSERT INTO account VALUES (12, 'same')");
+    editConcurrently(
+        cluster, resolveConflict("account", 11, "loser"), resolveConflict("account", 11, "winner"));
+    assertEverywhere(cluster, "SELECT id FROM account WHERE email = 'same'", "11");
+    assertEverywhere(
+        cluster,
+        selectConflict("account", 11, "kept || (replaced_row -> 'id')")
+            + " AND kind = 'unique_violation'",
+        "loser12");
+  }
+
+  @Test
+  void keepsALosingDeleteAndALoserOfADelete() throws Exception {
+    editConcurrently(
+        cluster,
+        "DELETE FROM item WHERE id = 5; UPDATE item SET note = 'loser' WHERE id = 6",
+        "UPDATE item SET note = 'winner' WHERE id = 5; DELETE FROM item WHERE id = 6");
+    cluster.execute(
+        "depot", resolveConflict("item", 5, "loser") + resolveConflict("item", 6, "loser"));
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT id || note FROM item WHERE id IN (5, 6)", "6loser");
+    assertEverywhere(cluster, selectConflict("item", 5, "replaced_row ->> 'note'"), "winner");
+  }
+
+  @Test
+  void logsAValueWhoseCastToJsonFails() throws Exception {
+    editConcurrently(
+        cluster, "INSERT INTO drawing VALUES (1, 'arc')", "INSERT INTO drawing VALUES (1, 'line')");
+    cluster.execute("head", resolveConflict("drawing", 1, "loser"));
+    cluster.waitUntilConverged();
+    assertEverywhere(
+        cluster,
+        selectConflict(
+            "drawing",
+            1,
+            "concat_ws(' ', losing_row ->> 'figure', winning_row ->> 'figure', replaced_row ->> 'figure')"),
+        "arc arc line");
+  }
+
+  @Test
+  void aReaderCannotRecordAResolution() throws Exception {
+    createItemConflicts("id = 7");
+    cluster.executeAsAdmin("head", "CREATE ROLE reader; GRANT SELECT ON public.item TO reader");
+    String conflictId = cluster.queryString("head", selectConflict("item", 7, "conflict_id"));
+    for (String sql :
+        List.of(
+            "SELECT rowship.resolve_conflict(ID, 'winner')",
+            "INSERT INTO rowship.new_resolution VALUES (ID, 'winner')",
+            "SELECT rowship.log_replaced_rows('public.item', 'loser', '{ID}', '{0}', ARRAY['{}'::jsonb], '{t}')")) {
+      assertThatThrownBy(
+              () ->
+                  cluster.executeAsAdmin(
+                      "head", "SET ROLE reader; " + sql.replace("ID", conflictId)))
+          .hasMessageFindingMatch("needs UPDATE|violates check option");
+    }
+  }
+
+  @Test
+  void aNewConflictDoesNotReadTheEarlierOnesOfItsRow() throws Exception {
+    createItemConflicts("id = 8");
+    try (Connection connection = cluster.connectAsAdmin("depot")) {
+      connection.setAutoCommit(false);
+      Change loser =
+          Sql.queryOne(
+              connection,
+              "SELECT "
+                  + StoredChanges.LOSER_RECORD
+                  + " FROM rowship.conflict_entry t WHERE row_key = '{\"id\": 8}'",
+              StoredChanges::readChange);
+      Sql.execute(
+          connection,
+          """
+          INSERT INTO rowship.conflict_entry (origin, counter, version, edited_at, token_epoch, token_holder, conflict_id, table_id, shape_id, is_head, is_reported, key, row_key)
+          SELECT 1, n, 1, now(), 0, 0, n, table_id, shape_id, true, true, key, row_key
+          FROM rowship.conflict_entry, generate_series(1, 100000) n WHERE row_key = '{"id": 8}'
+          """);
+      String countReads =
+          "SELECT sum(pg_stat_get_xact_tuples_returned(oid)) FROM pg_class WHERE relname LIKE 'conflict_entry%'";
+      long initialReadCount = Sql.queryOne(connection, countReads, row -> row.getLong(1));
+      Change successor =
+          ConflictStore.createMissingBase(
+                  loser.key(), loser.schemaVersionId(), new ChangeId(2, 1), 3)
+              .withBase(loser.id());
+      assertThat(
+              new ConflictStore(connection)
+                  .readAffectedStamps(List.of(successor), List.of(successor)))
+          .extracting(entry -> entry.change().id())
+          .containsExactly(loser.id());
+      assertThat(Sql.queryOne(connection, countReads, row -> row.getLong(1)) - initialReadCount)
+          .isLessThan(100);
+      connection.rollback();
+    }
+  }
+}

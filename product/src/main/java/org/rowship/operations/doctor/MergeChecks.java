@@ -1,0 +1,46 @@
+package org.rowship.operations.doctor;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.rowship.operations.merge.MergeFunction;
+import org.rowship.platform.database.Sql;
+
+/** Checks the merge functions, and the triggers that a merge would fire. */
+final class MergeChecks {
+  /** Bit 16 of tgtype is UPDATE. */
+  private static final String UNGUARDED_TRIGGERS =
+      """
+      SELECT DISTINCT quote_ident(g.tgname) FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
+      WHERE ?::regclass IN (g.tgrelid, pg_partition_root(g.tgrelid)) AND NOT g.tgisinternal AND g.tgtype & 16 <> 0
+        AND g.tgenabled IN ('O', 'A') AND p.pronamespace <> 'rowship'::regnamespace
+        AND strpos(pg_get_triggerdef(g.oid) || p.prosrc, 'is_merging()') = 0 ORDER BY 1
+      """;
+
+  private MergeChecks() {}
+
+  static List<Check> checkFunctions(Connection connection) throws SQLException {
+    List<Check> checks = new ArrayList<>();
+    for (MergeFunction function : MergeFunction.readFunctions(connection).values()) {
+      checks.add(
+          Check.recommend(
+              "merge function of " + function.tableName(),
+              function.refusal() == null,
+              "callable",
+              Objects.requireNonNullElse(function.refusal(), "callable"),
+              "correct it with 'rowship schema apply'"));
+      List<String> triggerNames =
+          Sql.query(connection, UNGUARDED_TRIGGERS, row -> row.getString(1), function.tableName());
+      checks.add(
+          Check.recommend(
+              "triggers that a merge of " + function.tableName() + " fires",
+              triggerNames.isEmpty(),
+              "none",
+              triggerNames.isEmpty() ? "none" : String.join(", ", triggerNames),
+              "add WHEN (NOT rowship.is_merging()) to each that sets a timestamp or has a side effect"));
+    }
+    return checks;
+  }
+}

@@ -1,0 +1,201 @@
+package org.rowship.operations.merge;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import java.net.SocketTimeoutException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+import org.rowship.operations.conflict.ConflictResolver;
+import org.rowship.platform.database.ApplicationSettings;
+import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+
+/**
+ * Calls one merge function and saves its results, as the table's owner, on a connection of its own.
+ */
+final class MergeSession implements AutoCloseable {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A function can catch its cancellation. Its backend is terminated this much later. */
+  private static final Duration TERMINATION_DELAY = Duration.ofSeconds(2);
+
+  private static final int SPLIT_FACTOR = 16;
+  private static final String SERIALIZATION_FAILURE = "40001";
+  private static final String SAVE =
+      "SELECT * FROM rowship.merge_conflicts(?::regclass, ?::text[], '{}', ?, ?::text[], ?::jsonb[])";
+
+  /** Opens a connection that the session closes. */
+  @FunctionalInterface
+  interface Connector {
+    Connection connect() throws SQLException;
+  }
+
+  private record Result(long conflictId, String winningChange, String[] rows) {}
+
+  private final Connector connector;
+  private final ConnectionPool pool;
+  private final MergeFunction function;
+  private final MergeFunction.Call call;
+  private final String timeZone;
+  private @Nullable Connection connection;
+  private int backendPid;
+
+  MergeSession(Connector connector, ConnectionPool pool, MergeFunction function)
+      throws SQLException {
+    this.connector = connector;
+    this.pool = pool;
+    this.function = function;
+    call = pool.call(function::createCall);
+    timeZone = pool.call(ApplicationSettings::readDefaultTimeZone);
+  }
+
+  /**
+   * Merges losers of distinct rows. The result has an empty text for each merged one and the cause
+   * for each failed one. It omits those that must be tried again.
+   */
+  Map<Long, String> mergeLosers(List<Long> conflictIds, long destroyedSequenceNumber)
+      throws SQLException {
+    String refusal = function.refusal();
+    if (refusal != null) {
+      return new HashMap<>(Maps.toMap(conflictIds, id -> refusal));
+    }
+    Connection current = getConnection();
+    Map<Long, String> errorsById = new HashMap<>();
+    try {
+      saveResults(current, callFunction(current, conflictIds, destroyedSequenceNumber), errorsById);
+    } catch (SQLException e) {
+      String cause = recoverFromFailure(current, e);
+      errorsById.clear();
+      if (conflictIds.size() > 1) {
+        for (List<Long> subset :
+            Lists.partition(conflictIds, 1 + conflictIds.size() / SPLIT_FACTOR)) {
+          errorsById.putAll(mergeLosers(subset, destroyedSequenceNumber));
+        }
+      } else if (!SqlStates.isLockFailure(e) && !SERIALIZATION_FAILURE.equals(e.getSQLState())) {
+        errorsById.put(conflictIds.get(0), cause);
+      }
+    }
+    return errorsById;
+  }
+
+  /**
+   * Checks for missing bases, reads the winners and calls the function in one MVCC snapshot,
+   * without row locks.
+   */
+  private List<Result> callFunction(
+      Connection current, List<Long> conflictIds, long destroyedSequenceNumber)
+      throws SQLException {
+    Sql.execute(current, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+    List<Long> completeIds =
+        Sql.query(
+            current,
+            """
+        SELECT conflict_id FROM rowship.conflict_entry e WHERE conflict_id = ANY (?) AND NOT EXISTS (
+          SELECT FROM rowship.missing_base m WHERE (m.table_id, m.key) = (e.table_id, e.key) AND m.sequence_number > ?)
+        """,
+            row -> row.getLong(1),
+            Longs.toArray(conflictIds),
+            destroyedSequenceNumber);
+    switchToOwner(current, CALL_TIMEOUT);
+    List<Result> results =
+        Sql.query(
+            current,
+            call.sql(),
+            row ->
+                new Result(row.getLong(1), row.getString(2), (String[]) row.getArray(3).getArray()),
+            (Object) Longs.toArray(completeIds));
+    // A rollback also undoes any setting that the function has changed.
+    current.rollback();
+    return results;
+  }
+
+  private void saveResults(Connection current, List<Result> results, Map<Long, String> errorsById)
+      throws SQLException {
+    results.forEach(
+        result ->
+            errorsById.put(
+                result.conflictId(),
+                switch (result.rows().length) {
+                  case 0 -> "rowship_merge returned no row";
+                  case 1 -> "";
+                  default -> "rowship_merge returned more than one row";
+                }));
+    List<Result> merges = results.stream().filter(result -> result.rows().length == 1).toList();
+    switchToOwner(current, SAVE_TIMEOUT);
+    Sql.forEachRow(
+        current,
+        SAVE,
+        row -> {
+          if (row.getString(2).equals(SERIALIZATION_FAILURE)) {
+            errorsById.remove(row.getLong(1));
+          } else {
+            errorsById.put(row.getLong(1), row.getString(3));
+          }
+        },
+        function.tableName(),
+        call.assignedColumns().toArray(String[]::new),
+        merges.stream().mapToLong(Result::conflictId).toArray(),
+        merges.stream().map(Result::winningChange).toArray(String[]::new),
+        merges.stream().map(result -> result.rows()[0]).toArray(String[]::new));
+    current.commit();
+  }
+
+  private void switchToOwner(Connection current, Duration timeout) throws SQLException {
+    current.setNetworkTimeout(Runnable::run, (int) timeout.plus(TERMINATION_DELAY).toMillis());
+    Sql.execute(
+        current,
+        ConflictResolver.getOwnerSettings(
+                function.owner(), timeZone, ConflictResolver.BATCH_LOCK_TIMEOUT)
+            + "; SET LOCAL statement_timeout = "
+            + timeout.toMillis());
+  }
+
+  /**
+   * Returns the cause of a failure that the application's SQL may have caused, and throws any
+   * other.
+   */
+  private String recoverFromFailure(Connection current, SQLException failure) throws SQLException {
+    if (failure.getCause() instanceof SocketTimeoutException) {
+      close();
+      pool.run(other -> Sql.queryBoolean(other, "SELECT pg_terminate_backend(?)", backendPid));
+      return "the merge ignored its statement timeout, so its backend was terminated";
+    }
+    ServerErrorMessage message =
+        failure instanceof PSQLException server ? server.getServerErrorMessage() : null;
+    if (message == null
+        || current.isClosed()
+        || String.valueOf(failure.getSQLState()).matches("(53|58).*")) {
+      throw failure;
+    }
+    current.rollback();
+    return String.valueOf(message.getMessage());
+  }
+
+  private Connection getConnection() throws SQLException {
+    if (connection == null) {
+      connection = connector.connect();
+      connection.setAutoCommit(false);
+      backendPid = connection.unwrap(PGConnection.class).getBackendPID();
+    }
+    return connection;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+}

@@ -1,0 +1,52 @@
+-- SQL fragments for rows of any table. "Exact values" are a JSON object whose values, read with ->>, are literals.
+
+-- Returns the replicated columns. A cast to base_type has no modifier or domain, so it never truncates.
+CREATE OR REPLACE FUNCTION rowship.get_columns(relation regclass)
+RETURNS TABLE (name text, declared_type text, base_type text, is_key boolean)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  key_columns text[] := rowship.get_key_columns(relation);
+BEGIN
+  RETURN QUERY WITH RECURSIVE resolved (attnum, attname, declared, type_oid) AS (
+    SELECT attnum, attname::text, format_type(atttypid, atttypmod), atttypid FROM pg_attribute
+    WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+      AND attname <> ALL (${stamp_column_names}::name[])
+    UNION ALL
+    SELECT attnum, attname, declared, (SELECT typbasetype FROM pg_type WHERE oid = type_oid) FROM resolved WHERE type_oid <> 0)
+  SELECT attname COLLATE "default", declared, format_type(type_oid, -1), attname = ANY (key_columns)
+  FROM resolved WHERE (SELECT typtype <> 'd' FROM pg_type WHERE oid = type_oid) ORDER BY attnum;
+END $$;
+
+-- Returns the condition that the row t has the key in the JSON expression key_sql.
+CREATE OR REPLACE FUNCTION rowship.get_key_match(relation regclass, key_sql text) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT string_agg(format('t.%1$I = (%2$s ->> %1$L)::%3$s', name, key_sql, base_type), ' AND ')
+  FROM rowship.get_columns(relation) WHERE is_key);
+
+-- Returns SQL for the text form of a value, without a cast that a user has defined. Only xml's cast keeps its declaration.
+CREATE OR REPLACE FUNCTION rowship.get_text_sql(value_sql text, base_type text) RETURNS text LANGUAGE sql STABLE
+RETURN format(CASE base_type WHEN 'xml' THEN '(%s)::text'
+  ELSE 'CASE WHEN pg_catalog.num_nulls(%1$s) = 0 THEN pg_catalog.concat(%1$s) END' END, value_sql);
+
+-- Returns SQL for the names of the columns in which the row t differs from the exact values in values_sql.
+-- Null column_names compares all columns.
+CREATE OR REPLACE FUNCTION rowship.get_difference_sql(relation regclass, column_names text[], values_sql text) RETURNS text
+LANGUAGE sql STABLE
+RETURN (SELECT format('pg_catalog.array_remove(ARRAY[%s]::text[], NULL)', string_agg(
+    format('CASE WHEN %s COLLATE "C" IS DISTINCT FROM %s THEN %L END', rowship.get_text_sql(format('t.%I', name), base_type),
+      rowship.get_text_sql(format('(%s ->> %L)::%s', values_sql, name, base_type), base_type), name), ', '))
+  FROM rowship.get_columns(relation) WHERE column_names IS NULL OR name = ANY (column_names));
+
+-- Returns null if either row is deleted, or if this office's types reject the values.
+CREATE OR REPLACE FUNCTION rowship.get_differing_columns(relation regclass, key jsonb, exact_values jsonb) RETURNS text[]
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp
+SET DateStyle = 'ISO,MDY' SET IntervalStyle = postgres SET lc_monetary = 'C' SET extra_float_digits = 3 AS $$
+DECLARE
+  column_names text[];
+BEGIN
+  EXECUTE format('SELECT %s FROM %s t WHERE %s',
+    rowship.get_difference_sql(relation, NULL, '$1'), relation, rowship.get_key_condition(relation, key))
+  INTO column_names USING exact_values;
+  RETURN column_names;
+EXCEPTION WHEN data_exception OR integrity_constraint_violation THEN
+  RETURN NULL;
+END $$;

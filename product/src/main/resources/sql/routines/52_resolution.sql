@@ -1,0 +1,204 @@
+-- Resolving a conflict for one side, with the caller's privileges.
+
+-- These views check the caller's privileges without row security, which would make a backup role's dump fail.
+CREATE OR REPLACE VIEW rowship.new_resolution AS
+SELECT conflict_id, keep FROM rowship.resolution r WHERE EXISTS (
+  SELECT FROM rowship.readable_conflict c WHERE c.conflict_id = r.conflict_id AND has_table_privilege(c.relation, 'UPDATE') OFFSET 0)
+WITH CHECK OPTION;
+CREATE OR REPLACE VIEW rowship.new_replaced_row AS
+SELECT conflict_id, resolver_origin, row_index, table_id, keep, origin, counter, edited_at,
+  result_epoch, result_version, result_edited_at, row_values
+FROM rowship.replaced_row r WHERE resolver_origin = rowship.get_origin() AND EXISTS (
+  SELECT FROM rowship.readable_conflict c WHERE c.conflict_id = r.conflict_id AND has_table_privilege(c.relation, 'UPDATE') OFFSET 0)
+WITH CHECK OPTION;
+GRANT INSERT ON rowship.new_resolution, rowship.new_replaced_row TO PUBLIC;
+
+-- The plan may be cached while the conflict log is small.
+CREATE OR REPLACE FUNCTION rowship.record_resolutions(conflict_ids bigint[], keep text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
+SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  INSERT INTO rowship.new_resolution SELECT unnest(conflict_ids), keep;
+END $$;
+
+-- Logs one stamped row of relation for each conflict. A deleted row has only its stamp.
+CREATE OR REPLACE FUNCTION rowship.log_replaced_rows(
+  relation regclass, keep text, conflict_ids bigint[], row_indexes int[], stamped_rows jsonb[], are_replaced boolean[])
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
+SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  max_kept_bytes CONSTANT int := 65536;
+BEGIN
+  INSERT INTO rowship.new_replaced_row
+  SELECT u.conflict_id, rowship.get_origin(), u.row_index, t.table_id, keep, s._origin, s._origin_counter, s._edited_at,
+    coalesce(s._token_epoch, 0), coalesce(s._version, 0) + u.is_replaced::int,
+    coalesce(CASE WHEN NOT u.is_replaced THEN s._edited_at END, clock_timestamp()),
+    CASE WHEN u.is_replaced OR pg_column_size(u.stamped_row) <= max_kept_bytes
+      THEN coalesce(nullif(u.stamped_row - ${stamp_column_names}::text[], '{}'), 'null') END
+  FROM unnest(conflict_ids, row_indexes, stamped_rows, are_replaced) u (conflict_id, row_index, stamped_row, is_replaced),
+    jsonb_to_record(u.stamped_row) s (_origin bigint, _origin_counter bigint, _edited_at timestamptz, _token_epoch bigint, _version bigint),
+    rowship.replicated_table t
+  WHERE t.relation = log_replaced_rows.relation;
+END $$;
+
+-- Locks and logs the rows of replicated tables that a delete of the rows t that match condition would delete or change.
+-- The matching rows are logged too, except one with the key winning_key.
+CREATE OR REPLACE FUNCTION rowship.log_deleted_rows(conflict_id bigint, relation regclass, condition text, winning_key jsonb)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  -- A breadth-first search. Each queue entry is a table and the locations of its deleted rows.
+  queued_relations regclass[] := ARRAY[relation];
+  queued_conditions text[] := ARRAY[condition];
+  queue_index int := 0;
+  visited_locations jsonb := '{}';
+  logged_count int := 0;
+  step record;
+  matches record;
+BEGIN
+  WHILE queue_index <= cardinality(queued_relations) LOOP
+    FOR step IN
+      SELECT relation AS child, false AS is_deleted,
+        format('(%s) AND NOT (%s)', condition, rowship.get_key_condition(relation, winning_key)) AS child_condition
+      WHERE queue_index = 0
+      UNION ALL
+      SELECT c.conrelid::regclass, c.confdeltype = 'c', format('(%s) IN (SELECT %s FROM %s t WHERE %s)',
+        k.child_columns, k.parent_columns, queued_relations[queue_index], queued_conditions[queue_index])
+      FROM pg_constraint c JOIN rowship.replicated_table r ON r.relation = c.conrelid, LATERAL (
+        SELECT string_agg(format('t.%I', a.attname), ', ') AS child_columns, string_agg(format('t.%I', p.attname), ', ') AS parent_columns
+        FROM unnest(c.conkey, c.confkey) n (child_number, parent_number), pg_attribute a, pg_attribute p
+        WHERE (a.attrelid, a.attnum, p.attrelid, p.attnum) = (c.conrelid, n.child_number, c.confrelid, n.parent_number)) k
+      WHERE c.confrelid = queued_relations[queue_index] AND c.confdeltype IN ('c', 'n', 'd')
+    LOOP
+      EXECUTE format($sql$
+        SELECT array_agg(stamped_row) AS stamped_rows, count(*)::int AS row_count, array_agg(ctid) AS tids,
+          jsonb_object_agg(location, true) AS locations
+        FROM (SELECT rowship.convert_row_to_jsonb(t.*) AS stamped_row, t.ctid, concat(t.tableoid, t.ctid) AS location
+          FROM %s t WHERE %s AND NOT $1 ? concat(t.tableoid, t.ctid) FOR UPDATE OF t) m$sql$, step.child, step.child_condition)
+      INTO matches USING visited_locations;
+      CONTINUE WHEN matches.row_count = 0;
+      PERFORM rowship.log_replaced_rows(step.child, 'loser', array_fill(conflict_id, ARRAY[matches.row_count]),
+        ARRAY(SELECT generate_series(logged_count + 1, logged_count + matches.row_count)),
+        matches.stamped_rows, array_fill(true, ARRAY[matches.row_count]));
+      logged_count := logged_count + matches.row_count;
+      IF step.is_deleted THEN
+        visited_locations := visited_locations || matches.locations;
+        queued_relations := queued_relations || step.child;
+        queued_conditions := queued_conditions
+          || format('t.ctid = ANY (%L) AND %L::jsonb ? concat(t.tableoid, t.ctid)', matches.tids, matches.locations);
+      END IF;
+    END LOOP;
+    queue_index := queue_index + 1;
+  END LOOP;
+END $$;
+
+-- Writes exact values to the row with this key, which the caller has locked if it exists.
+CREATE OR REPLACE FUNCTION rowship.write_row(relation regclass, key jsonb, exact_values jsonb, row_exists boolean) RETURNS void
+LANGUAGE plpgsql SET DateStyle = 'ISO,MDY' SET IntervalStyle = postgres SET lc_monetary = 'C' AS $$
+DECLARE
+  names text;
+  literals text;
+  assignments text;
+BEGIN
+  SELECT string_agg(quote_ident(v.key), ', '), string_agg(quote_nullable(v.value), ', '),
+    string_agg(format('%I = %L', v.key, v.value), ', ') FILTER (WHERE NOT write_row.key ? v.key)
+  INTO names, literals, assignments
+  FROM jsonb_each_text(exact_values) v
+    JOIN pg_attribute a ON a.attrelid = relation AND a.attname = v.key AND a.attgenerated = '';
+  IF NOT row_exists THEN
+    EXECUTE format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)', relation, names, literals);
+  ELSIF assignments IS NOT NULL THEN
+    EXECUTE format('UPDATE %s t SET %s WHERE %s', relation, assignments, rowship.get_key_condition(relation, key));
+  END IF;
+END $$;
+
+-- Saves a loser as a new edit, and deletes the rows that it collides with. The caller has logged the row with winning_key.
+CREATE OR REPLACE FUNCTION rowship.save_loser(conflict rowship.conflict_detail, winning_key jsonb, row_exists boolean)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  key_condition text := rowship.get_key_condition(conflict.relation, conflict.row_key);
+  is_eviction boolean := conflict.colliders IS NOT NULL AND conflict.state = 'open' AND NOT row_exists;
+  deleted_condition text := CASE WHEN conflict.losing_row IS NULL THEN key_condition END;
+BEGIN
+  IF is_eviction THEN
+    -- A collider that was edited since it was logged is not deleted. If it still collides, the write fails.
+    SELECT string_agg(format('%s AND t._origin = %s AND t._origin_counter = %s',
+      rowship.get_key_condition(conflict.relation, collider -> 'key'), collider -> 'origin', collider -> 'counter'), ' OR ')
+    INTO deleted_condition FROM jsonb_array_elements(conflict.colliders) collider;
+  END IF;
+  IF deleted_condition IS NOT NULL THEN
+    PERFORM rowship.log_deleted_rows(conflict.conflict_id, conflict.relation, deleted_condition, winning_key);
+    EXECUTE format('DELETE FROM %s t WHERE %s', conflict.relation, deleted_condition);
+  END IF;
+  IF conflict.losing_row IS NOT NULL THEN
+    PERFORM rowship.write_row(conflict.relation, conflict.row_key, conflict.losing_values, row_exists);
+  END IF;
+  IF is_eviction THEN
+    -- Another office may keep the winner meanwhile. If its delete won, both rows would be gone; a second edit outranks it.
+    SET LOCAL rowship.force_edit = on;
+    EXECUTE format('UPDATE %s t SET _version = _version WHERE %s', conflict.relation, key_condition);
+    SET LOCAL rowship.force_edit = off;
+  END IF;
+END $$;
+
+-- Marks a conflict as resolved. With winning_change, it fails if the winner is no longer that change.
+CREATE OR REPLACE FUNCTION rowship.resolve_conflict(conflict_id bigint, keep text, winning_change text DEFAULT NULL)
+RETURNS void LANGUAGE plpgsql AS $$
+#variable_conflict use_variable
+DECLARE
+  conflict rowship.conflict_detail := rowship.get_resolvable_conflict(conflict_id);
+  saves_loser boolean := keep = 'loser' AND conflict.kind <> 'foreign_key_violation';
+  winning_key jsonb := conflict.row_key;
+  winner jsonb;
+  row_exists boolean;
+BEGIN
+  IF keep IS NULL OR keep NOT IN ('winner', 'loser') THEN
+    RAISE invalid_parameter_value USING MESSAGE = format('keep is %L, expected ''winner'' or ''loser''', keep);
+  ELSIF conflict.kept = keep THEN
+    RETURN;
+  ELSIF conflict.kept IS NOT NULL THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = format('conflict %s was already resolved by %s',
+      conflict_id, CASE conflict.kept WHEN 'merged' THEN 'merging' ELSE 'keeping the ' || conflict.kept END);
+  END IF;
+  winner := rowship.lock_stamped_row(conflict.relation, winning_key, saves_loser);
+  row_exists := winner IS NOT NULL;
+  IF NOT row_exists AND conflict.winning_key <> winning_key THEN
+    winning_key := conflict.winning_key;
+    winner := rowship.lock_stamped_row(conflict.relation, winning_key, saves_loser);
+  END IF;
+  winner := coalesce(winner, conflict.tombstone_stamp, '{}');
+  IF winning_change <> coalesce(rowship.get_change_id(winner), '') THEN
+    RAISE serialization_failure USING MESSAGE = format('the winner of conflict %s has changed; read it again', conflict_id);
+  END IF;
+  PERFORM rowship.record_resolutions(ARRAY[conflict_id], keep);
+  PERFORM rowship.log_replaced_rows(conflict.relation, keep, ARRAY[conflict_id], '{0}', ARRAY[winner], ARRAY[saves_loser]);
+  IF saves_loser THEN
+    PERFORM rowship.save_loser(conflict, winning_key, row_exists);
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION rowship.get_resolvable_conflict(resolved_id bigint) RETURNS rowship.conflict_detail
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
+SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  conflict rowship.conflict_detail;
+BEGIN
+  SELECT * INTO conflict FROM rowship.conflict_detail WHERE conflict_id = resolved_id;
+  IF NOT FOUND THEN
+    RAISE no_data_found USING MESSAGE = format('conflict %s does not exist, or you cannot read its table', resolved_id);
+  ELSIF NOT has_table_privilege(conflict.relation, 'UPDATE') THEN
+    RAISE insufficient_privilege USING MESSAGE = format('resolving conflict %s needs UPDATE on %s', resolved_id, conflict.relation);
+  END IF;
+  RETURN conflict;
+END $$;
+
+-- Like get_stamped_row. With is_locking, the row is locked for a write first.
+CREATE OR REPLACE FUNCTION rowship.lock_stamped_row(relation regclass, key jsonb, is_locking boolean) RETURNS jsonb
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  stamped_row jsonb;
+BEGIN
+  EXECUTE format('SELECT rowship.convert_row_to_jsonb(t.*) FROM %s t WHERE %s %s',
+    relation, rowship.get_key_condition(relation, key), CASE WHEN is_locking THEN 'FOR UPDATE' END)
+  INTO stamped_row;
+  RETURN stamped_row;
+END $$;

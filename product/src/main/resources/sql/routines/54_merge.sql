@@ -1,0 +1,143 @@
+-- Merging a loser into its winner, with the caller's privileges.
+
+-- Merges conflicts of distinct rows of one table, and returns those that it refuses. Each row gets its exact
+-- merged_values in assigned_columns, and keeps the winner's values in kept_columns. No other column may differ.
+CREATE OR REPLACE FUNCTION rowship.merge_conflicts(relation regclass, assigned_columns text[], kept_columns text[],
+  conflict_ids bigint[], winning_changes text[], merged_values jsonb[])
+RETURNS TABLE (refused_id bigint, error_code text, error_message text)
+LANGUAGE plpgsql SET DateStyle = 'ISO,MDY' SET IntervalStyle = postgres SET lc_monetary = 'C' SET extra_float_digits = 3
+SET jit = off AS $$
+DECLARE
+  key_match text := rowship.get_key_match(relation, 'c.row_key');
+  was_merging boolean := rowship.is_merging();
+  merge record;
+  undecided_columns text;
+  accepted_ids bigint[] := '{}';
+  accepted_keys jsonb[] := '{}';
+  stamped_rows jsonb[] := '{}';
+  are_changed boolean[] := '{}';
+  changed_keys jsonb[] := '{}';
+  changed_values jsonb[] := '{}';
+  row_count bigint;
+BEGIN
+  PERFORM rowship.check_merge_columns(relation, assigned_columns || kept_columns);
+  -- The states are read after the locks, so a merge sees any resolution that it has waited for.
+  EXECUTE format('SELECT count(*) FROM rowship.readable_conflict c, LATERAL (SELECT FROM %s t WHERE %s FOR NO KEY UPDATE) t
+    WHERE c.conflict_id = ANY ($1) AND c.relation = $2', relation, key_match) USING conflict_ids, relation;
+  FOR merge IN EXECUTE format($sql$
+    WITH c AS MATERIALIZED (
+      SELECT conflict_id, kind, state, row_key, losing_values FROM rowship.conflict_detail WHERE conflict_id = ANY ($1) AND relation = $4)
+    SELECT u.*, c.kind, c.state, c.row_key, c.losing_values IS NOT NULL AS loser_exists, w.*
+    FROM unnest($1, $2, $3) u (conflict_id, winning_change, row_values) FULL JOIN c USING (conflict_id) LEFT JOIN LATERAL (
+      SELECT rowship.convert_row_to_jsonb(t.*) AS stamped_row, %s AS differing_columns, %s <> '{}' AS is_changed
+      FROM %s t WHERE %s OFFSET 0) w ON true$sql$,
+    rowship.get_difference_sql(relation, NULL, 'c.losing_values'), rowship.get_difference_sql(relation, assigned_columns, 'u.row_values'),
+    relation, key_match) USING conflict_ids, winning_changes, merged_values, relation
+  LOOP
+    refused_id := merge.conflict_id;
+    IF merge.state IS DISTINCT FROM 'open' THEN
+      error_code := '40001';
+      error_message := format('conflict %s is %s, expected open', refused_id, coalesce(merge.state, 'not in the log'));
+    ELSIF merge.kind <> 'concurrent_edit' OR NOT merge.loser_exists THEN
+      error_code := '55000';
+      error_message := format('conflict %s is not a concurrent edit of two existing rows; use rowship.resolve_conflict', refused_id);
+    ELSIF (merge.winning_change = rowship.get_change_id(merge.stamped_row)) IS NOT TRUE THEN
+      error_code := '40001';
+      error_message := format('the winner of conflict %s has changed; read it again', refused_id);
+    ELSIF NOT merge.differing_columns <@ (assigned_columns || kept_columns) THEN
+      SELECT string_agg(quote_ident(name), ', ') INTO undecided_columns FROM unnest(merge.differing_columns) name
+      WHERE name <> ALL (assigned_columns || kept_columns);
+      error_code := '22023';
+      error_message := format('the rows differ in columns without a merged value: %s', undecided_columns);
+    ELSE
+      accepted_ids := array_append(accepted_ids, merge.conflict_id);
+      accepted_keys := array_append(accepted_keys, merge.row_key);
+      stamped_rows := array_append(stamped_rows, merge.stamped_row);
+      are_changed := array_append(are_changed, merge.is_changed);
+      IF merge.is_changed THEN
+        changed_keys := array_append(changed_keys, merge.row_key);
+        changed_values := array_append(changed_values, merge.row_values);
+      END IF;
+      CONTINUE;
+    END IF;
+    RETURN NEXT;
+  END LOOP;
+
+  IF cardinality(accepted_ids) <> (SELECT count(DISTINCT key) FROM unnest(accepted_keys) key) THEN
+    RAISE invalid_parameter_value USING MESSAGE = 'conflict_ids has several conflicts of one row';
+  END IF;
+  PERFORM rowship.log_replaced_rows(
+    relation, 'merged', accepted_ids, array_fill(0, ARRAY[cardinality(accepted_ids)]), stamped_rows, are_changed);
+  IF cardinality(changed_keys) > 0 THEN
+    SET LOCAL rowship.is_merging = on;
+    EXECUTE format('UPDATE %s t SET %s FROM unnest($1, $2) c (row_key, row_values) WHERE %s', relation,
+      (SELECT string_agg(format('%1$I = (c.row_values ->> %1$L)::%2$s', name, base_type), ', ')
+        FROM rowship.get_columns(relation) WHERE name = ANY (assigned_columns)), key_match)
+    USING changed_keys, changed_values;
+    GET DIAGNOSTICS row_count = ROW_COUNT;
+    PERFORM set_config('rowship.is_merging', CASE WHEN was_merging THEN 'on' ELSE 'off' END, true);
+    IF row_count <> cardinality(changed_keys) THEN
+      RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s skipped the update of a merge', relation);
+    END IF;
+  END IF;
+  PERFORM rowship.record_resolutions(accepted_ids, 'merged');
+END $$;
+
+CREATE OR REPLACE FUNCTION rowship.check_merge_columns(relation regclass, column_names text[]) RETURNS void
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  refused record;
+BEGIN
+  IF rowship.get_outdated_offices() <> '{}' THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = format('merging needs this release at every office; upgrade %s',
+      array_to_string(rowship.get_outdated_offices(), ', '));
+  END IF;
+  SELECT name, c.is_key INTO refused FROM unnest(column_names) name LEFT JOIN rowship.get_columns(relation) c USING (name)
+  WHERE c.is_key IS NOT FALSE;
+  IF FOUND THEN
+    RAISE invalid_parameter_value USING MESSAGE = format('a merge cannot set %I, which is %s of %s', refused.name,
+      CASE WHEN refused.is_key THEN 'a key column' ELSE 'not a writable column' END, relation);
+  END IF;
+END $$;
+
+-- Saves "values", which are JSON as in rowship.conflict, as an edit of the winner, and resolves the conflict.
+CREATE OR REPLACE FUNCTION rowship.merge_conflict(conflict_id bigint, winning_change text, "values" jsonb) RETURNS void
+LANGUAGE plpgsql SET DateStyle = 'ISO' SET IntervalStyle = postgres SET lc_monetary = 'C' SET extra_float_digits = 3 AS $$
+DECLARE
+  conflict rowship.conflict_detail := rowship.get_resolvable_conflict(conflict_id);
+  winner jsonb := rowship.get_stamped_row(conflict.relation, conflict.row_key);
+  assigned_columns text[] := '{}';
+  kept_columns text[] := '{}';
+  exact_values jsonb := '{}';
+  literal text;
+  target record;
+  refusal record;
+BEGIN
+  IF jsonb_typeof("values") IS DISTINCT FROM 'object' THEN
+    RAISE invalid_parameter_value USING MESSAGE = format('values is %L, expected a JSON object with a value for each differing column', "values");
+  ELSIF winner IS NULL AND winning_change = rowship.get_change_id(conflict.tombstone_stamp) THEN
+    RAISE object_not_in_prerequisite_state USING
+      MESSAGE = format('the winner of conflict %s is a delete, which cannot be merged; use rowship.resolve_conflict', conflict_id);
+  END IF;
+  PERFORM rowship.check_merge_columns(conflict.relation, ARRAY(SELECT jsonb_object_keys("values")));
+  FOR target IN SELECT *, ("values" -> name)::text AS value FROM rowship.get_columns(conflict.relation) WHERE "values" ? name LOOP
+    -- A value that is one side's JSON stands for that side's exact value.
+    IF target.value = (winner -> target.name)::text AND target.value <> 'null' THEN
+      kept_columns := kept_columns || target.name;
+      CONTINUE;
+    ELSIF target.value = (conflict.losing_row -> target.name)::text THEN
+      literal := conflict.losing_values ->> target.name;
+    ELSE
+      EXECUTE format('SELECT %s FROM pg_catalog.jsonb_to_record($1) r (%I %s)',
+        rowship.get_text_sql(format('r.%I', target.name), target.base_type), target.name, target.declared_type)
+      INTO literal USING "values";
+    END IF;
+    assigned_columns := assigned_columns || target.name;
+    exact_values := exact_values || jsonb_build_object(target.name, literal);
+  END LOOP;
+  SELECT * INTO refusal FROM rowship.merge_conflicts(
+    conflict.relation, assigned_columns, kept_columns, ARRAY[conflict_id], ARRAY[winning_change], ARRAY[exact_values]);
+  IF FOUND THEN
+    RAISE USING ERRCODE = refusal.error_code, MESSAGE = refusal.error_message;
+  END IF;
+END $$;

@@ -1,0 +1,1 @@
+DROP VIEW rowship.format1_conflict_detail;
