@@ -6,10 +6,10 @@ IF EXISTS (SELECT FROM ${rows} n, ${stored_pair}) THEN
   SET LOCAL rowship.is_restamping = on;
   WITH removed AS (
     DELETE FROM ${tombstones} r USING ${rows} n, ${stored_pair}
-    WHERE r.compact_key = ANY (ARRAY[n.compact_key]) RETURNING r.version, r.token_epoch, r.token_holder, t.relation, t.tid)
+    WHERE r.compact_key = ANY (ARRAY[n.compact_key]) RETURNING r.version, r.token_epoch, r.token_holder, ${key_columns})
   UPDATE ${table} t SET _version = greatest(t._version, d.version + 1),
     _token_epoch = greatest(t._token_epoch, rowship.get_next_epoch(d.token_epoch, d.token_holder, t._token_holder))
-  FROM removed d WHERE t.ctid = ANY (ARRAY[d.tid]) AND t.tableoid = ANY (ARRAY[d.relation]);
+  FROM removed d WHERE ${key_match};
   SET LOCAL rowship.is_restamping = off;
   SET LOCAL session_replication_role = origin;
 END IF;

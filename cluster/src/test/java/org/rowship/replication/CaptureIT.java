@@ -163,6 +163,36 @@ class CaptureIT {
     cluster.waitUntilValue(ORIGIN, count + " AND _version = 3", 500);
   }
 
+  /** The plans are cached for one row. The transaction exceeds the agent's in-memory sort. */
+  @Test
+  void largeStatementsReadOnlyTheirOwnKeys() throws Exception {
+    String script =
+        """
+        INSERT INTO item SELECT generate_series(%1$s, %2$s); DELETE FROM item WHERE id <= %2$s;
+        INSERT INTO item SELECT generate_series(%1$s, %2$s); UPDATE item SET id = id - 100000 WHERE id <= %2$s;
+        WITH deleted AS (DELETE FROM item WHERE id <= %2$s RETURNING id) INSERT INTO item SELECT id, 1 FROM deleted
+        """;
+    try (Connection connection = cluster.connect(ORIGIN)) {
+      for (int key = -1_000_000; key > -3_000_000; key -= 200_000) {
+        Sql.execute(connection, script.formatted(key, key));
+      }
+      connection.setAutoCommit(false);
+      Sql.execute(
+          connection,
+          "SET statement_timeout = '2min'; " + script.formatted(-4_020_000, -4_000_001));
+      assertThat(
+              queryLong(
+                  connection,
+                  "SELECT sum(seq_tup_read + coalesce(idx_tup_fetch, 0)) FROM pg_stat_xact_user_tables"))
+          .isLessThan(60 * 20_000);
+      connection.commit();
+    }
+    String stamps =
+        "SELECT sum(hash_record_extended((id, _version, _origin_counter), 0)) FROM item WHERE id < -4e6";
+    cluster.waitUntilValue("head", stamps, cluster.queryString(ORIGIN, stamps));
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.conflict_entry")).isZero();
+  }
+
   @Test
   void insertThatWaitsForADeleteContinuesFromItsTombstone() throws Exception {
     cluster.execute(

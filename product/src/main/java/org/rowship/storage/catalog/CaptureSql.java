@@ -66,7 +66,7 @@ final class CaptureSql {
 
   private String captureInserts(String rows) {
     String pairs =
-        "%s n FULL JOIN (SELECT d.ctid AS tid, d.* FROM %s d WHERE d.ctid = ANY (tombstone_tids)) d USING (compact_key)"
+        "%s n FULL JOIN (SELECT d.ctid AS tid, d.* FROM %s d WHERE d.ctid = ANY (tombstone_tids) OFFSET 0) d USING (compact_key)"
             .formatted(rows, tombstones.getName());
     Map<String, String> variables = new HashMap<>();
     variables.put("rows", rows);
@@ -118,6 +118,11 @@ final class CaptureSql {
         Map.of(
             "rows",
             rows,
+            "key_columns",
+            joinKeyColumns("n.k%2$s", ", "),
+            // ANY leaves the planner only an index probe for each key.
+            "key_match",
+            joinKeyColumns("t.%s = ANY (ARRAY[d.k%s])", " AND "),
             "stored_pair",
             storedPair,
             "append_links",
@@ -189,7 +194,7 @@ final class CaptureSql {
 
   private String findStoredRow() {
     return """
-        (SELECT t.tableoid AS relation, t.ctid AS tid, t._origin AS origin, t._origin_counter AS counter, t._token_holder AS token_holder
+        (SELECT t._origin AS origin, t._origin_counter AS counter, t._token_holder AS token_holder
           FROM %s t WHERE %s OFFSET 0)"""
         .formatted(table.name(), joinKeyColumns("t.%s = n.k%s", " AND "));
   }

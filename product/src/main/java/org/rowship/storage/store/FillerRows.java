@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.rowship.core.change.Change;
+import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
@@ -18,7 +19,8 @@ final class FillerRows {
       """
       SELECT rowship.needs_placeholders(?::regclass, false), current_setting('session_replication_role'),
         string_agg(', ' || quote_ident(attname), ''), string_agg(', ' || quote_nullable(CASE WHEN attnotnull THEN rowship.find_filler_value(atttypid) END), '')
-      FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped AND attname <> '_origin' AND attname::text <> ALL (?)
+      FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped AND attname NOT IN ('_origin', '_origin_counter')
+        AND attname::text <> ALL (?)
       """;
 
   /** {@code names} and {@code values} start with a comma. */
@@ -56,30 +58,18 @@ final class FillerRows {
     }
     ChangeRelation relation =
         new ChangeRelation(changes).withKeyColumns(schemaVersion.keyColumns());
-    String tupleIds =
-        Sql.queryOne(
-            connection,
-            """
-            WITH filler AS (
-              INSERT INTO %1$s (%2$s, _origin%3$s) OVERRIDING SYSTEM VALUE SELECT %4$s, 0%5$s FROM %6$s
-              ON CONFLICT (%2$s) DO NOTHING RETURNING ctid)
-            SELECT ARRAY(TABLE filler)::text
-            """
-                .formatted(
-                    table,
-                    String.join(", ", keyNames),
-                    filler.names,
-                    String.join(", ", keyValues),
-                    filler.values,
-                    relation.toSql()),
-            row -> row.getString(1),
-            relation.getParameters());
-    // ANY in a join leaves the planner only one fetch for each row.
     Sql.update(
         connection,
-        "DELETE FROM "
-            + table
-            + " t USING unnest(?::tid[]) f (tid) WHERE t.ctid = ANY (ARRAY[f.tid])",
-        tupleIds);
+        "INSERT INTO %1$s (%2$s, _origin, _origin_counter%3$s) OVERRIDING SYSTEM VALUE SELECT %4$s, 0, 0%5$s FROM %6$s ON CONFLICT (%2$s) DO NOTHING"
+            .formatted(
+                table,
+                String.join(", ", keyNames),
+                filler.names,
+                String.join(", ", keyValues),
+                filler.values,
+                relation.toSql()),
+        relation.getParameters());
+    new RowStore(connection, schemaVersion)
+        .deleteRows(changes.stream().map(change -> change.withBase(ChangeId.NONE)).toList());
   }
 }
