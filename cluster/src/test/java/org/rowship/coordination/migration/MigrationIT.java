@@ -249,6 +249,19 @@ final class MigrationIT {
   }
 
   @Test
+  void runsScriptsInTheTimeZoneOfTheHeadOffice() throws Exception {
+    String alterDatabase =
+        "ALTER DATABASE " + cluster.queryString("head", "SELECT current_database()");
+    cluster.executeAsAdmin("head", alterDatabase + " SET TimeZone = 'Asia/Tokyo'");
+    issueScript("ALTER TABLE fixed ADD due timestamptz DEFAULT '2030-01-01 09:00'");
+    cluster.executeAsAdmin("head", alterDatabase + " RESET TimeZone");
+    waitUntilEqual("fixed");
+    assertThat(
+            cluster.queryString("depot-1", "SELECT due AT TIME ZONE 'UTC' FROM fixed WHERE id = 1"))
+        .isEqualTo("2030-01-01 00:00:00");
+  }
+
+  @Test
   void namesTheTransactionThatDelaysAMigration() throws Exception {
     try (Connection reader = cluster.connect("hub-1")) {
       reader.setAutoCommit(false);

@@ -30,7 +30,7 @@ final class AdoptCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
-    try (Connection connection = office.open().getDatabase().connect()) {
+    try (Connection connection = office.connect()) {
       if (!LocalState.hasRows(connection)) {
         throw new IllegalStateException(
             "this office does not have its first copy of the rows; start its agent, and see 'rowship status'");

@@ -42,7 +42,7 @@ final class ConflictListCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    try (Connection connection = office.open().getDatabase().connect()) {
+    try (Connection connection = office.connect()) {
       Conflict.Page page =
           new ConflictReader(connection)
               .readPage(new Conflict.Filter(state, table), afterId, limit);

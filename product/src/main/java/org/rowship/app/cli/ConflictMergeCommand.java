@@ -47,7 +47,7 @@ final class ConflictMergeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    try (Connection connection = office.open().getDatabase().connect()) {
+    try (Connection connection = office.connect()) {
       new ConflictResolver(connection)
           .mergeSides(conflictId, winningChange, winnerColumns, loserColumns);
     }

@@ -46,7 +46,7 @@ final class ConflictResolveCommand implements Callable<Integer> {
   public Integer call() throws IOException, SQLException {
     checkArgument(all == conflictIds.isEmpty(), "pass either conflict IDs or --all");
     checkArgument(all || table == null, "--table needs --all");
-    try (Connection connection = office.open().getDatabase().connect()) {
+    try (Connection connection = office.connect()) {
       ConflictResolver resolver = new ConflictResolver(connection);
       Result result = all ? resolveAll(resolver) : resolver.resolveIds(conflictIds, keep);
       json.print(result, () -> "Resolved: " + result.resolvedCount());

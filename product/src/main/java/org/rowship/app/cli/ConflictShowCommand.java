@@ -35,7 +35,7 @@ final class ConflictShowCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    try (Connection connection = office.open().getDatabase().connect()) {
+    try (Connection connection = office.connect()) {
       Conflict.Comparison comparison = new ConflictReader(connection).readComparison(conflictId);
       json.print(comparison, () -> formatComparison(comparison));
     }

@@ -31,7 +31,7 @@ final class MoveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    try (Connection connection = office.open().getDatabase().connect()) {
+    try (Connection connection = office.connect()) {
       MembershipEditor.Move move =
           new MembershipEditor(connection, dryRun.isEnabled()).moveOffice(officeName, parentName);
       json.print(

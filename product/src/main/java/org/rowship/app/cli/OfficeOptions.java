@@ -3,11 +3,14 @@ package org.rowship.app.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
+import org.rowship.storage.catalog.StoredFormat;
 import picocli.CommandLine.Option;
 
 /** The options that select the office at which a command runs. */
@@ -54,6 +57,13 @@ public final class OfficeOptions {
               .formatted(officeName, directory, office.getSettings().name()));
     }
     return office;
+  }
+
+  /** Connects to the office's database, which must have this release's format. */
+  Connection connect() throws IOException, SQLException {
+    Connection connection = open().getDatabase().connect();
+    StoredFormat.requireCurrent(connection);
+    return connection;
   }
 
   /** Returns the URL of a local cluster's superuser, ROWSHIP_DATABASE, or the agent's URL. */

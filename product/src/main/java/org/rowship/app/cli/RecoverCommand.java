@@ -26,7 +26,7 @@ final class RecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    try (Connection connection = office.open().getDatabase().connect()) {
+    try (Connection connection = office.connect()) {
       HaltRecovery.Result result = HaltRecovery.recoverOffice(connection, dryRun.isEnabled());
       json.print(result, () -> "Halted because " + result.cause() + ".\n" + describeEffect(result));
     }

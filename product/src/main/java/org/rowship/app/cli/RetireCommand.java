@@ -36,7 +36,7 @@ final class RetireCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    try (Connection connection = office.open().getDatabase().connect()) {
+    try (Connection connection = office.connect()) {
       MembershipEditor.Retirement result =
           new MembershipEditor(connection, dryRun.isEnabled())
               .retireOffice(officeName, !refusesLateEdits);

@@ -38,7 +38,7 @@ final class SchemaListCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    try (Connection connection = office.open().getDatabase().connect()) {
+    try (Connection connection = office.connect()) {
       Report report =
           new Report(
               MigrationStore.readEntries(connection), MigrationStore.readFailure(connection));

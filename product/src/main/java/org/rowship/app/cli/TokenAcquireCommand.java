@@ -82,7 +82,7 @@ final class TokenAcquireCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     checkArgument(keys.isEmpty() || condition == null, "pass either KEY or --condition, not both");
-    try (Connection connection = office.open().getDatabase().connect()) {
+    try (Connection connection = office.connect()) {
       String name = TableInstaller.resolveName(connection, table);
       if (keys.isEmpty()) {
         // The condition names functions and tables as an application would.

@@ -53,7 +53,7 @@ final class TokenShowCommand implements Callable<Integer> {
       return 0;
     }
     checkArgument(!keys.isEmpty(), "TABLE needs at least one KEY, such as 7");
-    try (Connection connection = office.open().getDatabase().connect()) {
+    try (Connection connection = office.connect()) {
       String name = TableInstaller.resolveName(connection, table);
       List<TokenStatus> statuses =
           readStatuses(

@@ -51,7 +51,7 @@ final class VouchCommand implements Callable<Integer> {
   public Integer call() throws IOException, SQLException {
     OfficeDirectory directory = officeName == null ? office.open() : office.open(officeName);
     String name = directory.getSettings().name();
-    try (Connection connection = directory.getDatabase().connect()) {
+    try (Connection connection = office.connect()) {
       checkState(
           LocalState.hasRows(connection),
           "%s does not have its first copy of the rows, so its disk is not current",

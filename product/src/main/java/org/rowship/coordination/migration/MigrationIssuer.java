@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.DdlGuard;
@@ -52,7 +53,8 @@ public final class MigrationIssuer {
       StoredFormat.requireCurrent(connection);
       checkHeadOffice(connection);
       waitUntilCurrent(connection);
-      return retryMigration(connection, change);
+      return retryMigration(
+          connection, change.withTimeZone(ApplicationSettings.readDefaultTimeZone(connection)));
     }
   }
 

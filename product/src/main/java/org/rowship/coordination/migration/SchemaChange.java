@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
@@ -50,5 +51,14 @@ public record SchemaChange(
                   () -> new IllegalArgumentException("table " + name + " is not replicated")));
     }
     return List.copyOf(tables);
+  }
+
+  /** Makes every office read the script's times in {@code timeZone} instead of UTC. */
+  SchemaChange withTimeZone(String timeZone) {
+    if (script.isEmpty() || timeZone.matches("(Etc/)?(UTC|GMT)")) {
+      return this;
+    }
+    String prefix = "SET LOCAL TimeZone = " + Sql.quoteLiteral(timeZone) + ";\n";
+    return new SchemaChange(description, prefix + script, role, addedTables, removedTables);
   }
 }

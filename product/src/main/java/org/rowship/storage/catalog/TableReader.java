@@ -15,14 +15,21 @@ import org.rowship.platform.database.WireType;
 public final class TableReader {
   private static final Set<WireType> INTEGER_TYPES = Set.of(WireType.INT2, WireType.INT4);
 
-  /** The join with pg_class omits a dropped table, whose columns cannot be read. */
+  /**
+   * The join with pg_class omits a dropped table, whose columns cannot be read. Unlike
+   * pg_partition_tree, pg_inherits takes no table lock.
+   */
   private static final String TABLES =
       """
       SELECT t.table_id, t.relation::text, t.token, t.token_condition,
-        EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = ANY (ARRAY(SELECT member::oid FROM rowship.get_table_tree(t.relation) member))
+        EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = ANY (tree.members)
           AND g.tgenabled IN ('A', 'R') AND g.tgfoid::regproc::text !~ '^rowship(_shadow)?[.]'),
         t.migration_id, %s
-      FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation WHERE t.table_id BETWEEN ? AND ? ORDER BY t.table_id
+      FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation,
+        LATERAL (WITH RECURSIVE member (oid) AS (
+          SELECT c.oid UNION ALL SELECT inhrelid FROM member JOIN pg_inherits ON inhparent = member.oid WHERE c.relkind = 'p')
+          SELECT array_agg(oid) AS members FROM member) tree
+      WHERE t.table_id BETWEEN ? AND ? ORDER BY t.table_id
       """
           .formatted(WriteTraits.COLUMNS);
 
