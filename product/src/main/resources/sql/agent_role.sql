@@ -18,7 +18,8 @@ BEGIN
     FROM pg_proc WHERE pronamespace = 'rowship'::regnamespace
     UNION ALL
     SELECT DISTINCT format('GRANT %s TO %I', c.relowner::regrole, ${agent_name})
-    FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation WHERE c.relnamespace <> 'rowship'::regnamespace
+    FROM rowship.replicated_table, rowship.get_table_tree(relation) part JOIN pg_class c ON c.oid = part
+    WHERE c.relnamespace <> 'rowship'::regnamespace
   ) LOOP
     EXECUTE command;
   END LOOP;

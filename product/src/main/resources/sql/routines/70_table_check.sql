@@ -49,9 +49,6 @@ RETURN (SELECT problem FROM pg_constraint k
     JOIN pg_type t ON t.oid = b.base_oid
     LEFT JOIN pg_collation l ON l.oid = a.attcollation,
     LATERAL (SELECT CASE
-      WHEN k.condeferrable THEN 'has a deferrable primary key; create it again as NOT DEFERRABLE'
-      WHEN a.attgenerated <> '' THEN format(
-        'has the generated key column %I; run ALTER TABLE %s ALTER %1$I DROP EXPRESSION', a.attname, relation)
       WHEN NOT l.collisdeterministic THEN format(
         'has the key column %I with a nondeterministic collation; use a deterministic one and a unique index', a.attname)
       WHEN t.oid IN ('numeric'::regtype, 'bpchar'::regtype) THEN CASE WHEN b.base_modifier < 0 THEN format(
@@ -64,35 +61,93 @@ RETURN (SELECT problem FROM pg_constraint k
       END) p (problem)
   WHERE k.conrelid = relation AND k.contype = 'p' AND problem IS NOT NULL LIMIT 1);
 
--- Returns why the table cannot be replicated and the remedy, or null.
-CREATE OR REPLACE FUNCTION rowship.find_table_problem(relation regclass) RETURNS text
+-- Returns the statement that adds a generated primary key, or null if the partition key cannot be part of one.
+CREATE OR REPLACE FUNCTION rowship.format_surrogate_key(relation regclass) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT format('ALTER TABLE %s ADD %I bigserial, ADD PRIMARY KEY (%2$I%s);', relation,
+    (SELECT name FROM generate_series(0, 99) n, concat('row_id', nullif(n, 0)) name
+      WHERE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attname = name) ORDER BY n LIMIT 1),
+    string_agg(DISTINCT ', ' || quote_ident(a.attname), ''))
+  FROM pg_partitioned_table CROSS JOIN unnest(partattrs) number LEFT JOIN pg_attribute a ON a.attrelid = partrelid AND a.attnum = number
+  WHERE partrelid IN (SELECT rowship.get_table_tree(relation)) HAVING count(*) = count(a.attname);
+$$;
+
+-- Returns each reason why the table's changes cannot be captured or applied. fix is null if it takes a decision.
+CREATE OR REPLACE FUNCTION rowship.find_table_problems(relation regclass) RETURNS TABLE (problem text, fix text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   tree oid[] := ARRAY(SELECT rowship.get_table_tree(relation));
+  agent regrole := (SELECT relowner FROM pg_class WHERE oid = 'rowship.local_state'::regclass);
 BEGIN
-  RETURN 'table ' || relation || ' ' || coalesce(
-    (SELECT format('is a partition; replicate %s instead', pg_partition_root(oid))
-      FROM pg_class WHERE oid = relation AND relispartition),
-    CASE WHEN NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = relation AND contype = 'p') THEN
-      format('has no primary key; add one with ALTER TABLE %s ADD PRIMARY KEY (...)', relation) END,
-    (SELECT format('loses its rows in a crash; run ALTER TABLE %s SET LOGGED', oid::regclass)
-      FROM pg_class WHERE oid = ANY (tree) AND relpersistence <> 'p' LIMIT 1),
-    (SELECT format('uses inheritance; run ALTER TABLE %s NO INHERIT %s, or use partitions', inhrelid::regclass, inhparent::regclass)
-      FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
-      WHERE relation IN (inhrelid, inhparent) AND NOT c.relispartition LIMIT 1),
-    (SELECT format('has a rule, which would rewrite applied changes; run DROP RULE %I ON %s', rulename, ev_class::regclass)
-      FROM pg_rewrite WHERE ev_class = ANY (tree) LIMIT 1),
-    -- The bits of tgtype are 1 for ROW, 2 for BEFORE, 4 for INSERT and 16 for UPDATE.
-    (SELECT format('has the trigger %I, which would fire %s; rename it so that it starts with an ASCII letter', tgname,
-        CASE WHEN tgtype & 2 = 2 THEN 'after rows are stamped' ELSE 'before rows are captured' END)
-      FROM pg_trigger WHERE tgrelid = ANY (tree) AND tgtype & 1 = 1 AND CASE WHEN tgtype & 2 = 2
-        THEN tgtype & 20 <> 0 AND tgname > '~rowship_stamp' ELSE tgname < '!rowship_capture' END LIMIT 1),
-    rowship.find_key_problem(relation),
-    (SELECT format('draws the unique column %I from a sequence, so offices would use the same values; %s', attname,
-        CASE WHEN atttypid = 'int8'::regtype THEN 'use DEFAULT rowship.next_key()'
-          ELSE format('run ALTER TABLE %s ALTER %I TYPE bigint, and Rowship will use rowship.next_key()', relation, attname) END)
-      FROM rowship.get_unique_serial_columns(relation) LIMIT 1));
+  RETURN QUERY SELECT format('is a partition; replicate %s instead', pg_partition_root(oid)), NULL
+    FROM pg_class WHERE oid = relation AND relispartition;
+  IF FOUND THEN
+    RETURN;
+  END IF;
+  RETURN QUERY
+  SELECT cause || '; run ' || statement, statement || ';' FROM (
+    SELECT 'loses its rows in a crash', format('ALTER TABLE %s SET LOGGED', oid::regclass)
+    FROM pg_class WHERE oid = ANY (tree) AND relpersistence <> 'p'
+    UNION ALL
+    SELECT 'has a rule, which would rewrite applied changes, so a trigger must do its work', format('DROP RULE %I ON %s', rulename, ev_class::regclass)
+    FROM pg_rewrite WHERE ev_class = ANY (tree)
+    UNION ALL
+    SELECT format('has the generated key column %I', attname), format('ALTER TABLE %s ALTER %I DROP EXPRESSION', relation, attname)
+    FROM pg_constraint JOIN pg_attribute ON attrelid = relation AND attnum = ANY (conkey)
+    WHERE conrelid = relation AND contype = 'p' AND attgenerated <> ''
+    UNION ALL
+    SELECT DISTINCT format('belongs to %I, whose privileges the agent lacks', rolname), CASE
+      WHEN rolsuper THEN format('ALTER TABLE %s OWNER TO %s', c.oid::regclass, coalesce((
+        SELECT o.relowner::regrole FROM rowship.replicated_table t JOIN pg_class o ON o.oid = t.relation
+        WHERE o.relowner <> agent AND pg_has_role(agent, o.relowner, 'USAGE') LIMIT 1), agent))
+      ELSE format('GRANT %I TO %s', rolname, agent) END
+    FROM pg_class c JOIN pg_roles r ON r.oid = c.relowner WHERE c.oid = ANY (tree) AND NOT pg_has_role(agent, r.oid, 'USAGE')
+  ) fixable (cause, statement)
+  UNION ALL
+  -- A child without columns of its own serves as a partition, and a script must not hide its rows.
+  SELECT format('uses inheritance; use partitions, or run %s, after which queries of %s omit that table', statement, inhparent::regclass),
+    CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = inhrelid AND attnum > 0 AND attinhcount = 0 AND NOT attisdropped) THEN statement || ';' END
+  FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid, format('ALTER TABLE %s NO INHERIT %s', inhrelid::regclass, inhparent::regclass) statement
+  WHERE relation IN (inhrelid, inhparent) AND NOT c.relispartition
+  UNION ALL
+  SELECT format('has no primary key; add one with ALTER TABLE %s ADD PRIMARY KEY (...)', relation), rowship.format_surrogate_key(relation)
+  WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = relation AND contype = 'p')
+  UNION ALL
+  -- The bits of tgtype are 1 for ROW, 2 for BEFORE, 4 for INSERT and 16 for UPDATE.
+  SELECT format('has the trigger %I, which would fire %s; rename it so that it starts with an ASCII letter', tgname,
+      CASE WHEN tgtype & 2 = 2 THEN 'after rows are stamped' ELSE 'before rows are captured' END),
+    format('ALTER TRIGGER %I ON %s RENAME TO %I;', tgname, tgrelid::regclass, CASE WHEN tgtype & 2 = 2 THEN 'zz' ELSE 'A' END || tgname)
+  FROM pg_trigger WHERE tgrelid = ANY (tree) AND tgparentid = 0 AND tgtype & 1 = 1 AND CASE WHEN tgtype & 2 = 2
+    THEN tgtype & 20 <> 0 AND tgname > '~rowship_stamp' ELSE tgname < '!rowship_capture' END
+    AND (SELECT pronamespace::regnamespace::text FROM pg_proc p WHERE p.oid = tgfoid) NOT IN ('rowship', 'rowship_shadow')
+  UNION ALL
+  SELECT coalesce(type_problem, 'has a deferrable primary key; create it again as NOT DEFERRABLE'), concat_ws(E'\n',
+    referencing.drop_statements,
+    format('ALTER TABLE %s DROP CONSTRAINT %I, ADD %s;', relation, k.conname, CASE WHEN type_problem IS NULL
+      THEN regexp_replace(pg_get_constraintdef(k.oid), ' DEFERRABLE( INITIALLY DEFERRED)?$', '')
+      ELSE regexp_replace(pg_get_constraintdef(k.oid), '^PRIMARY KEY', 'UNIQUE') END),
+    CASE WHEN type_problem IS NOT NULL THEN rowship.format_surrogate_key(relation) END,
+    referencing.add_statements)
+  FROM pg_constraint k, rowship.find_key_problem(relation) type_problem, LATERAL (
+    SELECT string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I;', conrelid::regclass, conname), E'\n'),
+      string_agg(format('ALTER TABLE %s ADD CONSTRAINT %I %s;', conrelid::regclass, conname, pg_get_constraintdef(oid)), E'\n')
+    FROM pg_constraint WHERE contype = 'f' AND conindid = k.conindid AND conparentid = 0 AND type_problem IS NOT NULL
+  ) referencing (drop_statements, add_statements)
+  WHERE k.conrelid = relation AND k.contype = 'p' AND (k.condeferrable OR type_problem IS NOT NULL);
 END $$;
+
+-- Returns, as sentences, what DDL must not do to a replicated table.
+CREATE OR REPLACE FUNCTION rowship.list_table_problems(relation regclass) RETURNS SETOF text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY SELECT format('table %s %s', relation, problem) FROM rowship.find_table_problems(relation)
+  UNION ALL
+  SELECT format('table %s draws the unique column %I from a sequence, so offices would use the same values; use DEFAULT rowship.next_key()',
+    relation, attname) FROM rowship.get_unique_serial_columns(relation);
+END $$;
+
+-- Returns the first problem, or null. The guard of format 1 calls it for all tables, so it ignores their owners.
+CREATE OR REPLACE FUNCTION rowship.find_table_problem(relation regclass) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT problem FROM rowship.list_table_problems(relation) problem WHERE problem !~ 'whose privileges the agent lacks' LIMIT 1);
 
 -- Returns the foreign keys through which a change of the table writes to a table that is not replicated.
 CREATE OR REPLACE FUNCTION rowship.get_local_cascades(relation regclass) RETURNS SETOF text

@@ -5,12 +5,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
+import org.rowship.app.setup.Installer;
 import org.rowship.app.setup.OfficeSetup;
 import org.rowship.cluster.process.Commands;
+import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.pki.CertificateAuthority;
-import org.rowship.storage.catalog.Installer;
 
 /** Creates one office's directory by the procedures behind {@code init} and {@code join}. */
 final class OfficeBuilder {
@@ -35,7 +36,7 @@ final class OfficeBuilder {
       if (seedFile != null) {
         office.getServer().runScript("the seed file", seedFile);
       }
-      OfficeSetup.initialize(office.getDirectory(), office.createSettings(), cluster.getNetwork());
+      createSetup(cluster.getNetwork()).initialize();
     } else {
       joinNetwork(cluster.getNetwork());
     }
@@ -65,7 +66,7 @@ final class OfficeBuilder {
           "cp",
           "-aT",
           layout.getAuthorityDirectory().toString(),
-          OfficeSetup.getAuthorityDirectory(office.getDirectory()).toString());
+          EnrolmentService.getAuthorityDirectory(office.getDirectory()).toString());
     }
     office.createServer();
     Installer.prepare(new Database(office.getServer().getAdminUrl()), office.getId());
@@ -73,12 +74,13 @@ final class OfficeBuilder {
   }
 
   private void joinNetwork(NetworkConfig network) throws IOException, SQLException {
-    OfficeSetup.join(
-        office.getDirectory(),
-        office.createSettings(),
-        network,
-        CertificateAuthority.open(layout.getAuthorityDirectory())::issue,
-        false);
+    createSetup(network)
+        .join(CertificateAuthority.open(layout.getAuthorityDirectory())::issue, null, false);
+  }
+
+  private OfficeSetup createSetup(NetworkConfig network) {
+    return new OfficeSetup(
+        office.getDirectory(), office.createSettings(), network, false, System.err::println);
   }
 
   private boolean isHead() {

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.rowship.app.setup.OfficeSetup;
 import org.rowship.cluster.PortRange;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.config.OfficeDirectory;
@@ -79,9 +78,10 @@ class EnrolmentIT {
       "--admin-listen",
       "127.0.0.1:" + PortRange.reservePorts(1)
     };
-    runRowship(join).assertFailure("item");
     try (Connection connection = new Database(url).connectWithDefaults()) {
-      Sql.execute(connection, SCHEMA);
+      Sql.execute(connection, "CREATE TABLE item (id bigint PRIMARY KEY)");
+      runRowship(join).assertFailure("item").assertFailure("differs");
+      Sql.execute(connection, "DROP TABLE item; " + SCHEMA);
       runRowship(join).assertSuccess();
       runRowship(
               "join",
@@ -150,7 +150,7 @@ class EnrolmentIT {
     OfficeCredentials original = OfficeCredentials.read(getTlsDirectory("depot-1"));
     CertificateAuthority authority =
         CertificateAuthority.open(
-            OfficeSetup.getAuthorityDirectory(cluster.getOffice("head").getDirectory()));
+            EnrolmentService.getAuthorityDirectory(cluster.getOffice("head").getDirectory()));
     var aged =
         authority.certifyKey(
             3, original.certificate().getPublicKey(), Instant.now().minus(Duration.ofDays(365)));

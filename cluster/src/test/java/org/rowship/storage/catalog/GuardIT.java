@@ -12,6 +12,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rowship.app.setup.Installer;
+import org.rowship.app.setup.JoinTableSetup;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Commands;
 import org.rowship.platform.config.TableConfig;
@@ -151,8 +153,7 @@ final class GuardIT {
     try (var connection = database.connectWithDefaults()) {
       Sql.execute(connection, schema);
     }
-    assertThatThrownBy(
-            () -> Installer.join(database, 9, List.of(new TableConfig("t", false, null))))
+    assertThatThrownBy(() -> installTables(database, List.of(new TableConfig("t", false, null))))
         .hasMessageContaining(expectedError);
   }
 
@@ -161,7 +162,7 @@ final class GuardIT {
     Database database = createDatabase("");
     List<TableConfig> tables =
         List.of(new TableConfig("a", false, null), new TableConfig("b", false, null));
-    FutureTask<Database> installation = new FutureTask<>(() -> Installer.join(database, 9, tables));
+    FutureTask<Database> installation = new FutureTask<>(() -> installTables(database, tables));
     try (var application = database.connectWithDefaults()) {
       Sql.execute(
           application,
@@ -197,8 +198,7 @@ final class GuardIT {
       Sql.execute(connection, "SELECT pg_reload_conf()");
     }
     // This check runs only once the table is locked.
-    assertThatThrownBy(
-            () -> Installer.join(database, 9, List.of(new TableConfig("t", false, null))))
+    assertThatThrownBy(() -> installTables(database, List.of(new TableConfig("t", false, null))))
         .hasMessageContaining("is not empty");
   }
 
@@ -224,7 +224,7 @@ final class GuardIT {
   @Test
   void refusesOtherEncodings() throws SQLException {
     Database database = createDatabase("TEMPLATE template0 ENCODING 'LATIN1' LOCALE 'C'");
-    assertThatThrownBy(() -> Installer.join(database, 9, List.of())).hasMessageContaining("UTF8");
+    assertThatThrownBy(() -> installTables(database, List.of())).hasMessageContaining("UTF8");
   }
 
   @Test
@@ -410,6 +410,12 @@ final class GuardIT {
       assertThatThrownBy(() -> Sql.execute(connection, "ALTER TABLE item ADD extra int"))
           .hasMessageContaining("rowship schema apply");
     }
+  }
+
+  private static Database installTables(Database database, List<TableConfig> tables)
+      throws SQLException {
+    return new Installer(database, 9, false, notice -> {})
+        .install(new JoinTableSetup(tables, null, false, notice -> {}));
   }
 
   private static Database createDatabase(String options) throws SQLException {

@@ -2,11 +2,13 @@ package org.rowship.app.agent;
 
 import java.sql.Connection;
 import java.time.Duration;
+import java.util.List;
 import org.rowship.coordination.adoption.AdoptionPublisher;
 import org.rowship.coordination.adoption.DemotedChanges;
 import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.routing.Rpc;
+import org.rowship.storage.catalog.SerialColumns;
 
 /** Starts the services for enrolment and adoption. */
 final class SetupWiring {
@@ -16,6 +18,8 @@ final class SetupWiring {
 
   static void startEnrolment(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin)
       throws Exception {
+    // The database may have been restored, and its sequences with it.
+    office.pool.run(connection -> SerialColumns.assignRanges(connection, List.of()));
     engine.setEnrolmentHandler(
         EnrolmentService.startService(office.directory, engine, rpc, admin, office.tasks));
   }

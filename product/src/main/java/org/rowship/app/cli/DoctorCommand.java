@@ -1,8 +1,12 @@
 package org.rowship.app.cli;
 
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.rowship.operations.doctor.Doctor;
+import org.rowship.storage.catalog.ObstacleFinder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -17,11 +21,17 @@ import picocli.CommandLine.Mixin;
 final class DoctorCommand implements Callable<Integer> {
   @Mixin private OfficeOptions office;
   @Mixin private JsonOption json;
+  @Mixin private FixScriptOption fixScript;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, SQLException, InterruptedException {
     Doctor.Report report = Doctor.checkOffice(office.open());
     json.print(report, report::formatText);
+    if (fixScript.isEnabled()) {
+      try (Connection connection = office.open().getDatabase().connect()) {
+        fixScript.writeScript(ObstacleFinder.findObstacles(connection, List.of()));
+      }
+    }
     if (!report.healthy()) {
       System.err.println("rowship: at least one check found an error");
     }

@@ -1,15 +1,19 @@
 package org.rowship.app.cli;
 
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Callable;
+import org.rowship.app.setup.HeadTableSetup;
 import org.rowship.app.setup.OfficeSetup;
-import org.rowship.operations.doctor.SettingChecks;
+import org.rowship.app.setup.ServerPreparation;
+import org.rowship.coordination.enrolment.EnrolmentService;
+import org.rowship.operations.server.ServerTuning.SettingChange;
 import org.rowship.platform.config.NetworkConfig;
-import org.rowship.platform.config.OfficeDirectory;
-import org.rowship.platform.config.OfficeSettings;
-import org.rowship.platform.database.Database;
+import org.rowship.storage.catalog.ObstacleReport;
+import org.rowship.storage.catalog.ObstacleReport.Obstacle;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,9 +23,15 @@ import picocli.CommandLine.Option;
     name = "init",
     description =
         "Creates the head office. The rows in its tables are copied to all other offices.",
-    footer = "  rowship init --config network.yaml --directory /var/lib/rowship")
+    footer = {
+      "  rowship init --config network.yaml --dry-run --fix-script fix.sql",
+      "  rowship init --config network.yaml --directory /var/lib/rowship"
+    })
 final class InitCommand implements Callable<Integer> {
   @Mixin private SetupOptions setup;
+  @Mixin private DryRunOption dryRun;
+  @Mixin private FixScriptOption fixScript;
+  @Mixin private JsonOption json;
 
   @Option(
       names = "--config",
@@ -30,15 +40,43 @@ final class InitCommand implements Callable<Integer> {
       description = "The network file.")
   private Path configFile;
 
+  record Report(
+      boolean created,
+      List<Obstacle> obstacles,
+      List<String> warnings,
+      List<SettingChange> settings) {}
+
   @Override
-  public Integer call() throws IOException, SQLException {
+  public Integer call() throws IOException, SQLException, InterruptedException {
     NetworkConfig network = NetworkConfig.read(configFile);
-    OfficeSettings settings = setup.createSettings(network, network.topology().getHead());
-    SettingChecks.requireNoErrors(new Database(settings.databaseUrl()));
-    OfficeDirectory office = OfficeSetup.initialize(setup.getDirectory(), settings, network);
-    System.out.printf(
-        "Created the head office %s. Back up %s, then start the agent: rowship run --directory %s%n",
-        settings.name(), OfficeSetup.getAuthorityDirectory(office.getPath()), office.getPath());
+    OfficeSetup.requireNoOffice(setup.getDirectory());
+    PrintStream output = json.getProgressStream();
+    OfficeSetup office = setup.createSetup(network, network.topology().getHead(), output);
+    ServerPreparation server = new ServerPreparation(office.getDatabase(), output);
+    ObstacleReport findings =
+        office.createInstaller().findObstacles(network.tables()).addObstacles(server.findErrors());
+    boolean creates = findings.obstacles().isEmpty() && !dryRun.isEnabled();
+    Report report =
+        new Report(creates, findings.obstacles(), findings.warnings(), server.planChanges());
+    if (!fixScript.reportFindings(findings, "psql -f")) {
+      json.print(report, () -> "Nothing was changed.");
+      return 1;
+    } else if (dryRun.isEnabled()) {
+      office.createInstaller().checkInstallation(new HeadTableSetup(network));
+      report.settings().forEach(change -> output.println("Would run " + change.formatStatement()));
+      json.print(report, () -> "There is no obstacle. Nothing was changed.");
+      return 0;
+    }
+    setup.prepareServer(office.getDatabase(), output);
+    Path directory = office.initialize().getPath();
+    json.print(
+        report,
+        () ->
+            "Created the head office %s. Back up %s. Unless systemd does, start the agent: rowship run --directory %s"
+                .formatted(
+                    office.settings().name(),
+                    EnrolmentService.getAuthorityDirectory(directory),
+                    directory));
     return 0;
   }
 }

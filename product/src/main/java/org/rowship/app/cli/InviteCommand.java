@@ -4,12 +4,21 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.enrolment.Invitation;
 import org.rowship.coordination.enrolment.InvitationRequest;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.admin.AdminException;
+import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.PrivateFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +34,8 @@ import picocli.CommandLine.Parameters;
     },
     footer = {
       "  rowship office invite depot-1 --output depot-1.invitation",
-      "  rowship office invite depot-34 --id 41 --parent hub-2"
+      "  rowship office invite depot-34 --id 41 --parent hub-2",
+      "  rowship office invite --config network.yaml --output invitations"
     })
 final class InviteCommand implements Callable<Integer> {
   private static final Duration AGENT_START_TIMEOUT = Duration.ofSeconds(10);
@@ -33,8 +43,15 @@ final class InviteCommand implements Callable<Integer> {
   @Mixin private OfficeOptions office;
   @Mixin private JsonOption json;
 
-  @Parameters(paramLabel = "OFFICE", description = "The office to invite.")
-  private String officeName;
+  @Parameters(paramLabel = "OFFICE", arity = "0..1", description = "The office to invite.")
+  private @Nullable String officeName;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description =
+          "Invites each office of a network file but the head office, and adds those that are new.")
+  private @Nullable Path configFile;
 
   @Option(names = "--id", paramLabel = "N", description = "A new office's ID.")
   private @Nullable Integer id;
@@ -58,37 +75,81 @@ final class InviteCommand implements Callable<Integer> {
 
   @Option(
       names = "--output",
-      paramLabel = "FILE",
-      description = "Writes the invitation to an owner-only file instead of printing it.")
+      paramLabel = "PATH",
+      description =
+          "An owner-only file for the invitation. With --config, a directory for OFFICE.invitation.")
   private @Nullable Path outputFile;
 
   record Report(String office, Instant expiresAt, @Nullable String invitation) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Invitation invitation = requestInvitation(new AdminClient(office.open()));
-    String text = invitation.formatText();
-    if (outputFile == null) {
-      json.print(new Report(officeName, invitation.expiresAt(), text), () -> text);
+    if (configFile != null
+        && outputFile != null
+        && Stream.of(officeName, id, parentName, address).allMatch(Objects::isNull)) {
+      inviteNetwork(NetworkConfig.read(configFile).topology(), outputFile);
+    } else if (configFile == null && officeName != null) {
+      inviteOffice(officeName);
     } else {
-      PrivateFiles.writeText(outputFile, text + "\n");
-      json.print(
-          new Report(officeName, invitation.expiresAt(), null),
-          () ->
-              "Invited %s until %s. At that office, run: rowship join --invitation %s"
-                  .formatted(officeName, invitation.expiresAt(), outputFile));
+      throw new IllegalArgumentException("pass either OFFICE, or --config and --output");
     }
     return 0;
   }
 
+  /** Parents come first, because a new office needs its parent. */
+  private void inviteNetwork(Topology topology, Path directory)
+      throws IOException, InterruptedException {
+    AdminClient agent = new AdminClient(office.open());
+    List<Report> reports = new ArrayList<>();
+    for (Queue<Office> parents = new ArrayDeque<>(List.of(topology.getHead()));
+        !parents.isEmpty(); ) {
+      Office parent = parents.remove();
+      for (Office child : topology.offices()) {
+        if (child.parentId() == parent.id()) {
+          Invitation invitation =
+              requestInvitation(
+                  agent,
+                  new InvitationRequest(
+                      child.name(), child.id(), parent.name(), child.address(), lifetime));
+          PrivateFiles.writeText(
+              directory.resolve(child.name() + ".invitation"), invitation.formatText() + "\n");
+          reports.add(new Report(child.name(), invitation.expiresAt(), null));
+          parents.add(child);
+        }
+      }
+    }
+    json.print(
+        reports,
+        () ->
+            "Wrote %s invitations to %s. Parents first, run: rowship join --invitation OFFICE.invitation"
+                .formatted(reports.size(), directory));
+  }
+
+  private void inviteOffice(String name) throws IOException, InterruptedException {
+    Invitation invitation =
+        requestInvitation(
+            new AdminClient(office.open()),
+            new InvitationRequest(name, id, parentName, address, lifetime));
+    String text = invitation.formatText();
+    if (outputFile == null) {
+      json.print(new Report(name, invitation.expiresAt(), text), () -> text);
+    } else {
+      PrivateFiles.writeText(outputFile, text + "\n");
+      json.print(
+          new Report(name, invitation.expiresAt(), null),
+          () ->
+              "Invited %s until %s. At that office, run: rowship join --invitation %s"
+                  .formatted(name, invitation.expiresAt(), outputFile));
+    }
+  }
+
   /** Waits for an agent that has just been started. */
-  private Invitation requestInvitation(AdminClient agent) throws IOException, InterruptedException {
+  private static Invitation requestInvitation(AdminClient agent, InvitationRequest request)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
       try {
-        return agent.call(
-            InvitationRequest.ENDPOINT,
-            new InvitationRequest(officeName, id, parentName, address, lifetime));
+        return agent.call(InvitationRequest.ENDPOINT, request);
       } catch (AdminException e) {
         if (!e.isUnavailable() || System.nanoTime() - startNanos > AGENT_START_TIMEOUT.toNanos()) {
           throw e;

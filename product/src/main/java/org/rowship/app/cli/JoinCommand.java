@@ -8,14 +8,16 @@ import java.security.GeneralSecurityException;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.rowship.app.setup.DumpRestorer;
 import org.rowship.app.setup.OfficeSetup;
+import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.coordination.enrolment.Invitation;
 import org.rowship.coordination.enrolment.Invitee;
+import org.rowship.coordination.enrolment.SchemaTemplate;
 import org.rowship.core.topology.Office;
-import org.rowship.operations.doctor.SettingChecks;
+import org.rowship.platform.config.Json;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
-import org.rowship.platform.database.Database;
 import org.rowship.platform.pki.CertificateAuthority;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +27,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "join",
     description = {
-      "Adds or rebuilds an office. Its tables must exist, and be empty unless you pass --adopt.",
+      "Adds or rebuilds an office. It creates a missing database, with the roles and the schema.",
+      "Tables that exist must match the network's, and be empty unless you pass --adopt.",
       "An office joins by invitation. The head office is rebuilt from the backup of its 'ca'."
     },
     footer = {
@@ -64,6 +67,12 @@ final class JoinCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "Without an invitation: the head office's directory 'ca', or its backup.")
   private @Nullable Path authorityDirectory;
+
+  @Option(
+      names = "--schema",
+      paramLabel = "FILE",
+      description = "The output of 'rowship schema export', if no head office can send the schema.")
+  private @Nullable Path schemaFile;
 
   @Option(
       names = "--new-ca",
@@ -127,21 +136,26 @@ final class JoinCommand implements Callable<Integer> {
   }
 
   private OfficeDirectory joinByInvitation(Invitation invitation)
-      throws IOException, SQLException, GeneralSecurityException {
+      throws IOException, SQLException, GeneralSecurityException, InterruptedException {
     Path tlsDirectory = OfficeDirectory.getTlsDirectory(setup.getDirectory());
     OfficeSetup.checkDirectory(setup.getDirectory(), invitation.officeName());
-    Invitee.Result result = Invitee.redeemInvitation(invitation, tlsDirectory);
+    Invitee.Result result = Invitee.redeemInvitation(invitation, tlsDirectory, false);
+    OfficeSetup target = createSetup(result.network(), invitation.officeName());
+    SchemaTemplate schema = result.schema();
+    if (schema != null
+        && schemaFile == null
+        && !keepsDatabase
+        && DumpRestorer.isDumpNeeded(target.getDatabase(), schema)) {
+      schema = Invitee.redeemInvitation(invitation, tlsDirectory, true).schema();
+    }
     OfficeDirectory office =
-        joinNetwork(
-            result.network(),
-            invitation.officeName(),
-            (officeId, directory) -> result.credentials().write(directory));
+        joinNetwork(target, schema, (officeId, directory) -> result.credentials().write(directory));
     Invitee.deletePendingKey(tlsDirectory);
     return office;
   }
 
   private OfficeDirectory joinByAuthority(NetworkConfig network, String name)
-      throws IOException, SQLException {
+      throws IOException, SQLException, InterruptedException {
     boolean isHead = network.getOffice(name).parentId() == Office.NONE;
     if (createsAuthority && !isHead) {
       throw new IllegalArgumentException(
@@ -152,23 +166,32 @@ final class JoinCommand implements Callable<Integer> {
             ? CertificateAuthority.generate()
             : CertificateAuthority.open(authorityDirectory);
     return joinNetwork(
-        network,
-        name,
+        createSetup(network, name),
+        null,
         (officeId, tlsDirectory) -> {
           if (isHead) {
-            authority.write(OfficeSetup.getAuthorityDirectory(setup.getDirectory()));
+            authority.write(EnrolmentService.getAuthorityDirectory(setup.getDirectory()));
           }
           authority.issue(officeId, tlsDirectory);
         });
   }
 
+  private OfficeSetup createSetup(NetworkConfig network, String name) throws IOException {
+    return setup.createSetup(network, network.getOffice(name), System.out);
+  }
+
   private OfficeDirectory joinNetwork(
-      NetworkConfig network, String name, OfficeSetup.CredentialSource credentials)
-      throws IOException, SQLException {
-    var settings = setup.createSettings(network, network.getOffice(name));
-    SettingChecks.requireNoErrors(new Database(settings.databaseUrl()));
+      OfficeSetup target,
+      @Nullable SchemaTemplate sentSchema,
+      OfficeSetup.CredentialSource credentials)
+      throws IOException, SQLException, InterruptedException {
+    SchemaTemplate schema =
+        schemaFile == null
+            ? sentSchema
+            : Json.decode(Files.readAllBytes(schemaFile), SchemaTemplate.class);
+    setup.prepareServer(DumpRestorer.findReachableDatabase(target.getDatabase()), System.out);
     return keepsDatabase
-        ? OfficeSetup.reenrol(setup.getDirectory(), settings, network, credentials)
-        : OfficeSetup.join(setup.getDirectory(), settings, network, credentials, adoptsRows);
+        ? target.reenrol(credentials)
+        : target.join(credentials, schema, adoptsRows);
   }
 }

@@ -35,6 +35,7 @@ public final class Main {
           PrepareCommand.class,
           InitCommand.class,
           JoinCommand.class,
+          UninstallCommand.class,
           RunCommand.class,
           UpgradeCommand.class,
           ConflictCommand.class,

@@ -1,13 +1,19 @@
 package org.rowship.app.cli;
 
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import org.rowship.coordination.migration.MigrationIssuer;
 import org.rowship.coordination.migration.SchemaChange;
 import org.rowship.operations.convergence.Convergence;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.config.TableConfig;
+import org.rowship.storage.catalog.ObstacleFinder;
+import org.rowship.storage.catalog.ObstacleReport;
+import org.rowship.storage.catalog.StoredFormat;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -26,6 +32,22 @@ final class MigrationOptions {
       description =
           "States that the head office's database was not restored from a backup, if a neighbor has been offline since it started.")
   private boolean assumesCurrent;
+
+  /** Reports the findings that {@code tables} add. Returns whether none is an obstacle. */
+  boolean checkAddedTables(List<TableConfig> tables, FixScriptOption fixScript)
+      throws IOException, SQLException {
+    try (Connection connection = office.open().getDatabase().connect()) {
+      StoredFormat.requireCurrent(connection);
+      ObstacleReport report =
+          ObstacleFinder.findObstacles(connection, tables)
+              .subtract(ObstacleFinder.findObstacles(connection, List.of()));
+      boolean canAdd = fixScript.reportFindings(report, "rowship schema apply");
+      if (!canAdd) {
+        json.print(report, () -> "Nothing was changed.");
+      }
+      return canAdd;
+    }
+  }
 
   int issueMigration(SchemaChange change, boolean allowsConstraints)
       throws IOException, SQLException, InterruptedException {

@@ -3,8 +3,8 @@ package org.rowship.app.cli;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.rowship.app.setup.Installer;
 import org.rowship.platform.database.Database;
-import org.rowship.storage.catalog.Installer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

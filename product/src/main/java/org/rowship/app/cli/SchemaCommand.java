@@ -7,5 +7,5 @@ import picocli.CommandLine.Command;
     name = "schema",
     description = "Changes the schema at all offices.",
     footer = "  rowship schema apply add-column.sql",
-    subcommands = {SchemaApplyCommand.class, SchemaListCommand.class})
+    subcommands = {SchemaApplyCommand.class, SchemaListCommand.class, SchemaExportCommand.class})
 final class SchemaCommand {}

@@ -2,15 +2,23 @@ package org.rowship.app.cli;
 
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rowship.app.setup.OfficeSetup;
+import org.rowship.app.setup.ServerPreparation;
 import org.rowship.core.topology.Office;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.text.TextTable;
 import picocli.CommandLine.Option;
 
-/** The options of {@code init} and {@code join} that become {@code office.yaml}. */
+/** The options of {@code init} and {@code join}. */
 final class SetupOptions {
   @Option(
       names = "--directory",
@@ -41,12 +49,46 @@ final class SetupOptions {
               + ".")
   private @Nullable HostAndPort adminListen;
 
+  @Option(
+      names = "--store-superuser-password",
+      description =
+          "Lets the agent log in with the superuser's URL. No role is created, and no owner changes.")
+  private boolean storesSuperuser;
+
+  @Option(
+      names = "--restart-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "1h",
+      converter = DurationConverter.class,
+      description = "How long to wait if PostgreSQL needs a restart. Default: ${DEFAULT-VALUE}.")
+  private Duration restartTimeout;
+
+  OfficeSetup createSetup(NetworkConfig network, Office office, PrintStream output)
+      throws IOException {
+    return new OfficeSetup(
+        directory,
+        createSettings(network, office),
+        network,
+        storesSuperuser,
+        notice -> output.println(TextTable.escapeControls(notice)));
+  }
+
+  void prepareServer(Database database, PrintStream output)
+      throws SQLException, InterruptedException {
+    ServerPreparation server = new ServerPreparation(database, output);
+    List<String> errors = server.findErrors();
+    if (!errors.isEmpty()) {
+      throw new IllegalArgumentException("the database is not ready: " + String.join("\n", errors));
+    }
+    server.prepareServer(restartTimeout);
+  }
+
   Path getDirectory() {
     return directory;
   }
 
   /** An office that already has its directory keeps the settings for which no option is passed. */
-  OfficeSettings createSettings(NetworkConfig network, Office office) throws IOException {
+  private OfficeSettings createSettings(NetworkConfig network, Office office) throws IOException {
     Office parent = network.topology().findOffice(office.parentId());
     if (parent != null && parent.address() == null) {
       throw new IllegalArgumentException(

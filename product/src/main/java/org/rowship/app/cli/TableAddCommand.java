@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
     footer = {"  rowship table add invoice invoice_line", "  rowship table add tariff --token"})
 final class TableAddCommand implements Callable<Integer> {
   @Mixin private MigrationOptions migration;
+  @Mixin private FixScriptOption fixScript;
 
   @Parameters(paramLabel = "TABLE", arity = "1..*", description = "Names as in SQL.")
   private List<String> names;
@@ -41,6 +42,9 @@ final class TableAddCommand implements Callable<Integer> {
         names.stream()
             .map(name -> new TableConfig(name, token || tokenCondition != null, tokenCondition))
             .toList();
+    if (!migration.checkAddedTables(tables, fixScript)) {
+      return 1;
+    }
     return migration.issueMigration(
         new SchemaChange("table add " + String.join(" ", names), "", null, tables, List.of()),
         false);

@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** The {@code rowship table} group. */
 @Command(
     name = "table",
-    description = "Adds and removes replicated tables.",
+    description = "Lists, adds and removes replicated tables.",
     footer = "  rowship table add invoice",
-    subcommands = {TableAddCommand.class, TableRemoveCommand.class})
+    subcommands = {TableListCommand.class, TableAddCommand.class, TableRemoveCommand.class})
 final class TableCommand {}

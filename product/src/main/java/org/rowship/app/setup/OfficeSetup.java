@@ -5,94 +5,103 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.enrolment.EnrolmentService;
+import org.rowship.coordination.enrolment.SchemaTemplate;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.Database;
-import org.rowship.platform.database.Sql;
 import org.rowship.platform.pki.CertificateAuthority;
-import org.rowship.storage.catalog.AgentRole;
-import org.rowship.storage.catalog.Installer;
 
 /**
  * Creates an office: its certificate, the schema {@code rowship} in its database, and its
  * directory. {@code office.yaml} is written last, so a failed attempt can be repeated.
+ *
+ * @param settings with a superuser's database URL
+ * @param storesSuperuser whether the agent keeps that URL instead of getting a role of its own
  */
-public final class OfficeSetup {
-  private OfficeSetup() {}
-
+public record OfficeSetup(
+    Path directory,
+    OfficeSettings settings,
+    NetworkConfig network,
+    boolean storesSuperuser,
+    Consumer<String> notices) {
   /** Writes an office's key and certificates. */
   @FunctionalInterface
   public interface CredentialSource {
     void issue(int officeId, Path tlsDirectory) throws IOException;
   }
 
-  /** Returns where the head office's directory holds the network's certificate authority. */
-  public static Path getAuthorityDirectory(Path headDirectory) {
-    return headDirectory.resolve("ca");
+  public Installer createInstaller() {
+    return new Installer(getDatabase(), settings.id(), storesSuperuser, notices);
+  }
+
+  public Database getDatabase() {
+    return new Database(settings.databaseUrl());
   }
 
   /** Creates the head office. The rows in its tables become the seed of all other offices. */
-  public static OfficeDirectory initialize(
-      Path directory, OfficeSettings settings, NetworkConfig network)
-      throws IOException, SQLException {
-    if (OfficeDirectory.exists(directory)) {
-      throw new IllegalArgumentException(
-          directory + " already holds an office; start it with 'rowship run'");
-    }
-    Path authorityDirectory = getAuthorityDirectory(directory);
+  public OfficeDirectory initialize() throws IOException, SQLException {
+    requireNoOffice(directory);
+    Path authorityDirectory = EnrolmentService.getAuthorityDirectory(directory);
     CertificateAuthority authority =
         CertificateAuthority.existsIn(authorityDirectory)
             ? CertificateAuthority.open(authorityDirectory)
             : CertificateAuthority.create(authorityDirectory);
     authority.issue(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    Database login =
-        Installer.initialize(
-            new Database(settings.databaseUrl()), network.topology(), network.tables());
-    return OfficeDirectory.write(directory, settings.withDatabaseUrl(login.getUrl()), network);
+    try (Connection connection = getDatabase().connect()) {
+      SchemaTemplate.writeInitialDescription(
+          directory, ExistingTables.describeTables(connection, network.tables()));
+    }
+    return writeDirectory(createInstaller().install(new HeadTableSetup(network)));
   }
 
   /**
-   * Adds or rebuilds an office, whose tables must be empty unless {@code adoptsRows}. Its agent
-   * then fetches the rows.
+   * Adds or rebuilds an office. Its agent then fetches the rows.
+   *
+   * @param template creates the database and the tables if it has a dump and they are missing
    */
-  public static OfficeDirectory join(
-      Path directory,
-      OfficeSettings settings,
-      NetworkConfig network,
-      CredentialSource credentials,
-      boolean adoptsRows)
+  public OfficeDirectory join(
+      CredentialSource credentials, @Nullable SchemaTemplate template, boolean adoptsRows)
       throws IOException, SQLException {
     checkDirectory(directory, settings.name());
-    Database login =
-        Installer.join(
-            new Database(settings.databaseUrl()), settings.id(), network.tables(), adoptsRows);
+    if (template != null && template.dump() != null) {
+      DumpRestorer.createMissingDatabase(getDatabase(), template.dump(), notices);
+    }
+    JoinTableSetup tables;
+    try (Connection connection = getDatabase().connect()) {
+      tables = JoinTableSetup.plan(connection, network.tables(), template, adoptsRows, notices);
+    }
+    Database login = createInstaller().install(tables);
     credentials.issue(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    return OfficeDirectory.write(directory, settings.withDatabaseUrl(login.getUrl()), network);
+    return writeDirectory(login);
   }
 
   /** Replaces the credentials and files of an office whose database is intact. */
-  public static OfficeDirectory reenrol(
-      Path directory, OfficeSettings settings, NetworkConfig network, CredentialSource credentials)
-      throws IOException, SQLException {
+  public OfficeDirectory reenrol(CredentialSource credentials) throws IOException, SQLException {
     checkDirectory(directory, settings.name());
-    try (Connection connection = new Database(settings.databaseUrl()).connect()) {
-      if (Sql.queryBoolean(connection, "SELECT to_regclass('rowship.local_state') IS NULL")
-          || Sql.query(
-                  connection,
-                  "SELECT FROM rowship.local_state WHERE office_id = ?",
-                  row -> true,
-                  settings.id())
-              .isEmpty()) {
+    try (Connection connection = getDatabase().connect()) {
+      if (Installer.readOfficeId(connection) != settings.id()) {
         throw new IllegalArgumentException(
-            "--keep-database was passed, but the database is not that of '"
-                + settings.name()
-                + "'");
+            "--keep-database was passed, but the database is not that of '%s'"
+                .formatted(settings.name()));
       }
     }
     credentials.issue(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    Database login = AgentRole.renewLogin(new Database(settings.databaseUrl()));
+    return writeDirectory(createInstaller().renewLogin());
+  }
+
+  private OfficeDirectory writeDirectory(Database login) throws IOException {
     return OfficeDirectory.write(directory, settings.withDatabaseUrl(login.getUrl()), network);
+  }
+
+  public static void requireNoOffice(Path directory) {
+    if (OfficeDirectory.exists(directory)) {
+      throw new IllegalArgumentException(
+          directory + " already holds an office; start it with 'rowship run'");
+    }
   }
 
   /**

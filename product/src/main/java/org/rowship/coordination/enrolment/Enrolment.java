@@ -1,15 +1,24 @@
 package org.rowship.coordination.enrolment;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.TableConfig;
 
-/** What the head office returns for an invitation: the certificate and the network. */
-public record Enrolment(byte[] certificate, List<Office> offices, List<TableConfig> tables) {
+/**
+ * What the head office returns for an invitation: the certificate and the network.
+ *
+ * @param schema null if the head office or the parent has format 1
+ */
+public record Enrolment(
+    byte[] certificate,
+    List<Office> offices,
+    List<TableConfig> tables,
+    @Nullable SchemaTemplate schema) {
   /** What the invited office sends to its parent. */
-  record Request(String officeName, byte[] publicKey) {}
+  record Request(String officeName, byte[] publicKey, boolean needsDump) {}
 
   public NetworkConfig createNetworkConfig() {
     return new NetworkConfig(new Topology(offices), tables);

@@ -1,5 +1,6 @@
 package org.rowship.coordination.enrolment;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.config.Json;
@@ -14,6 +15,11 @@ public final class EnrolmentService {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
 
   private EnrolmentService() {}
+
+  /** Returns where the head office's directory holds the network's certificate authority. */
+  public static Path getAuthorityDirectory(Path headDirectory) {
+    return headDirectory.resolve("ca");
+  }
 
   /** Serves until {@code tasks} is closed. Returns the handler for invited offices' connections. */
   public static EnrolmentHandler startService(

@@ -7,15 +7,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Objects;
-import org.rowship.app.setup.OfficeSetup;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
-import org.rowship.platform.config.TableConfig;
-import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.pki.Certificates;
 import org.rowship.platform.routing.Endpoint;
@@ -28,11 +24,8 @@ final class HeadEnrolmentService {
       new Endpoint<>("enrolment/redeem", Redemption.class, Enrolment.class);
   private static final Duration MAX_LIFETIME = Duration.ofDays(30);
 
-  private static final String TABLES =
-      "SELECT name, token, token_condition FROM rowship.initial_table ORDER BY 1";
-
   private final Replication replication;
-  private final Database database;
+  private final OfficeDirectory directory;
   private final Registrar registrar;
 
   /** An invited office's request, with the serial number of the invitation that its parent saw. */
@@ -40,10 +33,10 @@ final class HeadEnrolmentService {
 
   HeadEnrolmentService(OfficeDirectory office, Replication replication, Rpc rpc) {
     this.replication = replication;
-    database = office.getDatabase();
+    directory = office;
     registrar =
         new Registrar(
-            OfficeSetup.getAuthorityDirectory(office.getPath()),
+            EnrolmentService.getAuthorityDirectory(office.getPath()),
             replication::getTopology,
             InstantSource.system());
     rpc.register(InvitationRequest.ENDPOINT, this::inviteOffice);
@@ -132,7 +125,7 @@ final class HeadEnrolmentService {
 
   /** The topology can lag behind the table, so the statement checks the name again. */
   private void insertOffice(Office office) throws SQLException {
-    try (Connection connection = database.connect()) {
+    try (Connection connection = directory.getDatabase().connect()) {
       int rowCount =
           Sql.update(
               connection,
@@ -153,19 +146,13 @@ final class HeadEnrolmentService {
 
   private Enrolment enrolOffice(Redemption redemption)
       throws IOException, GeneralSecurityException, SQLException {
-    List<TableConfig> tables;
-    try (Connection connection = database.connect()) {
-      tables =
-          Sql.query(
-              connection,
-              TABLES,
-              row -> new TableConfig(row.getString(1), row.getBoolean(2), row.getString(3)));
-    }
     Enrolment.Request request = redemption.request();
     byte[] certificate =
         registrar
             .redeemInvitation(request.officeName(), redemption.serialNumber(), request.publicKey())
             .getEncoded();
-    return new Enrolment(certificate, replication.getTopology().getActiveOffices(), tables);
+    SchemaTemplate schema = SchemaTemplate.read(directory, request.needsDump());
+    return new Enrolment(
+        certificate, replication.getTopology().getActiveOffices(), schema.initialTables(), schema);
   }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
+import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.PrivateFiles;
@@ -19,12 +20,13 @@ public final class Invitee {
 
   private Invitee() {}
 
-  public record Result(OfficeCredentials credentials, NetworkConfig network) {}
+  public record Result(
+      OfficeCredentials credentials, NetworkConfig network, @Nullable SchemaTemplate schema) {}
 
   record PendingKey(byte[] privateKey, byte[] publicKey) {}
 
   /** Can be repeated with the same invitation until {@link #deletePendingKey} is called. */
-  public static Result redeemInvitation(Invitation invitation, Path tlsDirectory)
+  public static Result redeemInvitation(Invitation invitation, Path tlsDirectory, boolean needsDump)
       throws IOException, GeneralSecurityException {
     Path keyFile = tlsDirectory.resolve(PENDING_KEY_FILE);
     if (!Files.exists(keyFile)) {
@@ -41,14 +43,16 @@ public final class Invitee {
             invitationCredentials,
             HostAndPort.fromString(invitation.parentAddress()),
             invitation.parentId(),
-            Json.encode(new Enrolment.Request(invitation.officeName(), key.publicKey())));
+            Json.encode(
+                new Enrolment.Request(invitation.officeName(), key.publicKey(), needsDump)));
     Enrolment enrolment = Json.decode(response, Enrolment.class);
     return new Result(
         new OfficeCredentials(
             Certificates.parsePrivateKey(key.privateKey()),
             Certificates.parseCertificate(enrolment.certificate()),
             invitationCredentials.authorityCertificate()),
-        enrolment.createNetworkConfig());
+        enrolment.createNetworkConfig(),
+        enrolment.schema());
   }
 
   public static void deletePendingKey(Path tlsDirectory) throws IOException {

@@ -12,7 +12,8 @@ import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.CaptureTriggers;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
-import org.rowship.storage.catalog.Installer;
+import org.rowship.storage.catalog.DefaultPrivileges;
+import org.rowship.storage.catalog.InternalTables;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.SchemaScripts;
 import org.rowship.storage.catalog.StoredFormat;
@@ -98,7 +99,7 @@ public final class DatabaseUpgrade {
   private void finishUpgrade() throws SQLException {
     SchemaScripts.runNewScripts(connection, "upgrade/after", officeId);
     long origin = Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
-    for (String name : Installer.INTERNAL_TABLES) {
+    for (String name : InternalTables.NAMES) {
       if (Sql.queryBoolean(
           connection,
           "SELECT NOT EXISTS (SELECT FROM rowship.replicated_table WHERE relation = ?::regclass)",
@@ -128,7 +129,9 @@ public final class DatabaseUpgrade {
     boolean isCommitted = false;
     try {
       backoff.limitLockWaits(connection);
-      transaction.run();
+      try (var unused = DefaultPrivileges.suspend(connection)) {
+        transaction.run();
+      }
       connection.commit();
       isCommitted = true;
     } catch (SQLException e) {

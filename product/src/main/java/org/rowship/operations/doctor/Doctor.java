@@ -2,7 +2,6 @@ package org.rowship.operations.doctor;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -23,7 +22,6 @@ import org.rowship.operations.verify.Verifier;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.config.OfficeDirectory;
-import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.ThreadPools;
 import org.rowship.platform.text.TextTable;
 
@@ -48,7 +46,10 @@ public final class Doctor {
   public static Report checkOffice(OfficeDirectory office)
       throws IOException, InterruptedException {
     List<Check> checks = new ArrayList<>(checkDatabaseWithTimeout(office));
-    checks.add(FileChecks.checkFreeSpace("free space for the office directory", office.getPath()));
+    checks.add(
+        FileChecks.checkFreeSpace(
+            "free space for the office directory",
+            Files.getFileStore(office.getPath()).getUsableSpace()));
     checks.add(FileChecks.checkSecretFiles(office));
     checks.addAll(FileChecks.checkCertificates(office));
     checks.addAll(checkAgent(office));
@@ -84,28 +85,9 @@ public final class Doctor {
       List<Check> checks = new ArrayList<>();
       checks.addAll(SettingChecks.checkSettings(connection));
       checks.addAll(SchemaChecks.checkSchema(connection, office.getOfficeId()));
-      checks.add(checkDatabaseDisk(connection));
+      checks.addAll(SetupChecks.checkSetup(connection));
       return checks;
     }
-  }
-
-  /** SQL cannot report free space, so this needs a server on this host. */
-  private static Check checkDatabaseDisk(Connection connection) throws SQLException, IOException {
-    String name = "free space for the database";
-    List<Path> directories =
-        Sql.query(
-            connection,
-            "SELECT current_setting('data_directory') WHERE inet_server_addr() IS NOT DISTINCT FROM inet_client_addr()",
-            row -> Path.of(row.getString(1)));
-    if (directories.isEmpty() || !Files.isDirectory(directories.get(0))) {
-      return Check.recommend(
-          name,
-          false,
-          "measurable",
-          "the data directory is not accessible from here",
-          "monitor the free space on the database's host");
-    }
-    return FileChecks.checkFreeSpace(name, directories.get(0));
   }
 
   /** Compares the schema with that of the reachable office that is nearest to the head office. */

@@ -75,14 +75,13 @@ final class FileChecks {
         "chmod 600 each of them");
   }
 
-  static Check checkFreeSpace(String name, Path directory) throws IOException {
-    long bytes = Files.getFileStore(directory).getUsableSpace();
+  static Check checkFreeSpace(String name, long bytes) {
     return Check.recommend(
         name,
         bytes >= MIN_FREE_BYTES,
         "at least " + Units.formatBytes(MIN_FREE_BYTES),
         Units.formatBytes(bytes),
-        "free some space on the file system of " + directory);
+        "free some space on its file system");
   }
 
   private static Check checkValidity(String name, X509Certificate certificate, String fix) {

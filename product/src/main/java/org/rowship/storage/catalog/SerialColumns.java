@@ -2,8 +2,10 @@ package org.rowship.storage.catalog;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -18,9 +20,31 @@ public final class SerialColumns {
       FROM rowship.get_unique_serial_columns(?::regclass) a LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
       WHERE a.atttypid = 'int8'::regtype
       """;
+  private static final String RANGE_REMOVAL =
+      """
+      SELECT format('ALTER SEQUENCE %s NO MINVALUE NO MAXVALUE START 1 RESTART', seqrelid::regclass)
+      FROM pg_sequence s WHERE seqrelid = pg_get_serial_sequence(?, ?)::regclass AND rowship.has_office_range(s)
+      """;
   private static final String SET_ALWAYS = "SET GENERATED ALWAYS";
 
   private SerialColumns() {}
+
+  /**
+   * Gives this office its own range of each sequence that feeds a key of {@code tables}, and
+   * advances those that have one. It must precede {@link #adaptColumns}.
+   */
+  public static void assignRanges(Connection connection, List<TableConfig> tables)
+      throws SQLException {
+    List<String> names = new ArrayList<>();
+    for (TableConfig table : tables) {
+      names.add(TableInstaller.resolveName(connection, table.name()));
+    }
+    Sql.query(
+        connection,
+        "SELECT rowship.assign_sequence_ranges(?::regclass[])",
+        row -> true,
+        (Object) names.toArray(String[]::new));
+  }
 
   /** Switches unique bigint columns to global keys, and lets the agent write identity columns. */
   public static void adaptColumns(Connection connection, String table) throws SQLException {
@@ -53,6 +77,10 @@ public final class SerialColumns {
         alterColumn(connection, table, column.getKey(), "DROP DEFAULT");
       }
       alterColumn(connection, table, column.getKey(), column.getValue());
+      for (String statement :
+          Sql.query(connection, RANGE_REMOVAL, row -> row.getString(1), table, column.getKey())) {
+        Sql.execute(connection, statement);
+      }
       Sql.query(
           connection,
           "SELECT setval(pg_get_serial_sequence(?, ?), max(%1$s)) FROM %2$s WHERE %1$s BETWEEN 1 AND (1::int8 << 51) - 1"

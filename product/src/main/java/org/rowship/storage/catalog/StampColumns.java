@@ -39,10 +39,10 @@ public final class StampColumns {
         connection,
         """
         ALTER TABLE %1$s
-          ADD _counter bigint DEFAULT %3$s, ADD _origin bigint DEFAULT %2$s,
-          ADD _origin_counter bigint DEFAULT %3$s, ADD _version bigint DEFAULT 1,
-          ADD _edited_at timestamptz DEFAULT now(), ADD _token_epoch int DEFAULT 0,
-          ADD _token_holder smallint DEFAULT %4$s, ADD _source smallint DEFAULT %5$s;
+          ADD IF NOT EXISTS _counter bigint DEFAULT %3$s, ADD IF NOT EXISTS _origin bigint DEFAULT %2$s,
+          ADD IF NOT EXISTS _origin_counter bigint DEFAULT %3$s, ADD IF NOT EXISTS _version bigint DEFAULT 1,
+          ADD IF NOT EXISTS _edited_at timestamptz DEFAULT now(), ADD IF NOT EXISTS _token_epoch int DEFAULT 0,
+          ADD IF NOT EXISTS _token_holder smallint DEFAULT %4$s, ADD IF NOT EXISTS _source smallint DEFAULT %5$s;
         ALTER TABLE %1$s ALTER _counter SET DEFAULT %6$s
         """
             .formatted(

@@ -3,6 +3,7 @@ package org.rowship.storage.catalog;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.ChangeId;
 import org.rowship.platform.config.TableConfig;
@@ -15,8 +16,18 @@ public final class TableInstaller {
   /** Returns the quoted, qualified name of the table that a configuration names. */
   public static String resolveName(Connection connection, String configuredName)
       throws SQLException {
-    List<String> names =
-        Sql.query(
+    return findName(connection, configuredName)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "table "
+                        + configuredName
+                        + " does not exist; create it before enabling replication"));
+  }
+
+  public static Optional<String> findName(Connection connection, String configuredName)
+      throws SQLException {
+    return Sql.query(
             connection,
             """
         SELECT c.oid::regclass::text FROM parse_ident(?) parts, pg_class c
@@ -24,12 +35,9 @@ public final class TableInstaller {
           format('%I.%I', coalesce(parts[cardinality(parts) - 1], 'public'), parts[cardinality(parts)]))
         """,
             row -> row.getString(1),
-            configuredName);
-    if (names.isEmpty()) {
-      throw new IllegalArgumentException(
-          "table " + configuredName + " does not exist; create it before enabling replication");
-    }
-    return names.get(0);
+            configuredName)
+        .stream()
+        .findFirst();
   }
 
   /** Stamps the existing rows with {@code seed} and starts capturing changes. */
@@ -41,6 +49,8 @@ public final class TableInstaller {
   /** Enables a table on a running network. Its rows become inserts of this office. */
   public static void addTable(Connection connection, TableConfig config, int migrationId)
       throws SQLException {
+    SerialColumns.assignRanges(connection, List.of(config));
+    AgentRole.grantAccess(connection, resolveName(connection, config.name()));
     long origin = Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
     SchemaVersion schemaVersion =
         enableTable(connection, config, new ChangeId(origin, 0), migrationId).schemaVersion();
@@ -81,24 +91,37 @@ public final class TableInstaller {
         name.equals("rowship.schema_version")
             ? Change.MIGRATION_TABLE_ID
             : SchemaVersion.computeId(name + " " + migrationId);
+    return installTable(connection, new TableEntry(tableId, config, 0, "{}"), seed);
+  }
 
+  /** Enables a table under given IDs. It has the stamp columns if another office's dump made it. */
+  public static Table installTable(Connection connection, TableEntry entry, ChangeId seed)
+      throws SQLException {
+    TableConfig config = entry.config();
+    int tableId = entry.tableId();
+    String name = resolveName(connection, config.name());
     Sql.update(
         connection,
-        "INSERT INTO rowship.replicated_table VALUES (?, ?::regclass, ?, ?)",
+        "INSERT INTO rowship.replicated_table VALUES (?, ?::regclass, ?, ?, ?, ?::jsonb)",
         tableId,
         name,
         config.token(),
-        config.tokenCondition());
+        config.tokenCondition(),
+        entry.migrationId(),
+        entry.restoreActions());
+    IndexFunctions.pinSearchPath(connection, name);
     SerialColumns.adaptColumns(connection, name);
     DdlGuard.checkTable(connection, name);
     StampColumns.addColumns(connection, name, seed, config.token() ? seed.getOfficeId() : 0);
-    Table table = CatalogReader.readCatalog(connection).getTable(tableId);
+    Table table = TableReader.readTable(connection, tableId);
     TokenSql.protectSeededRows(connection, table);
     checkRowSizes(connection, table);
     StampColumns.checkRoom(connection, name);
     checkValidated(connection, name);
-    new TombstoneTable(table.schemaVersion()).create(connection);
-    CaptureTriggers.install(connection, table, seed.getOfficeId());
+    try (var unused = DefaultPrivileges.suspend(connection)) {
+      new TombstoneTable(table.schemaVersion()).create(connection);
+      CaptureTriggers.install(connection, table, seed.getOfficeId());
+    }
     Sql.execute(connection, "INSERT INTO rowship.catalog_change DEFAULT VALUES");
     return table;
   }
@@ -132,7 +155,7 @@ public final class TableInstaller {
             """
             SELECT format('ALTER %s VALIDATE CONSTRAINT %I',
               CASE WHEN contypid = 0 THEN 'TABLE ' || conrelid::regclass ELSE 'DOMAIN ' || contypid::regtype END, conname)
-            FROM pg_constraint WHERE contype IN ('c', 'n') AND NOT convalidated
+            FROM pg_constraint k WHERE contype IN ('c', 'n') AND NOT convalidated AND NOT to_jsonb(k) @> '{"conenforced": false}'
               AND (conrelid IN (SELECT rowship.get_table_tree(?::regclass)) OR contypid IN (SELECT rowship.get_used_types(?::regclass)))
             ORDER BY coninhcount
             """,

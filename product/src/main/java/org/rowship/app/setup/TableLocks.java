@@ -1,4 +1,4 @@
-package org.rowship.storage.catalog;
+package org.rowship.app.setup;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.Connection;
@@ -9,6 +9,7 @@ import java.util.List;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.TableInstaller;
 
 /** Locks the tables of an installation in short attempts, so that it yields in a deadlock. */
 final class TableLocks {

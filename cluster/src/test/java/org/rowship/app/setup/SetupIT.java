@@ -1,0 +1,208 @@
+package org.rowship.app.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.rowship.app.setup.TestDatabase.APPLICATION_ROLE;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.rowship.cluster.PortRange;
+import org.rowship.testing.CommandResult;
+import org.rowship.testing.TestCluster;
+
+/** Runs {@code init} and {@code join} on further databases of one server. */
+final class SetupIT {
+  private static final String ITEM = "CREATE TABLE item (id bigserial PRIMARY KEY, name text);";
+
+  private static final String PRIVILEGES =
+      """
+      SELECT concat_ws(' ', name, privilege_type, regexp_replace(grantee::regrole::text, '(rowship_[a-z]+)_.*', '\\1')) FROM (
+        SELECT relname::text, relowner, relacl FROM pg_class WHERE relnamespace = 'rowship'::regnamespace
+        UNION ALL SELECT proname, proowner, coalesce(proacl, acldefault('f', proowner)) FROM pg_proc WHERE pronamespace = 'rowship'::regnamespace
+        UNION ALL SELECT nspname, nspowner, nspacl FROM pg_namespace WHERE nspname ~ '^rowship') o (name, owner, acl), aclexplode(acl)
+      WHERE grantee <> owner ORDER BY 1
+      """;
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster("head: {id: 1}", "item: {}", ITEM)
+          .withPostgresSetting("max_replication_slots", "20");
+
+  @TempDir Path directory;
+
+  private Path writeNetwork(String... tables) throws IOException {
+    return Files.writeString(
+        directory.resolve("network.yaml"),
+        "offices: {head: {id: 1, address: '127.0.0.1:%s'}, depot: {id: 2, parent: head}}\ntables: {%s}"
+            .formatted(
+                PortRange.reservePorts(1),
+                Stream.of(tables).map(t -> "'" + t + "': {}").collect(Collectors.joining(", "))));
+  }
+
+  private void joinDepot(TestDatabase head, TestDatabase depot) throws IOException {
+    head.runCommand(
+            "office",
+            "invite",
+            "--config",
+            directory.resolve("network.yaml"),
+            "--output",
+            directory)
+        .assertSuccess();
+    depot.runSetup("join", "--invitation", directory.resolve("depot.invitation")).assertSuccess();
+    depot.startAgent();
+    head.runCommand("wait").assertSuccess();
+  }
+
+  private void applyMigration(TestDatabase head, String script) throws IOException {
+    Path file = Files.writeString(directory.resolve("migration.sql"), script);
+    head.runCommand("schema", "apply", file, "--assume-current").assertSuccess();
+  }
+
+  @Test
+  void replicatesALegacySchemaAfterOneFixScript() throws Exception {
+    try (var head = new TestDatabase(cluster, "legacy").create();
+        var depot = new TestDatabase(cluster, "legacy_depot")) {
+      head.execute(
+          Resources.toString(Resources.getResource("legacy-schema.sql"), StandardCharsets.UTF_8));
+      Path network =
+          writeNetwork("customer", "\"Order\"", "payment", "dock", "zone", "invoice", "ledger");
+      Path script = directory.resolve("fix.sql");
+      CommandResult dryRun =
+          head.runSetup("init", "--config", network, "--dry-run", "--fix-script", script)
+              .assertFailure("obstacles: 19, with a fix: 19");
+      assertThat(dryRun.stderr()).contains("note_tag", "count_orders", "draw_number");
+      assertThat(head.queryStrings("SELECT 1 FROM pg_namespace WHERE nspname ~ 'rowship'"))
+          .isEmpty();
+
+      head.executeAsAdmin(Files.readString(script));
+      head.runSetup("init", "--config", network, "--dry-run").assertSuccess();
+      head.runSetup("init", "--config", network).assertSuccess();
+      head.startAgent();
+      joinDepot(head, depot);
+      for (TestDatabase office : List.of(head, depot)) {
+        office.execute(
+            """
+            WITH c AS (INSERT INTO customer (name) VALUES ('new') RETURNING id),
+              o AS (INSERT INTO "Order" (customer_id) TABLE c RETURNING id)
+            INSERT INTO payment SELECT id, now(), 1 FROM o;
+            INSERT INTO customer (id) VALUES (draw_number());
+            INSERT INTO invoice VALUES (nextval('invoice_seq')); INSERT INTO ledger DEFAULT VALUES
+            """);
+      }
+      depot.execute("DELETE FROM customer WHERE id = 2");
+      head.runCommand("wait").assertSuccess();
+      head.runCommand("verify").assertSuccess();
+      assertThat(head.queryStrings("TABLE rowship.conflict")).isEmpty();
+      assertThat(head.queryStrings("SELECT note::text FROM note")).containsExactly("(2,1,)");
+      assertThat(depot.queryStrings("SELECT encode(scan, 'escape') FROM \"Order\" WHERE id = 1"))
+          .containsExactly("page");
+      assertThat(
+              head.queryStrings(
+                  """
+                  SELECT concat_ws(' ', obj_description(oid), reloptions, relowner::regrole, has_table_privilege('public', oid, 'SELECT'),
+                    to_regclass('name_cache_id'), (SELECT count(*) FROM list_names()), (SELECT polname FROM pg_policy WHERE polrelid = 'customer'::regclass))
+                  FROM pg_class WHERE relname = 'customer_name'
+                  """))
+          .containsExactly(
+              "it's public {security_barrier=true} "
+                  + APPLICATION_ROLE
+                  + " t name_cache_id 5 positive");
+      assertThat(head.queryStrings("TABLE note_tag")).isEmpty();
+    }
+  }
+
+  @Test
+  void joinsWithTheCurrentSchemaOfASuperusersTablesAndStoresNoSuperuser() throws Exception {
+    try (var head = new TestDatabase(cluster, "owned").create();
+        var depot = new TestDatabase(cluster, "owned_depot")) {
+      head.executeAsAdmin(
+          ITEM + "CREATE TABLE tag (id serial PRIMARY KEY); INSERT INTO item (name) VALUES ('a')");
+      head.runSetup("init", "--config", writeNetwork("item")).assertSuccess();
+      head.startAgent();
+      Path script = directory.resolve("fix.sql");
+      head.runCommand("table", "add", "tag", "--fix-script", script).assertFailure("TYPE bigint");
+      applyMigration(head, Files.readString(script));
+      head.runCommand("table", "add", "tag", "--token", "--assume-current").assertSuccess();
+      applyMigration(head, "ALTER TABLE item ADD weight int; ALTER TABLE item RENAME TO parcel");
+      head.execute("CREATE TABLE unreadable (id int); CREATE VIEW over_it AS TABLE unreadable");
+      head.executeAsAdmin("CREATE VIEW everything AS TABLE parcel");
+
+      joinDepot(head, depot);
+      depot.executeAsAdmin(
+          "INSERT INTO parcel (name, weight) VALUES ('b', 2); INSERT INTO tag DEFAULT VALUES");
+      applyMigration(head, "ALTER TABLE parcel ADD size int DEFAULT 7");
+      head.runCommand("wait").assertSuccess();
+      head.runCommand("verify").assertSuccess();
+      assertThat(depot.runCommand("table", "list").stdout())
+          .containsPattern("public.parcel +none\npublic.tag +token");
+      for (TestDatabase office : List.of(head, depot)) {
+        assertThat(office.queryStrings("SELECT name || size FROM parcel ORDER BY 1"))
+            .containsExactly("a7", "b7");
+        assertThat(office.directory.resolve("office.yaml"))
+            .content()
+            .contains("//rowship_agent_" + office.name + ":");
+        office.runCommand("doctor").assertSuccess();
+      }
+      assertThat(
+              head.queryStrings(
+                  "SELECT rolname FROM pg_roles WHERE rolname ~ 'rowship' AND pg_has_role(oid, 10::oid, 'MEMBER')"))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void ignoresDefaultPrivilegesAndKeepsThem() throws Exception {
+    try (var head = new TestDatabase(cluster, "defaults").create()) {
+      head.execute(ITEM);
+      head.executeAsAdmin(
+          """
+          ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC; ALTER DEFAULT PRIVILEGES GRANT ALL ON FUNCTIONS TO %1$s;
+          ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO PUBLIC; ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO %1$s;
+          ALTER DEFAULT PRIVILEGES GRANT ALL ON SEQUENCES TO %1$s WITH GRANT OPTION
+          """
+              .formatted(APPLICATION_ROLE));
+      String defaults = "SELECT defaclacl::text FROM pg_default_acl ORDER BY defaclobjtype";
+      List<String> expectedDefaults = head.queryStrings(defaults);
+      head.runSetup("init", "--config", writeNetwork("item")).assertSuccess();
+      assertThat(head.queryStrings(PRIVILEGES))
+          .containsExactlyElementsOf(cluster.queryStrings("head", PRIVILEGES));
+      assertThat(head.queryStrings(defaults)).isEqualTo(expectedDefaults);
+
+      head.executeAsAdmin("GRANT ALL ON ALL TABLES IN SCHEMA rowship TO " + APPLICATION_ROLE);
+      assertThat(head.runCommand("doctor").assertFailure("found an error").stdout())
+          .contains("writable by " + APPLICATION_ROLE);
+    }
+  }
+
+  @Test
+  void refusesASubscribedTable() throws Exception {
+    try (var publisher = new TestDatabase(cluster, "publisher").create();
+        var head = new TestDatabase(cluster, "subscriber").create()) {
+      publisher.execute(ITEM + "CREATE PUBLICATION feed FOR TABLE item");
+      head.execute(ITEM);
+      head.executeAsAdmin(
+          "CREATE SUBSCRIPTION item_feed CONNECTION '%s' PUBLICATION feed WITH (create_slot = false, enabled = false)"
+              .formatted(publisher.adminUrl));
+      head.runSetup("init", "--config", writeNetwork("item")).assertFailure("item_feed");
+    }
+  }
+
+  @Test
+  void refusesAMigrationThatAddsAnUnsafeColumn() throws Exception {
+    cluster.applyMigration("ALTER TABLE item ADD scan oid").assertFailure("large object");
+    cluster
+        .applyMigration("ALTER TABLE item ADD parent_id int REFERENCES item")
+        .assertFailure("parent_id, which is too narrow");
+    assertThatThrownBy(() -> cluster.execute("head", "SELECT parent_id FROM item"))
+        .hasMessageContaining("does not exist");
+  }
+}

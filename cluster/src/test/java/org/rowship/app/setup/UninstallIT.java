@@ -1,0 +1,94 @@
+package org.rowship.app.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.cluster.process.Commands;
+import org.rowship.testing.TestCluster;
+
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+final class UninstallIT {
+  private static final String INSERTS =
+      "INSERT INTO item DEFAULT VALUES; INSERT INTO rate DEFAULT VALUES;";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+          "head: {id: 1}\ndepot: {id: 2, parent: head}",
+          "item: {}\nrate: {token: true}",
+          """
+          CREATE TABLE item (id bigserial PRIMARY KEY);
+          CREATE TABLE rate (id bigint PRIMARY KEY DEFAULT rowship.next_key(), price int);
+          """);
+
+  private static String runProgram(String name, String... arguments) throws Exception {
+    String program = cluster.getOffice("head").getServer().installation().getProgram(name);
+    return Commands.runCommand(ObjectArrays.concat(program, arguments));
+  }
+
+  @Test
+  @Order(1)
+  void turnsACopyOnTheSameServerIntoAPlainDatabase() throws Exception {
+    cluster.execute("depot", INSERTS);
+    cluster.waitUntilConverged();
+    try (var copy = new TestDatabase(cluster, "staging").create()) {
+      String dump = cluster.getDirectory().resolve("head.dump").toString();
+      runProgram("pg_dump", "-Fc", "-f", dump, cluster.getOffice("head").getServer().getAdminUrl());
+      runProgram("pg_restore", "--exit-on-error", "-d", copy.adminUrl, dump);
+      copy.execute("CREATE VIEW trouble AS TABLE rowship.conflict");
+      copy.runCommand("uninstall", "--database", copy.adminUrl)
+          .assertFailure("view public.trouble");
+      copy.execute("DROP VIEW trouble");
+      copy.runCommand("uninstall", "--database", copy.adminUrl).assertSuccess();
+      copy.execute(INSERTS + "UPDATE rate SET price = 1; TRUNCATE item");
+      assertThat(copy.queryStrings("SELECT price FROM rate")).containsExactly("1", "1");
+      assertThat(runProgram("pg_dump", copy.adminUrl)).doesNotContain("rowship", "_origin");
+    }
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.start("head", ProcessKind.AGENT);
+    cluster.execute("head", INSERTS);
+    cluster.execute("depot", INSERTS);
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM rate WHERE price IS NULL"))
+        .isEqualTo(3);
+  }
+
+  @Test
+  @Order(2)
+  void keepsApplyingAfterAnOwnerChangeThatNoGuardSees() throws Exception {
+    String owner = TestDatabase.APPLICATION_ROLE;
+    cluster.executeAsAdmin(
+        "depot", "CREATE ROLE new_owner; REASSIGN OWNED BY " + owner + " TO new_owner");
+    cluster.execute("head", INSERTS);
+    cluster.waitUntilConverged();
+    assertThat(cluster.runCommand("doctor", "--office", "depot").stdout())
+        .contains("GRANT new_owner TO rowship_agent_");
+    cluster.executeAsAdmin("depot", "REASSIGN OWNED BY new_owner TO " + owner);
+  }
+
+  @Test
+  @Order(3)
+  void refusesUntilTheEditsAreShipped() throws Exception {
+    cluster.cutLink("depot");
+    cluster.execute("depot", INSERTS + "DELETE FROM item WHERE id = (SELECT min(id) FROM item)");
+    cluster.runCommand("uninstall", "--office", "depot").assertFailure("has 3 unshipped edits");
+    cluster.healLink("depot");
+    cluster.waitUntilConverged();
+    cluster.runCommand("uninstall", "--office", "depot").assertSuccess();
+    assertThat(cluster.queryStrings("depot", "SELECT id FROM item"))
+        .hasSameElementsAs(cluster.queryStrings("head", "SELECT id FROM item"));
+    assertThat(
+            cluster.queryStrings(
+                "depot",
+                "SELECT rolname FROM pg_roles WHERE rolname ~ '^rowship_' UNION SELECT slot_name FROM pg_replication_slots"))
+        .isEmpty();
+    cluster.deleteDisk("depot");
+    cluster.start("depot", ProcessKind.BOTH);
+  }
+}

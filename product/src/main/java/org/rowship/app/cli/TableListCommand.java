@@ -1,0 +1,42 @@
+package org.rowship.app.cli;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.text.TextTable;
+import org.rowship.storage.catalog.TableEntry;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code rowship table list}. */
+@Command(
+    name = "list",
+    description = "Shows the replicated tables, and which of their rows need an edit token.",
+    footer = "  rowship table list")
+final class TableListCommand implements Callable<Integer> {
+  @Mixin private OfficeOptions office;
+  @Mixin private JsonOption json;
+
+  record Report(List<TableConfig> tables) {
+    String formatText() {
+      TextTable text = new TextTable("TABLE", "PROTECTION");
+      for (TableConfig table : tables) {
+        String condition = table.tokenCondition() == null ? "" : " if " + table.tokenCondition();
+        text.addRow(table.name(), table.token() ? "token" + condition : "none");
+      }
+      return text.toString();
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    try (Connection connection = office.open().getDatabase().connect()) {
+      Report report = new Report(TableEntry.filterUserTables(TableEntry.readAll(connection)));
+      json.print(report, report::formatText);
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,39 @@
+package org.rowship.app.setup;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.core.topology.Office;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.config.NetworkConfig;
+import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.TokenSql;
+import org.rowship.storage.log.VersionVectorStore;
+
+/** Starts a new network. The rows in the tables become the first copy. */
+public record HeadTableSetup(NetworkConfig network) implements Installer.TableSetup {
+  @Override
+  public List<TableConfig> listExistingTables() {
+    return network.tables();
+  }
+
+  @Override
+  public void enableTables(Connection connection, ChangeId seed) throws SQLException {
+    ExistingTables.enableTables(connection, network.tables(), seed);
+    Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = true");
+    TokenSql.resumeTokens(connection);
+    for (Office office : network.topology().offices()) {
+      Sql.update(
+          connection,
+          "INSERT INTO rowship.office (id, name, parent_id, address) VALUES (?, ?, ?, ?)",
+          office.id(),
+          office.name(),
+          office.parentId(),
+          office.address());
+    }
+    VersionVectorStore.APPLIED.append(connection, VersionVector.of(seed));
+    VersionVectorStore.LOG_START.append(connection, VersionVector.of(seed));
+  }
+}

@@ -1,0 +1,124 @@
+package org.rowship.app.setup;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.adoption.RowStaging;
+import org.rowship.coordination.enrolment.SchemaDump;
+import org.rowship.coordination.enrolment.SchemaTemplate;
+import org.rowship.core.version.ChangeId;
+import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.snapshot.FirstCopyGuard;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.ObstacleFinder;
+import org.rowship.storage.catalog.SchemaDescription;
+import org.rowship.storage.catalog.SerialColumns;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TableEntry;
+import org.rowship.storage.catalog.TableInstaller;
+
+/**
+ * Sets up a new or rebuilt office, whose agent then gets the rows from a neighbor.
+ *
+ * @param existingTables empty if the template's dump creates the tables
+ * @param template null if the tables are as {@code init} saw them, and the migrations are replayed
+ * @param adoptsRows whether existing rows are set aside for adoption instead of refused
+ */
+public record JoinTableSetup(
+    List<TableConfig> existingTables,
+    @Nullable SchemaTemplate template,
+    boolean adoptsRows,
+    Consumer<String> notices)
+    implements Installer.TableSetup {
+  /** Decides from which version of the schema the office starts, or names each difference. */
+  static JoinTableSetup plan(
+      Connection connection,
+      List<TableConfig> initialTables,
+      @Nullable SchemaTemplate template,
+      boolean adoptsRows,
+      Consumer<String> notices)
+      throws SQLException {
+    JoinTableSetup replay = new JoinTableSetup(initialTables, null, adoptsRows, notices);
+    if (template == null) {
+      return replay;
+    } else if (template.dump() != null && lacksTables(connection, template)) {
+      return new JoinTableSetup(List.of(), template, adoptsRows, notices);
+    }
+    SchemaDescription initial = template.initialDescription();
+    // Without a description, only empty tables are left to the check in each migration.
+    if (initial == null
+        ? !adoptsRows
+        : findDifferences(connection, initialTables, initial).isEmpty()) {
+      return replay;
+    }
+    requireCurrentSchema(connection, template);
+    return new JoinTableSetup(template.listUserTables(), template, adoptsRows, notices);
+  }
+
+  static boolean lacksTables(Connection connection, SchemaTemplate template) throws SQLException {
+    return ExistingTables.findNames(connection, template.initialTables()).isEmpty()
+        && ExistingTables.findNames(connection, template.listUserTables()).isEmpty();
+  }
+
+  @Override
+  public List<TableConfig> listExistingTables() {
+    return existingTables;
+  }
+
+  @Override
+  public void enableTables(Connection connection, ChangeId seed) throws SQLException {
+    if (template == null) {
+      ExistingTables.enableTables(connection, existingTables, seed);
+    } else {
+      enableCurrentTables(connection, template, seed);
+    }
+    if (adoptsRows) {
+      RowStaging.moveAllRows(connection);
+    }
+    for (Table table : CatalogReader.readCatalog(connection).getTables()) {
+      if (Sql.queryBoolean(connection, "SELECT EXISTS (TABLE " + table.name() + ")")) {
+        throw new IllegalArgumentException(
+            "table " + table.name() + " is not empty; pass --adopt to keep its rows");
+      }
+    }
+    FirstCopyGuard.installPolicies(connection);
+  }
+
+  private void enableCurrentTables(Connection connection, SchemaTemplate current, ChangeId seed)
+      throws SQLException {
+    SchemaDump dump = current.dump();
+    if (dump != null && existingTables.isEmpty()) {
+      DumpRestorer.restoreSchema(connection, dump, notices);
+      requireCurrentSchema(connection, current);
+    } else {
+      ObstacleFinder.findObstacles(connection, existingTables).requireNoObstacles();
+    }
+    SerialColumns.assignRanges(connection, current.listUserTables());
+    for (TableEntry table : current.tables()) {
+      TableInstaller.installTable(connection, table, seed);
+    }
+    ExistingTables.recordInitialTables(connection, current.initialTables());
+    current.insertHistory(connection);
+  }
+
+  private static void requireCurrentSchema(Connection connection, SchemaTemplate template)
+      throws SQLException {
+    List<String> differences =
+        findDifferences(connection, template.listUserTables(), template.description());
+    if (!differences.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the schema differs from the network's; correct it, or name a database that does not exist yet:\n"
+              + String.join("\n", differences));
+    }
+  }
+
+  private static List<String> findDifferences(
+      Connection connection, List<TableConfig> tables, SchemaDescription expected)
+      throws SQLException {
+    return ExistingTables.describeTables(connection, tables)
+        .findDifferences("this office", expected, "the head office");
+  }
+}

@@ -1,0 +1,170 @@
+package org.rowship.app.setup;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.rowship.coordination.adoption.RowStaging;
+import org.rowship.core.topology.Office;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.capture.ReplicationSlot;
+import org.rowship.replication.snapshot.FirstCopyGuard;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.StoredFormat;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TableRemover;
+import org.rowship.storage.catalog.TombstoneTable;
+import org.rowship.storage.log.Marks;
+import org.rowship.storage.log.VersionVectorStore;
+import org.rowship.storage.store.VisibleVersionVector;
+
+/**
+ * Turns an office's database, or a restored copy of it, into a plain one. It contacts no office,
+ * and leaves what another database of the server uses.
+ */
+public final class Uninstaller {
+  /** A running agent stores its marks with a delay. */
+  private static final Duration SHIPPING_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  private static final String PREPARATION =
+      """
+      SET LOCAL session_replication_role = replica;
+      SELECT set_config('rowship.office_roles', ARRAY(
+        SELECT DISTINCT rolname FROM pg_roles r JOIN pg_shdepend ON refobjid = r.oid JOIN pg_database d ON d.oid = dbid
+        WHERE datname = current_database() AND rolname ~ '^rowship_(agent|guard|owner)_')::text, true);
+      DO $$ BEGIN
+        EXECUTE (SELECT coalesce(string_agg(format('DROP EVENT TRIGGER %I', evtname), ';'), '') FROM pg_event_trigger WHERE starts_with(evtname, 'rowship_'));
+      END $$
+      """;
+
+  private static final String AGENT_BACKENDS =
+      " FROM pg_stat_activity WHERE application_name = 'rowship-agent' AND datname = current_database()";
+
+  private final Connection connection;
+  private final int officeId;
+  private final Catalog catalog;
+  private final List<Table> tables;
+
+  public record Report(String database, List<String> tables, long unshippedCount) {}
+
+  /** Takes a superuser's auto-commit connection. */
+  public Uninstaller(Connection connection) throws SQLException {
+    this.connection = connection;
+    Installer.requireSuperuser(connection);
+    officeId = Installer.readOfficeId(connection);
+    if (officeId == Office.NONE) {
+      throw new IllegalArgumentException(
+          "Rowship is not installed in the database " + connection.getCatalog());
+    }
+    if (StoredFormat.needsUpgrade(connection)) {
+      throw new IllegalArgumentException(
+          "the database has an earlier format; upgrade its office first, or restore a newer backup");
+    }
+    catalog = CatalogReader.readCatalog(connection);
+    tables = catalog.getTables().stream().filter(table -> !table.isInternal()).toList();
+  }
+
+  public Report uninstall(boolean allowsUnshipped, boolean isDryRun)
+      throws SQLException, InterruptedException {
+    Report report =
+        new Report(
+            connection.getCatalog(),
+            tables.stream().map(Table::name).sorted().toList(),
+            waitUntilShipped());
+    requireShipped(allowsUnshipped ? 0 : report.unshippedCount());
+    if (isDryRun) {
+      return report;
+    }
+    excludeAgent();
+    connection.setAutoCommit(false);
+    TableLocks.lockTables(
+        connection, report.tables().stream().map(n -> new TableConfig(n, false, null)).toList());
+    requireShipped(allowsUnshipped ? 0 : countUnshippedChanges());
+    Sql.execute(connection, PREPARATION);
+    FirstCopyGuard.removePolicies(connection);
+    for (Table table : tables) {
+      RowStaging.restoreRows(connection, catalog, table);
+      TableRemover.removeTable(connection, table);
+    }
+    Sql.execute(connection, Sql.readScript("uninstall.sql"));
+    // Dropping a slot cannot be rolled back. The agent replaces a missing one.
+    ReplicationSlot.dropAll(connection);
+    connection.commit();
+    return report;
+  }
+
+  private long waitUntilShipped() throws SQLException, InterruptedException {
+    for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL_INTERVAL.toMillis())) {
+      long changeCount = countUnshippedChanges();
+      if (changeCount == 0
+          || System.nanoTime() - startNanos > SHIPPING_TIMEOUT.toNanos()
+          || Sql.queryBoolean(connection, "SELECT count(*) = 0" + AGENT_BACKENDS)) {
+        return changeCount;
+      }
+    }
+  }
+
+  private void requireShipped(long changeCount) throws SQLException {
+    if (changeCount > 0) {
+      throw new IllegalStateException(
+          "the database %s has %s unshipped edits; let its agent run until 'rowship wait' succeeds, or pass --force if it is a copy of an office that still has them"
+              .formatted(connection.getCatalog(), changeCount));
+    }
+  }
+
+  /** Counts this office's changes that no neighbor has acknowledged. */
+  private long countUnshippedChanges() throws SQLException {
+    List<Integer> peerIds =
+        Sql.query(
+            connection,
+            "SELECT id FROM rowship.office WHERE id <> ? AND NOT retired",
+            row -> row.getInt(1),
+            officeId);
+    VersionVector unshipped =
+        VisibleVersionVector.readVersionVector(connection).filterOffice(officeId);
+    Marks marks = new Marks(connection);
+    VersionVector shipped = VersionVector.EMPTY;
+    for (int peerId : peerIds) {
+      shipped = shipped.union(marks.get(peerId).versionVector());
+    }
+    // Before any office has joined, the log starts after the rows that init found.
+    unshipped =
+        unshipped.subtract(
+            shipped.isEmpty() ? VersionVectorStore.LOG_START.read(connection) : shipped);
+    return peerIds.isEmpty() || unshipped.isEmpty() ? 0 : countEdits(unshipped);
+  }
+
+  /** Unused counters and changes of Rowship's own tables are no edits. */
+  private long countEdits(VersionVector changes) throws SQLException {
+    StringBuilder stamps = new StringBuilder("SELECT origin, counter FROM rowship.conflict_entry");
+    for (Table table : tables) {
+      stamps.append(
+          " UNION ALL SELECT _origin, _origin_counter FROM %s UNION ALL SELECT origin, counter FROM %s"
+              .formatted(table.name(), new TombstoneTable(table.schemaVersion()).getName()));
+    }
+    Map<Long, CounterSet> counters = changes.asMap();
+    return Sql.queryOne(
+        connection,
+        "SELECT count(*) FROM (%s) s JOIN unnest(?::int8[], ?::int8multirange[]) u (origin, counters) USING (origin) WHERE counter <@ counters"
+            .formatted(stamps),
+        row -> row.getLong(1),
+        counters.keySet().toArray(Long[]::new),
+        counters.values().stream().map(CounterSet::toString).toArray(String[]::new));
+  }
+
+  /** Takes the agent's lock. A running agent then finds no installation, and exits. */
+  private void excludeAgent() throws SQLException {
+    do {
+      Sql.execute(connection, "SELECT pg_terminate_backend(pid)" + AGENT_BACKENDS);
+    } while (!Sql.queryBoolean(
+        connection, "SELECT pg_try_advisory_lock('rowship.local_state'::regclass::int, 0)"));
+    Sql.execute(connection, "SELECT pg_terminate_backend(pid, 10000)" + AGENT_BACKENDS);
+  }
+}

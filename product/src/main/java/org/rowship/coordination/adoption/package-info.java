@@ -1,0 +1,2 @@
+/** Sets an office's existing rows aside, and publishes them as its edits after its first copy. */
+package org.rowship.coordination.adoption;

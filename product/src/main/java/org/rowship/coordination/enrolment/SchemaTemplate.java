@@ -1,0 +1,108 @@
+package org.rowship.coordination.enrolment;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rowship.platform.config.Json;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.config.PrivateFiles;
+import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.SchemaDescription;
+import org.rowship.storage.catalog.TableEntry;
+
+/**
+ * What an office needs to start with the network's current schema instead of replaying its
+ * migrations.
+ *
+ * @param history the rows, as a JSON array, of each table that records the migrations
+ * @param initialDescription of the tables that {@code init} saw; null if it is not known
+ * @param dump null unless it was requested
+ */
+public record SchemaTemplate(
+    List<TableConfig> initialTables,
+    List<TableEntry> tables,
+    Map<String, String> history,
+    SchemaDescription description,
+    @Nullable SchemaDescription initialDescription,
+    @Nullable SchemaDump dump) {
+  private static final String INITIAL_DESCRIPTION_FILE = "initial-schema.json";
+  private static final String MIGRATION_TABLE = "rowship.migration";
+  private static final List<String> HISTORY_TABLES =
+      List.of(MIGRATION_TABLE, "rowship.earlier_shape");
+  private static final String NO_ROWS = "[]";
+
+  public static SchemaTemplate read(OfficeDirectory office, boolean includesDump)
+      throws SQLException, IOException {
+    try (Connection connection = office.getDatabase().connect()) {
+      connection.setAutoCommit(false);
+      // The lock excludes migrations.
+      Sql.execute(connection, "LOCK TABLE rowship.migration_column IN ACCESS SHARE MODE");
+      if (includesDump
+          && (!LocalState.hasRows(connection)
+              || Sql.queryBoolean(
+                  connection, "SELECT EXISTS (TABLE rowship.deferred_constraint)"))) {
+        throw new IllegalStateException(
+            office.getSettings().name()
+                + " lacks its first copy or part of a migration; try again later");
+      }
+      Map<String, String> history = new HashMap<>();
+      for (String table : HISTORY_TABLES) {
+        String query = "SELECT coalesce(json_agg(t), '%s') FROM %s t".formatted(NO_ROWS, table);
+        history.put(table, Sql.queryOne(connection, query, row -> row.getString(1)));
+      }
+      List<TableEntry> tables = TableEntry.readAll(connection);
+      SchemaDescription description =
+          SchemaDescription.read(
+              connection,
+              TableEntry.filterUserTables(tables).stream().map(TableConfig::name).toList());
+      return new SchemaTemplate(
+          Sql.query(
+              connection,
+              "SELECT name, token, token_condition FROM rowship.initial_table ORDER BY 1",
+              row -> new TableConfig(row.getString(1), row.getBoolean(2), row.getString(3))),
+          tables,
+          history,
+          description,
+          NO_ROWS.equals(history.get(MIGRATION_TABLE))
+              ? description
+              : readInitialDescription(office.getPath()),
+          includesDump ? SchemaDump.read(office.getDatabase(), connection) : null);
+    }
+  }
+
+  public static void writeInitialDescription(Path directory, SchemaDescription description)
+      throws IOException {
+    PrivateFiles.writeBytes(directory.resolve(INITIAL_DESCRIPTION_FILE), Json.encode(description));
+  }
+
+  public List<TableConfig> listUserTables() {
+    return TableEntry.filterUserTables(tables);
+  }
+
+  /** Records the migrations as if this office had run them. */
+  public void insertHistory(Connection connection) throws SQLException {
+    for (String table : HISTORY_TABLES) {
+      Sql.update(
+          connection,
+          "INSERT INTO %1$s SELECT * FROM json_populate_recordset(NULL::%1$s, ?::json)"
+              .formatted(table),
+          history.get(table));
+    }
+  }
+
+  private static @Nullable SchemaDescription readInitialDescription(Path directory)
+      throws IOException {
+    Path file = directory.resolve(INITIAL_DESCRIPTION_FILE);
+    return Files.exists(file)
+        ? Json.decode(Files.readAllBytes(file), SchemaDescription.class)
+        : null;
+  }
+}

@@ -1,0 +1,2 @@
+/** Invitations, certificates, and the schema that a joining office receives. */
+package org.rowship.coordination.enrolment;

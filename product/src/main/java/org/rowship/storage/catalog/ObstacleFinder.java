@@ -1,0 +1,101 @@
+package org.rowship.storage.catalog;
+
+import com.google.common.collect.Lists;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.text.TextTable;
+import org.rowship.storage.catalog.ObstacleReport.Obstacle;
+
+/** Checks a set of tables without changing or locking them, and orders the fixes into a script. */
+public final class ObstacleFinder {
+  private final Connection connection;
+  private final Set<String> tableNames = new LinkedHashSet<>();
+  private final List<Obstacle> obstacles = new ArrayList<>();
+
+  /** Two tables can report the same fix. */
+  private final Set<String> scriptParts = new LinkedHashSet<>();
+
+  private record DependentObject(String dropStatement, String createScript) {}
+
+  private ObstacleFinder(Connection connection) {
+    this.connection = connection;
+  }
+
+  /** Checks the tables that are replicated, together with {@code addedTables}. */
+  public static ObstacleReport findObstacles(Connection connection, List<TableConfig> addedTables)
+      throws SQLException {
+    ObstacleFinder finder = new ObstacleFinder(connection);
+    finder.resolveNames(addedTables);
+    return finder.createReport();
+  }
+
+  private void resolveNames(List<TableConfig> addedTables) throws SQLException {
+    tableNames.addAll(
+        Sql.query(
+            connection,
+            "SELECT relation::text FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation WHERE relnamespace <> 'rowship'::regnamespace",
+            row -> row.getString(1)));
+    for (TableConfig table : addedTables) {
+      try {
+        tableNames.add(TableInstaller.resolveName(connection, table.name()));
+      } catch (IllegalArgumentException e) {
+        addObstacle(new Obstacle(String.valueOf(e.getMessage()), null));
+      }
+    }
+  }
+
+  private ObstacleReport createReport() throws SQLException {
+    Object tables = tableNames.toArray(String[]::new);
+    addObstacles(
+        "SELECT format('table %s %s', t, problem), fix FROM unnest(?::regclass[]) t, rowship.find_table_problems(t)",
+        tables);
+    List<DependentObject> dependents =
+        Sql.query(
+            connection,
+            Sql.readScript("dependent_objects.sql"),
+            row -> new DependentObject(row.getString(1), row.getString(2)),
+            tables,
+            tables);
+    Lists.reverse(dependents).forEach(dependent -> scriptParts.add(dependent.dropStatement()));
+    addObstacles("SELECT * FROM rowship.find_column_obstacles(?::regclass[]) ORDER BY 1", tables);
+    dependents.forEach(dependent -> scriptParts.add("\n" + dependent.createScript()));
+    // Renames come last, because the other fixes use the old names.
+    addObstacles(
+        "SELECT * FROM rowship.find_table_obstacles(?::regclass[]) ORDER BY fix ~ ' RENAME ', 1",
+        tables);
+    return new ObstacleReport(
+        obstacles,
+        Sql.query(
+            connection,
+            "SELECT rowship.find_warnings(?::regclass[]) ORDER BY 1",
+            row -> row.getString(1),
+            tables),
+        "BEGIN;\nSET LOCAL check_function_bodies = off;\n%s\nCOMMIT;\n"
+            .formatted(String.join("\n", scriptParts)));
+  }
+
+  private void addObstacles(String query, Object tables) throws SQLException {
+    Sql.forEachRow(
+        connection,
+        query,
+        row -> addObstacle(new Obstacle(row.getString(1), row.getString(2))),
+        tables);
+  }
+
+  private void addObstacle(Obstacle obstacle) {
+    obstacles.add(obstacle);
+    String comment = TextTable.escapeControls(obstacle.message());
+    if (obstacle.fix() == null) {
+      scriptParts.add("\n-- NOT FIXED: " + comment);
+    } else {
+      scriptParts.add("\n-- " + comment.replaceFirst("; run .*", ""));
+      scriptParts.add(obstacle.fix());
+    }
+  }
+}

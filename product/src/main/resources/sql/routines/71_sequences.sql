@@ -1,0 +1,103 @@
+-- Keeps the application's own sequences from giving the same key at two offices.
+
+CREATE OR REPLACE FUNCTION rowship.is_application_object(catalog regclass, object_oid oid, namespace regnamespace) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT namespace::text !~ '^(pg_|(information_schema|rowship|rowship_shadow)$)'
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object_oid AND deptype IN ('e', 'i'));
+$$;
+
+-- An office's range has its ID above bit 51, like rowship.next_key(), and 2^44 counters below those of that function.
+CREATE OR REPLACE FUNCTION rowship.has_office_range(s pg_sequence) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN s.seqmin > 0 AND s.seqmin % (1::int8 << 51) = 0 AND s.seqmax = s.seqmin | ((1::int8 << 44) - 1);
+
+-- Returns the sequences that may feed a unique column of the tables. A sequence that no column names is matched
+-- with the columns that have no default. is_assignable means that it gets this office's range.
+CREATE OR REPLACE FUNCTION rowship.get_key_sequences(tables regclass[])
+RETURNS TABLE (sequence regclass, relation regclass, column_name name, is_assignable boolean)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH unique_column AS MATERIALIZED (
+    SELECT attrelid, attnum, attname, relname, base_oid::regtype AS type,
+      NOT atthasdef AND attidentity = '' AND bool_or(indnkeyatts = 1) AS is_supplied
+    FROM pg_index JOIN pg_class c ON c.oid = indrelid JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey),
+      rowship.get_base_type(atttypid, atttypmod)
+    WHERE indrelid = ANY (tables) AND indisunique
+      AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'f' AND attnum = ANY (conkey))
+    GROUP BY 1, 2, 3, 4, 5, atthasdef, attidentity),
+  candidate AS MATERIALIZED (
+    SELECT c.oid, relname, seqincrement > 0 AND NOT seqcycle AND pg_has_role(relowner, 'USAGE')
+      AND (seqmax IN (32767, 2147483647, 9223372036854775807) OR rowship.has_office_range(s)) AS is_unbounded
+    FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE rowship.is_application_object('pg_class', c.oid, relnamespace)),
+  link (oid, attrelid, attnum) AS MATERIALIZED (
+    SELECT objid, refobjid, refobjsubid FROM candidate JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = oid AND deptype = 'a'
+    UNION
+    SELECT refobjid, adrelid, adnum FROM candidate s JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = s.oid
+      JOIN pg_attrdef d ON classid = 'pg_attrdef'::regclass AND d.oid = objid),
+  unlinked AS (
+    SELECT s.oid, attrelid, attname, type, is_unbounded, starts_with(s.relname, u.relname || '_') OR EXISTS (
+      SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+      WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND strpos(prosrc, s.relname) > 0 AND strpos(lower(prosrc), 'new.' || attname) > 0) AS is_named
+    FROM candidate s, unique_column u WHERE is_supplied AND type <> 'uuid'::regtype AND s.oid NOT IN (SELECT oid FROM link))
+  SELECT oid, attrelid, attname, is_unbounded AND type = ANY ('{int2,int4,int8}'::regtype[])
+  FROM candidate JOIN link USING (oid) JOIN unique_column USING (attrelid, attnum)
+  UNION ALL
+  SELECT oid, attrelid, attname, is_unbounded AND CASE WHEN is_named THEN type = ANY ('{int2,int4,int8}'::regtype[])
+    ELSE type = 'int8'::regtype AND NOT bool_or(type = ANY ('{int2,int4}'::regtype[])) OVER (PARTITION BY oid) END
+  FROM unlinked WHERE is_named OR oid NOT IN (SELECT oid FROM unlinked WHERE is_named);
+$$;
+
+-- Gives this office's range to the key sequences of the tables and to those that have any office's range. They are
+-- advanced to a clock of 10,000 values a second, so a rebuilt or restored office continues above its earlier keys.
+CREATE OR REPLACE FUNCTION rowship.assign_sequence_ranges(tables regclass[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  range_start bigint := rowship.get_office_id()::int8 << 51;
+  clock_value bigint := range_start + greatest(0, (date_part('epoch', clock_timestamp()) - 1735689600) * 1e4)::int8;
+  s pg_sequence;
+BEGIN
+  FOR s IN SELECT q.* FROM pg_sequence q JOIN pg_class c ON c.oid = seqrelid WHERE pg_has_role(relowner, 'USAGE')
+    AND (rowship.has_office_range(q) OR seqrelid IN (SELECT sequence FROM rowship.get_key_sequences(tables) WHERE is_assignable))
+  LOOP
+    IF s.seqmin <> range_start THEN
+      EXECUTE format('ALTER SEQUENCE %s AS bigint MINVALUE %s MAXVALUE %s START %s RESTART',
+        s.seqrelid::regclass, range_start, range_start + (1::int8 << 44) - 1, clock_value);
+    ELSIF coalesce(pg_sequence_last_value(s.seqrelid), s.seqstart) + s.seqincrement < clock_value THEN
+      PERFORM setval(s.seqrelid, clock_value);
+    END IF;
+  END LOOP;
+END $$;
+
+-- Returns the table that an inherited column comes from. Only there can its type be changed.
+CREATE OR REPLACE FUNCTION rowship.get_column_root(relation oid, column_name name) RETURNS regclass LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE ancestor (oid, depth) AS (
+    SELECT relation, 0
+    UNION ALL
+    SELECT inhparent, depth + 1 FROM ancestor JOIN pg_inherits ON inhrelid = oid JOIN pg_attribute ON attrelid = inhparent AND attname = column_name)
+  SELECT oid FROM ancestor ORDER BY depth DESC LIMIT 1;
+$$;
+
+-- Returns the columns that hold 64-bit keys once the tables replicate: generated keys, and all that references them.
+CREATE OR REPLACE FUNCTION rowship.get_global_key_columns(tables regclass[])
+RETURNS TABLE (relation regclass, column_name name, source text) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH RECURSIVE assigned AS (SELECT * FROM rowship.get_key_sequences(tables) WHERE is_assignable),
+  reference AS MATERIALIZED (
+    SELECT rowship.get_column_root(conrelid, c.attname) AS child, c.attname AS child_column,
+      rowship.get_column_root(confrelid, p.attname) AS parent, p.attname AS parent_column
+    FROM pg_constraint CROSS JOIN unnest(conkey, confkey) pair (child_number, parent_number)
+      JOIN pg_attribute c ON c.attrelid = conrelid AND c.attnum = child_number
+      JOIN pg_attribute p ON p.attrelid = confrelid AND p.attnum = parent_number
+    WHERE contype = 'f' AND conparentid = 0),
+  key_column (relation, column_name, source) AS (
+    SELECT rowship.get_column_root(attrelid, attname), attname, NULL::text COLLATE "C" FROM (
+      SELECT attrelid, attname FROM unnest(tables) t, rowship.get_unique_serial_columns(t)
+      UNION SELECT relation, column_name FROM assigned
+      UNION SELECT attrelid, attname FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+        JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+        WHERE refobjid IN (SELECT sequence FROM assigned) OR refobjid = 'rowship.next_key'::regproc AND adrelid = ANY (tables)
+      UNION SELECT attrelid, attname FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+        JOIN pg_index ON indrelid = adrelid AND indisunique AND adnum = ANY (indkey)
+        WHERE adrelid = ANY (tables) AND pg_get_expr(adbin, adrelid) ~ '^nextval\(') generated
+    UNION
+    SELECT child, child_column, format('%s.%I', parent, parent_column)
+    FROM key_column JOIN reference ON parent = relation AND parent_column = column_name)
+  SELECT relation, column_name, min(source) FROM key_column GROUP BY 1, 2;
+$$;

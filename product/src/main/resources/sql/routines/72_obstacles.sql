@@ -1,0 +1,179 @@
+-- What set-up, "table add" and "doctor" report about a set of tables. Unlike the problems of a single table, these
+-- do not stop an office that already has them. fix is null if it takes a decision.
+
+-- Returns the statements that replace the actions of a foreign key with a trigger, which also fires for applied changes.
+CREATE OR REPLACE FUNCTION rowship.format_cascade_trigger(k pg_constraint) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH pair AS (
+    SELECT c.attnum, c.attname AS child, p.attname AS parent, format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) AS equals
+    FROM unnest(k.conkey, k.confkey, k.conpfeqop) n (child_number, parent_number, operator) JOIN pg_operator o ON o.oid = operator
+      JOIN pg_attribute c ON c.attrelid = k.conrelid AND c.attnum = child_number
+      JOIN pg_attribute p ON p.attrelid = k.confrelid AND p.attnum = parent_number),
+  branch AS (
+    SELECT format('IF TG_OP = %L AND (%s) THEN %s WHERE %s; END IF;', operation,
+      string_agg(format('NEW.%I IS DISTINCT FROM OLD.%1$I', parent), ' OR '),
+      CASE WHEN (operation, action) = ('DELETE', 'c') THEN format('DELETE FROM %s t', k.conrelid::regclass)
+        ELSE format('UPDATE %s t SET %s', k.conrelid::regclass,
+          string_agg(format('%I = %s', child, CASE action WHEN 'c' THEN format('NEW.%I', parent) WHEN 'n' THEN 'NULL' ELSE 'DEFAULT' END), ', ')
+            FILTER (WHERE operation = 'UPDATE' OR attnum = ANY (coalesce(k.confdelsetcols, k.conkey)))) END,
+      string_agg(format('OLD.%I %s t.%I', parent, equals, child), ' AND ')) AS statement
+    FROM (VALUES ('DELETE', k.confdeltype::text), ('UPDATE', k.confupdtype::text)) event (operation, action), pair
+    WHERE action IN ('c', 'n', 'd') GROUP BY operation, action)
+  -- The capital C sorts the trigger before PostgreSQL's check of the foreign key.
+  SELECT format($script$ALTER TABLE %1$s DROP CONSTRAINT %2$I, ADD CONSTRAINT %2$I %3$s;
+CREATE FUNCTION %4$s.%5$I() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, %4$s, pg_temp AS %6$L;
+ALTER FUNCTION %4$s.%5$I OWNER TO %7$s;
+CREATE TRIGGER %5$I AFTER DELETE OR UPDATE ON %8$s FOR EACH ROW EXECUTE FUNCTION %4$s.%5$I();
+REVOKE ALL ON FUNCTION %4$s.%5$I FROM PUBLIC;
+ALTER TABLE %8$s ENABLE ALWAYS TRIGGER %5$I;$script$,
+    k.conrelid::regclass, k.conname,
+    regexp_replace(pg_get_constraintdef(k.oid), ' ON (UPDATE|DELETE) (CASCADE|SET (NULL|DEFAULT)( \([^)]*\))?)', '', 'g'),
+    relnamespace::regnamespace, format('Cascade_%s_%s', left(md5(relname || k.conname), 6), k.conname)::name,
+    (SELECT 'BEGIN ' || string_agg(statement, ' ') || ' RETURN NULL; END' FROM branch), relowner::regrole, k.confrelid::regclass)
+  FROM pg_class WHERE oid = k.conrelid;
+$$;
+
+-- Returns the columns whose type must change. Their fixes run while the objects that depend on them are dropped.
+CREATE OR REPLACE FUNCTION rowship.find_column_obstacles(tables regclass[])
+RETURNS TABLE (message text, fix text, relation regclass, column_name name) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH obstacle (relation, column_name, cause, statement) AS (
+    SELECT relation, column_name, CASE WHEN source IS NULL
+        THEN format('draws the column %I from a sequence, and only 64-bit values can differ between offices', column_name)
+        ELSE format('has the column %I, which is too narrow for the 64-bit keys of %s', column_name, source) END,
+      format('ALTER TABLE %s ALTER %I TYPE bigint', relation, column_name)
+    FROM rowship.get_global_key_columns(tables) JOIN pg_attribute ON attrelid = relation AND attname = column_name
+    WHERE (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype)
+    UNION ALL
+    SELECT attrelid, attname, format('has the column %I of type %s, but an OID names another large object at each office', attname, atttypid::regtype),
+      CASE WHEN typelem = 0 THEN concat(
+        (SELECT string_agg(format('DROP TRIGGER IF EXISTS %I ON %s; ', tgname, tgrelid::regclass), '') FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+          WHERE tgrelid = attrelid AND proname = 'lo_manage'),
+        format('ALTER TABLE %s ALTER %I DROP DEFAULT, ALTER %2$I TYPE bytea USING lo_get(%2$I)', attrelid::regclass, attname)) END
+    FROM pg_attribute, rowship.get_base_type(atttypid, atttypmod) JOIN pg_type t ON t.oid = base_oid
+    WHERE attrelid = ANY (tables) AND attnum > 0 AND (atttypid IN ('oid'::regtype, 'oid[]'::regtype) OR atttypid >= 16384)
+      AND 'oid'::regtype IN (t.oid, (rowship.get_base_type(typelem, -1)).base_oid))
+  SELECT format('table %s %s; %s', relation, cause, coalesce(blocker, 'run ' || statement, 'store the contents as bytea')),
+    CASE WHEN blocker IS NULL THEN statement || ';' END, relation, column_name
+  FROM obstacle LEFT JOIN LATERAL (
+    SELECT 'it is part of a partition key, so create the table again with the new type'
+    FROM pg_partitioned_table JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs)
+    WHERE partrelid IN (SELECT rowship.get_table_tree(relation)) AND attname = column_name
+    UNION ALL
+    SELECT format('drop the generated column %I, run %s, and add that column again', g.attname, statement)
+    FROM pg_attribute a JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = a.attrelid AND refobjsubid = a.attnum
+      JOIN pg_attrdef d ON classid = 'pg_attrdef'::regclass AND d.oid = objid AND adnum <> a.attnum
+      JOIN pg_attribute g ON g.attrelid = adrelid AND g.attnum = adnum
+    WHERE a.attrelid = relation AND a.attname = column_name LIMIT 1) b (blocker) ON true;
+$$;
+
+CREATE OR REPLACE FUNCTION rowship.find_table_obstacles(tables regclass[]) RETURNS TABLE (message text, fix text)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH RECURSIVE member AS (SELECT relation, rowship.get_table_tree(relation) AS part FROM unnest(tables) relation),
+  cascade AS (
+    SELECT k AS foreign_key, conrelid, confrelid FROM pg_constraint k
+    WHERE contype = 'f' AND conparentid = 0 AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))
+      AND conrelid NOT IN (SELECT part FROM member)),
+  reached (first, part) AS (
+    SELECT conrelid, conrelid FROM cascade JOIN member ON part = confrelid
+    UNION SELECT first, conrelid FROM cascade JOIN reached ON part = confrelid)
+  SELECT format('the foreign key %I on %s cascades from the replicated table %s, but only at the office that makes the change; '
+      'replicate both tables (add %s), or replace the action with an ENABLE ALWAYS trigger', (foreign_key).conname, conrelid::regclass, relation,
+      (SELECT string_agg(DISTINCT coalesce(pg_partition_root(r.part), r.part)::text, ', ') FROM reached r WHERE first = conrelid)),
+    rowship.format_cascade_trigger(foreign_key)
+  FROM cascade JOIN member ON part = confrelid
+  UNION ALL
+  SELECT format('the foreign key %I on %s continues such a cascade from %s', (foreign_key).conname, conrelid::regclass, confrelid::regclass),
+    rowship.format_cascade_trigger(foreign_key)
+  FROM cascade WHERE confrelid IN (SELECT part FROM reached)
+  UNION ALL
+  SELECT format('table %s may have rows that other offices would reject; run %s', relation, statement), statement || ';'
+  FROM (SELECT relation, k FROM member JOIN pg_constraint k ON conrelid = part
+      UNION ALL SELECT relation, k FROM unnest(tables) relation, rowship.get_used_types(relation) used JOIN pg_constraint k ON contypid = used) c,
+    format('ALTER %s VALIDATE CONSTRAINT %I',
+      CASE WHEN (k).contypid = 0 THEN 'TABLE ' || (k).conrelid::regclass ELSE 'DOMAIN ' || (k).contypid::regtype END, (k).conname) statement
+  -- conenforced exists from PostgreSQL 18.
+  WHERE (k).contype IN ('c', 'n') AND NOT (k).convalidated AND (k).coninhcount = 0 AND NOT to_jsonb(k) @> '{"conenforced": false}'
+  UNION ALL
+  SELECT format('table %s has the column %I, and Rowship adds one of that name; run %s', attrelid::regclass, attname, statement), statement || ';'
+  FROM pg_attribute, format('ALTER TABLE %s RENAME %I TO %I', attrelid::regclass, attname, 'own' || attname) statement
+  WHERE attrelid = ANY (tables) AND attname = ANY (${stamp_column_names}) AND attrelid NOT IN (SELECT relation FROM rowship.replicated_table)
+  UNION ALL
+  SELECT format('table %s is typed, so it cannot get the stamp columns; run ALTER TABLE %1$s NOT OF', oid::regclass), format('ALTER TABLE %s NOT OF;', oid::regclass)
+  FROM pg_class WHERE oid = ANY (tables) AND reloftype <> 0
+  UNION ALL
+  SELECT format('table %s cannot get the stamp columns, because the column %s.%I stores its row type; give that column a type of its own',
+    typrelid::regclass, attrelid::regclass, attname), NULL
+  FROM pg_type t JOIN pg_attribute ON atttypid >= 16384 AND atttypid IN (t.oid, typarray) JOIN pg_class c ON c.oid = attrelid AND relkind IN ('r', 'p', 'm')
+  WHERE typrelid = ANY (tables) AND typrelid NOT IN (SELECT relation FROM rowship.replicated_table)
+  UNION ALL
+  SELECT DISTINCT format('table %s is written by the subscription %I, whose changes are not captured and stay at this office; '
+    'subscribe to a local table and copy its rows with ordinary SQL', relation, subname), NULL
+  FROM member JOIN pg_subscription_rel ON srrelid = part JOIN pg_subscription s ON s.oid = srsubid
+  UNION ALL
+  SELECT DISTINCT format('table %s computes the unique column %I from a sequence, so offices would use the same values; use rowship.next_key() in its default',
+      adrelid::regclass, attname),
+    CASE WHEN atttypid = ANY ('{int2,int4,int8}'::regtype[]) THEN format('ALTER TABLE %s ALTER %I SET DEFAULT nextval(', adrelid::regclass, attname)
+      || substring(expression FROM '^nextval\(\((''[^'']*'')::text\)::regclass\)$') || ');' END
+  FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+    JOIN pg_index ON indrelid = adrelid AND indisunique AND indnkeyatts = 1 AND indkey[0] = adnum, pg_get_expr(adbin, adrelid) expression
+  WHERE adrelid = ANY (tables) AND expression ~ '\mnextval\(' AND expression !~ '\m(rowship\.|current_setting\()'
+    AND adnum NOT IN (SELECT attnum FROM rowship.get_unique_serial_columns(adrelid));
+$$;
+
+-- Names the functions that may break. Their bodies are searched for words, so an operator has to read them.
+CREATE OR REPLACE FUNCTION rowship.find_function_warnings(tables regclass[]) RETURNS SETOF text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH routine AS MATERIALIZED (
+    SELECT p.oid, prorettype, body, pg_get_function_arguments(p.oid) || ' ' || coalesce(pg_get_function_result(p.oid), '') AS signature
+    FROM pg_proc p, lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc)) body
+    WHERE p.oid >= 16384 AND prokind IN ('f', 'p') AND rowship.is_application_object('pg_proc', p.oid, pronamespace)),
+  word AS MATERIALIZED (SELECT DISTINCT oid, regexp_split_to_table(body, '\W+') AS word FROM routine),
+  usage (oid, relation) AS MATERIALIZED (
+    SELECT w.oid, c.oid::regclass FROM word w JOIN pg_class c ON lower(relname) = word AND relkind IN ('r', 'p')
+    UNION SELECT tgfoid, tgrelid FROM pg_trigger WHERE NOT tgisinternal),
+  finding (oid, cause) AS (
+    SELECT r.oid, format('returns the row type of %s, which has the stamp columns, from a column list', c.oid::regclass)
+    FROM routine r JOIN pg_class c ON reltype = prorettype WHERE c.oid = ANY (tables) AND body !~ '^\s*(select\s+(\w+\.)?\*|table)\s[^(;]*;?\s*$'
+    UNION
+    SELECT oid, format('copies whole rows of %s, which have the stamp columns', relation) FROM routine JOIN usage USING (oid)
+    WHERE relation = ANY (tables) AND body ~ '\m(insert|union)\M[^;]*(select\s+|\.)\*|(select\s+|\.)\*[^;]*\munion\M|return\s+query\s+select\s+(\w+\.)?\*'
+      OR relation = ANY (tables) AND body ~ '^\s*select\s+(\w+\.)?\*' AND prorettype <> (SELECT reltype FROM pg_class c WHERE c.oid = relation)
+    UNION
+    SELECT oid, format('may hold the 64-bit key %s.%I in a narrower integer', relation, column_name)
+    FROM routine JOIN usage USING (oid) JOIN rowship.get_global_key_columns(tables) USING (relation) JOIN word USING (oid)
+    WHERE word = lower(column_name) AND signature || ' ' || body ~ '\m(integer|int|int4|smallint|int2)\M'
+    UNION
+    SELECT oid, format('uses the sequence %s, whose values differ between offices and from the column default', sequence)
+    FROM rowship.get_key_sequences(tables), LATERAL (SELECT lower(relname) FROM pg_class WHERE oid = sequence) s (word) JOIN word USING (word)
+    WHERE is_assignable
+    UNION
+    SELECT oid, format('reads a key of %s with currval or lastval instead of RETURNING', relation) FROM routine JOIN usage USING (oid)
+    WHERE relation = ANY (tables) AND body ~ '\m(currval|lastval)\s*\(')
+  SELECT format('check the function %s: it %s', oid::regprocedure, string_agg(cause, ', and ' ORDER BY cause)) FROM finding GROUP BY oid;
+$$;
+
+CREATE OR REPLACE FUNCTION rowship.find_warnings(tables regclass[]) RETURNS SETOF text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH key_column AS (SELECT * FROM rowship.get_global_key_columns(tables))
+  SELECT rowship.find_function_warnings(tables)
+  UNION
+  SELECT format(CASE WHEN bool_or(is_assignable) AND NOT bool_and(relation IN (SELECT relation FROM rowship.replicated_table))
+      THEN 'the sequence %s may feed %s, so each office gets its own range of 64-bit values'
+      ELSE 'the sequence %s may feed %s, and gives the same values at each office; give each its own MINVALUE and MAXVALUE' END,
+    sequence, string_agg(format('%s.%I', relation, column_name), ', ' ORDER BY relation::text, column_name))
+    || '; if it feeds another column, state that with ALTER SEQUENCE ... OWNED BY'
+  FROM rowship.get_key_sequences(tables) JOIN pg_sequence ON seqrelid = sequence JOIN pg_attribute ON attrelid = relation AND attname = column_name
+  WHERE seqmax IN (32767, 2147483647, 9223372036854775807) AND NOT atthasdef OR NOT is_assignable AND seqmin <= 1 GROUP BY sequence
+  UNION
+  SELECT format('the foreign key %I on %s references the local table %s, whose rows other offices lack; replicate it too',
+    conname, conrelid::regclass, confrelid::regclass)
+  FROM pg_constraint WHERE contype = 'f' AND conparentid = 0
+    AND coalesce(pg_partition_root(conrelid), conrelid) = ANY (tables) AND coalesce(pg_partition_root(confrelid), confrelid) <> ALL (tables)
+  UNION
+  SELECT format('the column %s.%I has no foreign key, and is too narrow if it holds the 64-bit keys of %s', a.attrelid::regclass, a.attname, k.relation)
+  FROM key_column k JOIN pg_class p ON p.oid = k.relation
+    JOIN pg_attribute a ON a.attname = CASE WHEN starts_with(k.column_name, p.relname) THEN k.column_name ELSE (p.relname || '_' || k.column_name)::name END
+    JOIN pg_class c ON c.oid = a.attrelid AND c.relkind IN ('r', 'p')
+  WHERE k.source IS NULL AND a.atttypid IN ('int2'::regtype, 'int4'::regtype) AND a.attinhcount = 0
+    AND rowship.is_application_object('pg_class', c.oid, c.relnamespace) AND (c.oid, a.attname) NOT IN (SELECT relation, column_name FROM key_column);
+$$;
