@@ -79,7 +79,7 @@ public final class DdlGuard {
   public static List<String> getTableTree(Connection connection, String table) throws SQLException {
     return Sql.query(
         connection,
-        "SELECT rowship.get_table_tree(?::regclass)::text",
+        "SELECT rowship.get_table_tree(?::regclass)::text ORDER BY 1",
         row -> row.getString(1),
         table);
   }
