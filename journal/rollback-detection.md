@@ -55,7 +55,7 @@ cleared if it has no change of the hub beyond A's mark, or if its newest witness
 refused, so it cannot supply the new copy, and the next hello halts it. Its own recovery marks its neighbors. The first
 version took the newest witness of any kind and rebuilt a sound office: both histories had closed the same gap.
 
-Still open: an office that is moved or restored with the second history during the recovery is not checked. Only an office's own
+Later replaced: see `anti-entropy.md`. Open at the time: an office that is moved or restored with the second history during the recovery is not checked. Only an office's own
 rows are set aside, so a discarded copy loses its undelivered conflict resolutions, and another office's changes that
 exist nowhere else.
 
@@ -70,7 +70,7 @@ until the neighbor acknowledges that hello. An ordinary restore pays one reconne
 ## A rollback beyond the retained segments
 
 An office is rolled back, edits, and restarts before it connects. If the neighbor has deleted the segments at which the
-office's log ends, there is no witness, and the reused IDs look like those of a restored backup. This stays open.
+office's log ends, there is no witness, and the reused IDs look like those of a restored backup. `anti-entropy.md` closes this.
 
 | Option | Verdict |
 |---|---|
