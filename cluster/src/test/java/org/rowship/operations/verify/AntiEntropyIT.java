@@ -15,7 +15,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.AntiEntropyFindings;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.core.topology.Office;
+import org.rowship.operations.convergence.Convergence;
+import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -39,19 +43,20 @@ class AntiEntropyIT {
       """)
           .withExpectedDamage();
 
-  static void waitUntilCompared(TestCluster network) {
+  /** Completes each office's comparisons, outside the time budget. */
+  static void compareCopies(TestCluster network) throws Exception {
     for (String office : network.getOfficeNames()) {
-      network.waitUntilValue(
-          office,
-          "SELECT NOT EXISTS (TABLE rowship.comparison_request) AND bool_and(origin IS NOT DISTINCT FROM rowship.get_origin()) FROM rowship.comparison",
-          "t");
+      try (Connection connection = network.connectAsAdmin(office)) {
+        ComparisonRequests.recordRepair(connection, Office.NONE, 0);
+      }
     }
+    Convergence.await(
+        OfficeDirectory.open(network.getOffice("head").getDirectory()), TestCluster.TIMEOUT);
   }
 
   @BeforeEach
   void resetRepairCounts() throws Exception {
-    cluster.waitUntilConverged();
-    waitUntilCompared(cluster);
+    compareCopies(cluster);
     for (String office : cluster.getOfficeNames()) {
       cluster.executeAsAdmin(office, "UPDATE rowship.anti_entropy SET repaired_row_count = 0");
     }
@@ -132,7 +137,7 @@ class AntiEntropyIT {
       executeWithoutCapture(
           "depot-1",
           "DELETE FROM public.item WHERE id = 4; INSERT INTO rowship.comparison_request (peer_id, is_urgent) VALUES (2, false)");
-      waitUntilCompared(cluster);
+      cluster.waitUntilValue("depot-1", "SELECT count(*) FROM rowship.comparison_request", 0);
       assertThat(cluster.queryStrings("depot-1", "SELECT name FROM item WHERE id IN (2, 3, 4)"))
           .containsExactly("seed", "seed", "seed");
     }
@@ -146,7 +151,7 @@ class AntiEntropyIT {
     executeWithoutCapture(
         "depot-1",
         "UPDATE public.item SET name = 'uncaptured' WHERE id = 5; INSERT INTO public.item (id, name) VALUES (30000, 'uncaptured')");
-    compareCopies();
+    compareCopies(cluster);
     Waits.waitUntilAsserted(
         () -> {
           JsonNode status = cluster.runCommand("status", "--json").parseJson();
@@ -157,7 +162,7 @@ class AntiEntropyIT {
         });
     assertThat(getRepairCounts()).containsOnly(0L);
     cluster.runCommand("verify", "--repair").assertSuccess();
-    compareCopies();
+    compareCopies(cluster);
     assertThat(AntiEntropyFindings.listFindings(cluster.getCluster())).isEmpty();
   }
 
@@ -191,7 +196,7 @@ class AntiEntropyIT {
         "depot-1",
         redefinition
             + "lower(name); ALTER TABLE public.rate ADD CONSTRAINT other_name FOREIGN KEY (item_id) REFERENCES public.item NOT VALID");
-    compareCopies();
+    compareCopies(cluster);
     cluster.runCommand("verify").assertSuccess();
   }
 
@@ -206,7 +211,7 @@ class AntiEntropyIT {
             .toList();
     try {
       for (int round = 0; round < 4; round++) {
-        compareCopies();
+        compareCopies(cluster);
         assertThat(AntiEntropyFindings.listFindings(cluster.getCluster())).isEmpty();
       }
     } finally {
@@ -231,13 +236,6 @@ class AntiEntropyIT {
       }
     }
     return null;
-  }
-
-  private static void compareCopies() throws Exception {
-    cluster.executeAsAdmin(
-        "hub-1",
-        "INSERT INTO rowship.comparison_request (peer_id, is_urgent) VALUES (1, true), (3, true)");
-    cluster.runCommand("wait").assertSuccess();
   }
 
   private static List<Long> getRepairCounts() throws Exception {

@@ -37,7 +37,7 @@ class VerifyIT {
   /** It would repair some of the damage before the command sees it. */
   @BeforeAll
   static void disableAntiEntropy() throws Exception {
-    AntiEntropyIT.waitUntilCompared(cluster);
+    AntiEntropyIT.compareCopies(cluster);
     for (String office : cluster.getOfficeNames()) {
       cluster.executeAsAdmin(office, "UPDATE rowship.anti_entropy SET run_interval = NULL");
     }

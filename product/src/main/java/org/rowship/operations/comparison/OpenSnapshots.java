@@ -50,9 +50,9 @@ final class OpenSnapshots implements AutoCloseable {
     }
     closeSnapshot(target.snapshotId());
     enforceLimit(target.belongsToAntiEntropy());
-    long startNanos = System.nanoTime();
     VersionVector checked = replication.getCheckedVersionVector();
     Connection connection = database.connect();
+    long startNanos = System.nanoTime();
     try {
       OfficeSnapshot snapshot = new OfficeSnapshot(connection, target, catalogs.get());
       closeEntry(entries.put(target.snapshotId(), new Entry(snapshot, target, System.nanoTime())));
