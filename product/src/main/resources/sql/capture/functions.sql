@@ -26,6 +26,7 @@ END $rowship$;
 
 -- Stamps the row. It runs last among the BEFORE triggers, so it sees the final values.
 -- A SET clause would cost a third of its time, so it qualifies every function and operator instead.
+-- It avoids draw_counter(), both of whose branches would be initialized in each transaction.
 CREATE OR REPLACE FUNCTION rowship.stamp_${table_id}() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER ${stamp_settings} AS $rowship$
 BEGIN
@@ -39,7 +40,11 @@ BEGIN
     NEW._version := OLD._version OPERATOR(pg_catalog.+) 1;
     NEW._token_holder := OLD._token_holder;
     NEW._token_epoch := OLD._token_epoch;
-    NEW._origin_counter := rowship.draw_counter();
+    IF rowship.has_counter_block() THEN
+      NEW._origin_counter := rowship.draw_block_counter();
+    ELSE
+      NEW._origin_counter := rowship.draw_window_counter();
+    END IF;
     NEW._counter := NEW._origin_counter;
     -- A backfill keeps the edit time, so that any concurrent edit outranks it.
     NEW._edited_at := CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('rowship.backfill', true), 'on')
@@ -52,7 +57,11 @@ BEGIN
     NEW._version := 1;
     NEW._token_holder := ${first_token_holder};
     NEW._token_epoch := ${first_token_epoch};
-    NEW._origin_counter := rowship.draw_counter();
+    IF rowship.has_counter_block() THEN
+      NEW._origin_counter := rowship.draw_block_counter();
+    ELSE
+      NEW._origin_counter := rowship.draw_window_counter();
+    END IF;
     -- Different counters tell the capture trigger that an update has changed the key.
     NEW._counter := CASE WHEN OLD._version IS NULL THEN NEW._origin_counter ELSE NEW._origin_counter OPERATOR(pg_catalog.+) 1 END;
     NEW._edited_at := pg_catalog.clock_timestamp();
@@ -85,6 +94,11 @@ BEGIN
   END IF;
   IF TG_OP = 'UPDATE' THEN
     ${token_write_guard}
+    -- One changed row needs no pairing, and this statement starts much faster.
+    ${append_single_update}
+    IF FOUND THEN
+      RETURN NULL;
+    END IF;
     -- Both transition tables have the same order.
     SELECT array_agg(r._origin), array_agg(r._origin_counter) INTO base_origins, base_counters FROM ${old_rows} r;
     ${append_updates}

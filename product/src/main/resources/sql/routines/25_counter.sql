@@ -72,14 +72,20 @@ BEGIN
   RETURN counter;
 END $$;
 
--- The planner inlines this function. No cancellation can come between the end of a block and the reservation of the next.
-CREATE OR REPLACE FUNCTION rowship.draw_counter() RETURNS bigint LANGUAGE sql
-RETURN CASE WHEN current_setting('rowship.counter_window', true) IS DISTINCT FROM 'block' THEN rowship.draw_window_counter()
-  WHEN nextval('rowship.block_offset') = ${min_block_offset} THEN nextval('rowship.counter_block')
+-- The planner inlines the next functions.
+CREATE OR REPLACE FUNCTION rowship.has_counter_block() RETURNS boolean LANGUAGE sql
+RETURN current_setting('rowship.counter_window', true) = 'block';
+
+-- In one expression, no cancellation can come between the end of a block and the reservation of the next.
+CREATE OR REPLACE FUNCTION rowship.draw_block_counter() RETURNS bigint LANGUAGE sql
+RETURN CASE WHEN nextval('rowship.block_offset') = ${min_block_offset} THEN nextval('rowship.counter_block')
   ELSE currval('rowship.counter_block') + (currval('rowship.block_offset') - ${min_block_offset}) END;
 
+CREATE OR REPLACE FUNCTION rowship.draw_counter() RETURNS bigint LANGUAGE sql
+RETURN CASE WHEN rowship.has_counter_block() THEN rowship.draw_block_counter() ELSE rowship.draw_window_counter() END;
+
 REVOKE ALL ON FUNCTION rowship.announce_counters, rowship.draw_ordered_counter, rowship.reserve_first_block,
-  rowship.read_lastval, rowship.draw_window_counter, rowship.draw_counter FROM PUBLIC;
+  rowship.read_lastval, rowship.draw_window_counter, rowship.has_counter_block, rowship.draw_block_counter, rowship.draw_counter FROM PUBLIC;
 
 -- The counters that open transactions may own. prepared_id is null unless the transaction is prepared.
 CREATE OR REPLACE VIEW rowship.open_counters AS

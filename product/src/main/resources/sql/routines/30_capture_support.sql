@@ -40,15 +40,15 @@ BEGIN
   RETURN row_count > 0;
 END $$;
 
-CREATE OR REPLACE FUNCTION rowship.refuse_large_row(relation regclass, key_image bytea, values_image bytea) RETURNS boolean
-LANGUAGE plpgsql AS $$
+-- Returns the image of a key or a row, unless it is too large.
+CREATE OR REPLACE FUNCTION rowship.check_image(image bytea, max_bytes int, kind text, relation regclass) RETURNS bytea
+LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF length(key_image) > ${max_key_bytes} THEN
-    RAISE program_limit_exceeded USING MESSAGE = format('a key of %s has %s bytes; Rowship replicates at most %s',
-      relation, length(key_image), ${max_key_bytes});
+  IF length(image) > max_bytes THEN
+    RAISE program_limit_exceeded USING
+      MESSAGE = format('a %s of %s has %s bytes; Rowship replicates at most %s', kind, relation, length(image), max_bytes);
   END IF;
-  RAISE program_limit_exceeded USING MESSAGE = format('a row of %s has %s bytes; Rowship replicates at most %s',
-    relation, length(values_image), ${max_image_bytes});
+  RETURN image;
 END $$;
 
 -- Returns whether the stamp trigger is enabled, and is the last BEFORE trigger of each row's insert or update.
@@ -72,4 +72,4 @@ CREATE OR REPLACE FUNCTION rowship.get_next_epoch(base_epoch int, base_holder in
 RETURN base_epoch + (base_holder = 0 AND holder <> 0)::int;
 
 REVOKE ALL ON FUNCTION rowship.redefine_has_rows, rowship.check_first_copy, rowship.capture_evicted_delete,
-  rowship.refuse_large_row, rowship.is_stamp_final, rowship.is_lookup_useful, rowship.get_next_epoch FROM PUBLIC;
+  rowship.check_image, rowship.is_stamp_final, rowship.is_lookup_useful, rowship.get_next_epoch FROM PUBLIC;

@@ -3,6 +3,9 @@ package org.rowship.storage.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.rowship.core.version.ChangeId;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -19,12 +22,10 @@ final class CaptureTriggersIT {
   static final TestCluster cluster =
       new TestCluster(
           "head: {id: 1}\ndepot: {id: 2, parent: head}",
-          "item: {}\nline: {}\nseat: {}\nbooking: {}",
+          "item: {}\nline: {}\nseat: {}\nbooking: {}\nticket: {}",
           """
-          CREATE TABLE item (id int PRIMARY KEY, has_transaction_id boolean);
-          CREATE FUNCTION record_transaction_id() RETURNS trigger LANGUAGE plpgsql AS
-            'BEGIN NEW.has_transaction_id := pg_current_xact_id_if_assigned() IS NOT NULL; RETURN NEW; END';
-          CREATE TRIGGER record_transaction_id BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION record_transaction_id();
+          CREATE TABLE item (id int PRIMARY KEY);
+          CREATE TABLE ticket (id bigserial PRIMARY KEY, price numeric, data json, doubled numeric GENERATED ALWAYS AS (price * 2) STORED);
           CREATE TABLE zone (id int, code text, PRIMARY KEY (id, code)) PARTITION BY RANGE (id);
           CREATE TABLE zone_low PARTITION OF zone FOR VALUES FROM (0) TO (10);
           CREATE TABLE zone_high PARTITION OF zone FOR VALUES FROM (10) TO (20);
@@ -139,11 +140,54 @@ final class CaptureTriggersIT {
   }
 
   @Test
-  void updateHasATransactionIdBeforeItIsStamped() throws SQLException {
-    cluster.execute("head", "INSERT INTO item VALUES (1)");
-    cluster.execute("head", "UPDATE item SET has_transaction_id = false WHERE id = 1");
-    assertThat(cluster.queryString("head", "SELECT has_transaction_id FROM item WHERE id = 1"))
-        .isEqualTo("t");
+  void updateThatChangesNoValueIsNoEdit() throws SQLException {
+    String version = "SELECT _version FROM ticket WHERE id = 1";
+    cluster.execute("head", "INSERT INTO ticket VALUES (1, 5.0, '{}'); UPDATE ticket SET price = 5.0, data = '{}', _version = 9 WHERE id = 1");
+    assertThat(cluster.queryLong("head", version)).isOne();
+    cluster.execute("head", "UPDATE ticket SET price = 5.00 WHERE id = 1");
+    cluster.waitUntilValue("depot", version, 2);
+  }
+
+  @Test
+  void lastvalIsTheInsertedKeyOrAnError() throws SQLException {
+    String insert = "INSERT INTO ticket (price) VALUES (1) RETURNING id";
+    try (Connection admin = cluster.connectAsAdmin("head")) {
+      long key = Sql.queryOne(admin, insert, row -> row.getLong(1));
+      Sql.execute(admin, "UPDATE ticket SET price = 2 WHERE id = " + key);
+      assertThat(Sql.queryBoolean(admin, "SELECT lastval() = ?", key)).isTrue();
+    }
+    assertThatThrownBy(() -> cluster.execute("head", insert + "; SELECT lastval()")).hasMessageContaining("permission denied");
+  }
+
+  @Test
+  void stagingTableNeedsNoStamps() throws SQLException {
+    cluster.execute("head", "CREATE TEMP TABLE staging (LIKE item); INSERT INTO staging (id) VALUES (60); INSERT INTO item TABLE staging");
+    cluster.waitUntilValue("depot", "SELECT _version FROM item WHERE id = 60", 1);
+  }
+
+  @Test
+  void stampIgnoresTheApplicationsSearchPath() throws SQLException {
+    cluster.execute(
+        "head",
+        """
+        CREATE SCHEMA own; CREATE FUNCTION own.fail(bigint, int) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RAISE ''called''; END';
+        CREATE OPERATOR own.+ (FUNCTION = own.fail, LEFTARG = bigint, RIGHTARG = int); CREATE DOMAIN own.text AS int CHECK (false);
+        SET search_path = own, pg_catalog, public;
+        INSERT INTO ticket VALUES (2, 1); UPDATE ticket SET price = 2 WHERE id = 2; UPDATE ticket SET id = 3 WHERE id = 2
+        """);
+    cluster.waitUntilValue("depot", "SELECT price FROM ticket WHERE id = 3", 2);
+  }
+
+  @Test
+  void refusesAnExistingRowWithoutRoomForItsStamp() throws SQLException {
+    try (Connection admin = cluster.connectAsAdmin("head")) {
+      admin.setAutoCommit(false);
+      Sql.execute(admin, IntStream.range(0, 1012).mapToObj(index -> ", zone_" + index + " float8 DEFAULT 1")
+          .collect(Collectors.joining("", "CREATE TABLE wide (id bigint", "); INSERT INTO wide VALUES (1)")));
+      StampColumns.addColumns(admin, "wide", new ChangeId(1, 1), 0);
+      assertThatThrownBy(() -> StampColumns.checkRoom(admin, "wide")).hasMessageContaining("a row of wide has no room");
+      admin.rollback();
+    }
   }
 
   @Test

@@ -39,7 +39,7 @@ public final class OutboxOrder {
         GROUP BY c.origin, c.transaction_id),
       numbered AS (
         SELECT *, row_number() OVER w AS write_index, committed_at < max(edited_at) OVER w AS is_clock_behind
-        FROM transaction WINDOW w AS (ORDER BY first_origin_counter, last_lsn, last_counter)),
+        FROM transaction WINDOW w AS (ORDER BY origin = rowship.get_origin(), first_origin_counter, last_lsn, last_counter)),
       marked AS (
         SELECT *, committed_at IS NULL OR lag(committed_at) OVER w IS NULL OR committed_at < base_committed_at
           OR is_clock_behind AND (NOT lag(is_clock_behind) OVER w OR committed_at < lag(edited_at) OVER w) AS is_run_start

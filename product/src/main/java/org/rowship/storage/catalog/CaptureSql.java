@@ -1,5 +1,6 @@
 package org.rowship.storage.catalog;
 
+import org.rowship.platform.database.WireType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,7 @@ import org.rowship.platform.database.SqlTemplate;
  */
 final class CaptureSql {
   /** A key must fit an index entry of the conflict log at every office. */
-  static final int MAX_KEY_BYTES = 2500;
+  private static final int MAX_KEY_BYTES = 2500;
 
   private static final String STAMP =
       "n.origin, n.counter, n.version, n.edited_at, n.token_epoch, n.token_holder";
@@ -45,6 +46,9 @@ final class CaptureSql {
     variables.put("new_rows", newRows);
     variables.put("old_rows", oldRows);
     variables.put("token_write_guard", TokenSql.getWriteGuard(table, deletedRows));
+    variables.put("append_single_update", appendRows(STAMP, "o._origin, o._origin_counter",
+        "%1$s n, %2$s o WHERE n.version > o._version AND n.local_counter = n.counter AND NOT EXISTS (SELECT FROM %2$s o OFFSET 1)"
+            .formatted(selectRows(newRows, ", r._counter AS local_counter"), oldRows)));
     variables.put(
         "append_updates",
         appendRows(
@@ -161,19 +165,14 @@ final class CaptureSql {
   }
 
   private String appendRows(String stamp, String base, String source) {
+    boolean hasLongKeys =
+        schemaVersion.keyColumns().stream().map(Column::getImageType).anyMatch(type -> type == WireType.BYTEA || type == WireType.NUMERIC);
     return append(
         "",
-        """
-        SELECT * FROM (SELECT %s, %s, %s, %s, n.key, n.row_values FROM %s OFFSET 0) c
-        WHERE length(c.key) <= %s AND length(c.row_values) <= %s OR rowship.refuse_large_row(TG_RELID, c.key, c.row_values)"""
-            .formatted(
-                stamp,
-                table.id(),
-                base,
-                schemaVersion.id(),
-                source,
-                MAX_KEY_BYTES,
-                Change.MAX_IMAGE_BYTES),
+        "SELECT %s, %s, %s, %s, %s, rowship.check_image(n.row_values, %s, 'row', TG_RELID) FROM %s"
+            .formatted(stamp, table.id(), base, schemaVersion.id(),
+                hasLongKeys ? "rowship.check_image(n.key, " + MAX_KEY_BYTES + ", 'key', TG_RELID)" : "n.key",
+                Change.MAX_IMAGE_BYTES, source),
         "");
   }
 

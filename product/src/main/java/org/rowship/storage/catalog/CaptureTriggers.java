@@ -61,8 +61,6 @@ public final class CaptureTriggers {
   /** Returns the variables of the capture functions that all tables share. */
   static Map<String, Object> getSupportVariables() {
     return Map.of(
-        "max_key_bytes", CaptureSql.MAX_KEY_BYTES,
-        "max_image_bytes", Change.MAX_IMAGE_BYTES,
         "block_size", CounterBlocks.SIZE,
         "first_block_counter", CounterBlocks.FIRST_COUNTER,
         "counter_lock_prefix", CounterBlocks.LOCK_PREFIX,
