@@ -156,7 +156,9 @@ class MembershipIT {
   private static void waitUntilRelayedBy(String office, int parentId, int key) {
     Waits.waitUntilAsserted(
         () -> {
-          cluster.execute("head", "UPDATE item SET name = 'moved' WHERE id = " + key);
+          cluster.execute(
+              "head",
+              "SET rowship.force_edit = on; UPDATE item SET name = 'moved' WHERE id = " + key);
           assertThat(
                   cluster.queryLong(
                       office, "SELECT _source FROM item WHERE name = 'moved' AND id = " + key))

@@ -3,16 +3,16 @@ package org.rowship.storage.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.rowship.core.version.ChangeId;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
@@ -142,7 +142,9 @@ final class CaptureTriggersIT {
   @Test
   void updateThatChangesNoValueIsNoEdit() throws SQLException {
     String version = "SELECT _version FROM ticket WHERE id = 1";
-    cluster.execute("head", "INSERT INTO ticket VALUES (1, 5.0, '{}'); UPDATE ticket SET price = 5.0, data = '{}', _version = 9 WHERE id = 1");
+    cluster.execute(
+        "head",
+        "INSERT INTO ticket VALUES (1, 5.0, '{}'); UPDATE ticket SET price = 5.0, data = '{}', _version = 9 WHERE id = 1");
     assertThat(cluster.queryLong("head", version)).isOne();
     cluster.execute("head", "UPDATE ticket SET price = 5.00 WHERE id = 1");
     cluster.waitUntilValue("depot", version, 2);
@@ -156,12 +158,15 @@ final class CaptureTriggersIT {
       Sql.execute(admin, "UPDATE ticket SET price = 2 WHERE id = " + key);
       assertThat(Sql.queryBoolean(admin, "SELECT lastval() = ?", key)).isTrue();
     }
-    assertThatThrownBy(() -> cluster.execute("head", insert + "; SELECT lastval()")).hasMessageContaining("permission denied");
+    assertThatThrownBy(() -> cluster.execute("head", insert + "; SELECT lastval()"))
+        .hasMessageContaining("permission denied");
   }
 
   @Test
   void stagingTableNeedsNoStamps() throws SQLException {
-    cluster.execute("head", "CREATE TEMP TABLE staging (LIKE item); INSERT INTO staging (id) VALUES (60); INSERT INTO item TABLE staging");
+    cluster.execute(
+        "head",
+        "CREATE TEMP TABLE staging (LIKE item); INSERT INTO staging (id) VALUES (60); INSERT INTO item TABLE staging");
     cluster.waitUntilValue("depot", "SELECT _version FROM item WHERE id = 60", 1);
   }
 
@@ -182,10 +187,16 @@ final class CaptureTriggersIT {
   void refusesAnExistingRowWithoutRoomForItsStamp() throws SQLException {
     try (Connection admin = cluster.connectAsAdmin("head")) {
       admin.setAutoCommit(false);
-      Sql.execute(admin, IntStream.range(0, 1012).mapToObj(index -> ", zone_" + index + " float8 DEFAULT 1")
-          .collect(Collectors.joining("", "CREATE TABLE wide (id bigint", "); INSERT INTO wide VALUES (1)")));
+      Sql.execute(
+          admin,
+          IntStream.range(0, 1012)
+              .mapToObj(index -> ", zone_" + index + " float8 DEFAULT 1")
+              .collect(
+                  Collectors.joining(
+                      "", "CREATE TABLE wide (id bigint", "); INSERT INTO wide VALUES (1)")));
       StampColumns.addColumns(admin, "wide", new ChangeId(1, 1), 0);
-      assertThatThrownBy(() -> StampColumns.checkRoom(admin, "wide")).hasMessageContaining("a row of wide has no room");
+      assertThatThrownBy(() -> StampColumns.checkRoom(admin, "wide"))
+          .hasMessageContaining("a row of wide has no room");
       admin.rollback();
     }
   }

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.core.version.CounterSet;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.store.ComparisonRequests;
 
 /** Reads which counters can still become changes. See {@code 25_counter.sql}. */
 final class CounterOwners {
@@ -27,6 +28,7 @@ final class CounterOwners {
 
   private boolean allowsPrepared = true;
   private boolean hadPrepared = true;
+  private int inheritedCount;
 
   /** Stores the counters of prepared transactions, and forgets those that have committed. */
   void recordPreparedTransactions(Connection connection) throws SQLException {
@@ -37,11 +39,28 @@ final class CounterOwners {
         Sql.queryBoolean(connection, "SELECT count(*) > 0 FROM pg_prepared_xact()");
     if (hasPrepared || hadPrepared) {
       Sql.execute(connection, PREPARED_UPDATE);
+      compareAfterInheritedCommit(connection);
       allowsPrepared =
           Sql.queryBoolean(
               connection, "SELECT current_setting('max_prepared_transactions') <> '0'");
     }
     hadPrepared = hasPrepared;
+  }
+
+  /**
+   * A transaction that was prepared before the server started may come from a backup. If no agent
+   * saw it before it was rolled back, other offices take its counters for unused.
+   */
+  private void compareAfterInheritedCommit(Connection connection) throws SQLException {
+    int previousCount = inheritedCount;
+    inheritedCount =
+        Sql.queryOne(
+            connection,
+            "SELECT count(*) FROM pg_prepared_xacts WHERE database = current_database() AND prepared < pg_postmaster_start_time()",
+            row -> row.getInt(1));
+    if (inheritedCount < previousCount) {
+      ComparisonRequests.requestComparison(connection);
+    }
   }
 
   /**

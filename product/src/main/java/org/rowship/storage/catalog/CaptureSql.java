@@ -1,6 +1,5 @@
 package org.rowship.storage.catalog;
 
-import org.rowship.platform.database.WireType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.rowship.core.change.Change;
 import org.rowship.platform.database.SqlTemplate;
+import org.rowship.platform.database.WireType;
 
 /**
  * Generates the set-based statements of a table's capture function. They read the changed rows as
@@ -46,9 +46,13 @@ final class CaptureSql {
     variables.put("new_rows", newRows);
     variables.put("old_rows", oldRows);
     variables.put("token_write_guard", TokenSql.getWriteGuard(table, deletedRows));
-    variables.put("append_single_update", appendRows(STAMP, "o._origin, o._origin_counter",
-        "%1$s n, %2$s o WHERE n.version > o._version AND n.local_counter = n.counter AND NOT EXISTS (SELECT FROM %2$s o OFFSET 1)"
-            .formatted(selectRows(newRows, ", r._counter AS local_counter"), oldRows)));
+    variables.put(
+        "append_single_update",
+        appendRows(
+            STAMP,
+            "o._origin, o._origin_counter",
+            "%1$s n, %2$s o WHERE n.version > o._version AND n.local_counter = n.counter AND NOT EXISTS (SELECT FROM %2$s o OFFSET 1)"
+                .formatted(selectRows(newRows, ", r._counter AS local_counter"), oldRows)));
     variables.put(
         "append_updates",
         appendRows(
@@ -166,13 +170,22 @@ final class CaptureSql {
 
   private String appendRows(String stamp, String base, String source) {
     boolean hasLongKeys =
-        schemaVersion.keyColumns().stream().map(Column::getImageType).anyMatch(type -> type == WireType.BYTEA || type == WireType.NUMERIC);
+        schemaVersion.keyColumns().stream()
+            .map(Column::getImageType)
+            .anyMatch(type -> type == WireType.BYTEA || type == WireType.NUMERIC);
     return append(
         "",
         "SELECT %s, %s, %s, %s, %s, rowship.check_image(n.row_values, %s, 'row', TG_RELID) FROM %s"
-            .formatted(stamp, table.id(), base, schemaVersion.id(),
-                hasLongKeys ? "rowship.check_image(n.key, " + MAX_KEY_BYTES + ", 'key', TG_RELID)" : "n.key",
-                Change.MAX_IMAGE_BYTES, source),
+            .formatted(
+                stamp,
+                table.id(),
+                base,
+                schemaVersion.id(),
+                hasLongKeys
+                    ? "rowship.check_image(n.key, " + MAX_KEY_BYTES + ", 'key', TG_RELID)"
+                    : "n.key",
+                Change.MAX_IMAGE_BYTES,
+                source),
         "");
   }
 

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.rowship.core.change.Change;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
