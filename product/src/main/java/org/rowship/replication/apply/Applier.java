@@ -51,6 +51,7 @@ public final class Applier {
   private final Marks marks;
   private final WorkerPool workers;
   private final ApplyScheduler scheduler;
+  private final CatchUpCheckpoint checkpoint;
   private final Signal signal = new Signal();
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
   private final Queue<ExclusiveJob> exclusiveJobs = new ConcurrentLinkedQueue<>();
@@ -83,7 +84,12 @@ public final class Applier {
     LockMonitor lockMonitor = new LockMonitor();
     ApplyWorker.Context context =
         new ApplyWorker.Context(origin, catalogs, applied, constraints, lockMonitor);
-    workers = new WorkerPool(tasks, () -> new ApplyWorker(database.connect(tasks), context));
+    workers = new WorkerPool(tasks, database, context);
+    checkpoint = new CatchUpCheckpoint(database, tasks);
+    tasks.startPeriodic(
+        "checkpoint",
+        CatchUpCheckpoint.INTERVAL,
+        tasks.isolateFailures(checkpoint::checkpointIfEnded));
     tasks.start("lock-monitor", () -> lockMonitor.run(pool));
     log.subscribe(signal);
   }
@@ -166,6 +172,9 @@ public final class Applier {
         worker -> {
           ApplyFailure failure = worker.runJob(batch, scheduled.getLockPolicy(), overlapsStream);
           batch.releaseSuccessors(failure == null);
+          if (failure == null) {
+            checkpoint.recordCommit(scheduled);
+          }
           return createCompletion(
               failure,
               () -> {

@@ -1,6 +1,6 @@
 package org.rowship.replication.apply;
 
-import java.sql.SQLException;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -8,9 +8,8 @@ import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.rowship.platform.database.Database;
 import org.rowship.platform.task.TaskGroup;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs work on apply connections, starting it in submission order. Some connections stay open, so
@@ -18,18 +17,12 @@ import org.slf4j.LoggerFactory;
  * work waits, if the server allows it, and closed when they are idle. The caller bounds the work.
  */
 final class WorkerPool {
-  private static final Logger LOG = LoggerFactory.getLogger(WorkerPool.class);
 
   /** One for a long transaction, and one for the other channels meanwhile. */
   private static final int RESERVED_WORKER_COUNT = 2;
 
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(1);
-
-  @FunctionalInterface
-  interface WorkerFactory {
-    ApplyWorker createWorker() throws SQLException;
-  }
 
   /** Returns what to run once the worker is available again. */
   @FunctionalInterface
@@ -38,7 +31,8 @@ final class WorkerPool {
   }
 
   private final TaskGroup tasks;
-  private final WorkerFactory factory;
+  private final Database database;
+  private final ApplyWorker.Context context;
   private final Queue<Work> pending = new ArrayDeque<>();
 
   /** Last in, first out: light traffic stays on one connection, whose plans are cached. */
@@ -48,15 +42,16 @@ final class WorkerPool {
   private int connectingCount;
   private long connectAtNanos = System.nanoTime();
 
-  WorkerPool(TaskGroup tasks, WorkerFactory factory) {
+  WorkerPool(TaskGroup tasks, Database database, ApplyWorker.Context context) {
     this.tasks = tasks;
-    this.factory = factory;
+    this.database = database;
+    this.context = context;
   }
 
   synchronized void startReservedWorkers() {
     for (int index = 0; index < RESERVED_WORKER_COUNT; index++) {
       connectingCount++;
-      tasks.start("apply-worker", () -> serveWork(factory.createWorker()));
+      tasks.start("apply-worker", () -> serveWork(database.connect(tasks)));
     }
   }
 
@@ -73,22 +68,19 @@ final class WorkerPool {
   }
 
   private void runAdditionalWorker() throws Exception {
-    ApplyWorker worker;
-    try {
-      worker = factory.createWorker();
-    } catch (SQLException e) {
-      // If the server is down, the open connections fail too.
-      LOG.debug("opening an additional apply connection failed", e);
+    Connection connection = database.tryConnect(tasks);
+    if (connection == null) {
       synchronized (this) {
         connectingCount--;
         connectAtNanos = System.nanoTime() + REFUSAL_DELAY.toNanos();
       }
       return;
     }
-    serveWork(worker);
+    serveWork(connection);
   }
 
-  private void serveWork(ApplyWorker worker) throws Exception {
+  private void serveWork(Connection connection) throws Exception {
+    ApplyWorker worker = new ApplyWorker(connection, context);
     BlockingQueue<Work> inbox = new LinkedBlockingQueue<>();
     synchronized (this) {
       connectingCount--;

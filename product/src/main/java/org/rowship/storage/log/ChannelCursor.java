@@ -4,18 +4,27 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.ChannelPosition;
 
 /** One reader's position in one channel. It is not thread-safe. */
 public final class ChannelCursor {
-  private final SegmentLog log;
+  /** The entries of all channels. */
+  public interface Source {
+    Map<Integer, ChannelPosition> getChannelEnds();
+
+    /** Returns the next entries of a channel. {@code countHint} sizes a database read. */
+    List<LogEntry> read(int channel, long afterPosition, int countHint) throws SQLException;
+  }
+
+  private final Source log;
   private final int channel;
   private final Deque<LogEntry> buffer = new ArrayDeque<>();
   private ChannelPosition position;
   private int countHint = 64;
 
-  public ChannelCursor(SegmentLog log, int channel, ChannelPosition position) {
+  public ChannelCursor(Source log, int channel, ChannelPosition position) {
     this.log = log;
     this.channel = channel;
     this.position = position;

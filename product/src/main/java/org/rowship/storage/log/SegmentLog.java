@@ -19,7 +19,7 @@ import org.rowship.platform.task.Signal;
  * The logged segments of all channels. The newest are also in memory, so live traffic reads no
  * table.
  */
-public final class SegmentLog {
+public final class SegmentLog implements ChannelCursor.Source {
   private static final int TAIL_BYTES = 4 << 20;
 
   /** Entries that outlive a few young collections make each of them pause the agent for longer. */
@@ -70,6 +70,7 @@ public final class SegmentLog {
     return store;
   }
 
+  @Override
   public Map<Integer, ChannelPosition> getChannelEnds() {
     return channelEnds;
   }
@@ -131,8 +132,8 @@ public final class SegmentLog {
     signals.forEach(Signal::notifyWaiter);
   }
 
-  /** Returns the next published entries of a channel. {@code countHint} sizes a database read. */
-  List<LogEntry> read(int channel, long afterPosition, int countHint) throws SQLException {
+  @Override
+  public List<LogEntry> read(int channel, long afterPosition, int countHint) throws SQLException {
     synchronized (this) {
       if (afterPosition >= tailStarts.getOrDefault(channel, 0L)) {
         List<LogEntry> entries = new ArrayList<>();

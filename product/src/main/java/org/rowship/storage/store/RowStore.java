@@ -1,6 +1,5 @@
 package org.rowship.storage.store;
 
-import com.google.common.base.Joiner;
 import com.google.common.collect.ObjectArrays;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -8,7 +7,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +48,7 @@ public final class RowStore {
   private final Supplier<Connection> connection;
   private final SchemaVersion schemaVersion;
   private final UniqueColumns uniqueColumns;
+  private final RowSql rowSql;
   private final String keyMatch;
 
   /** Creates a store whose updates assign all columns. */
@@ -67,15 +66,8 @@ public final class RowStore {
     this.connection = connection;
     this.schemaVersion = schemaVersion;
     this.uniqueColumns = uniqueColumns;
-    List<String> comparisons = new ArrayList<>();
-    for (Column column : schemaVersion.keyColumns()) {
-      String value = column.fromWire("u.k" + comparisons.size());
-      // ANY forces an index probe for each change, as in ChangeRelation.KEY_MATCH.
-      String operand =
-          comparisons.isEmpty() && column.isScalar() ? "ANY (ARRAY[" + value + "])" : value;
-      comparisons.add("t." + column.getQuotedName() + " = " + operand);
-    }
-    keyMatch = String.join(" AND ", comparisons);
+    rowSql = new RowSql(schemaVersion, uniqueColumns);
+    keyMatch = rowSql.getKeyMatch();
   }
 
   /** Returns the condition that joins the table {@code t} to the key columns of {@code u}. */
@@ -142,14 +134,11 @@ public final class RowStore {
       throws SQLException {
     List<Change> remaining = changes;
     if (!uniqueColumns.columns().isEmpty()) {
-      Map<String, String> assignments = getAssignments();
-      String condition = IS_BASE + " AND " + uniqueColumns.removeAssignments(assignments);
       remaining =
-          updateWhere(
-              changes, createRowRelation(changes, arrivals).withBase(), assignments, condition);
+          updateWhere(changes, createRowRelation(changes, arrivals).withBase(), IS_BASE, true);
     }
     return updateWhere(
-        remaining, createRowRelation(remaining, arrivals).withBase(), getAssignments(), IS_BASE);
+        remaining, createRowRelation(remaining, arrivals).withBase(), IS_BASE, false);
   }
 
   /**
@@ -168,30 +157,10 @@ public final class RowStore {
         createRowRelation(changes, arrivals)
             .withNumber("is_delete", WireType.INT4, change -> change.isDelete() ? 1 : 0);
     String source = awaitedLock == null ? relation.toSql() : CommitLock.waitAfterRows(relation);
-    StringBuilder sql =
-        new StringBuilder(
-            "MERGE INTO %s t USING %s ON %s"
-                .formatted(schemaVersion.tableName(), source, keyMatch));
-    if (operations.contains(Operation.DELETE)) {
-      sql.append(" WHEN MATCHED AND u.is_delete = 1 THEN DELETE");
-    }
-    if (operations.contains(Operation.UPDATE) || operations.contains(Operation.UPDATE_UNIQUE)) {
-      Map<String, String> assignments = getAssignments();
-      if (!operations.contains(Operation.UPDATE_UNIQUE)) {
-        uniqueColumns.removeAssignments(assignments);
-      }
-      sql.append(" WHEN MATCHED THEN UPDATE SET ").append(joinAssignments(assignments));
-    }
-    if (operations.contains(Operation.INSERT)) {
-      Map<String, String> values = getInsertValues();
-      sql.append(
-          " WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)"
-              .formatted(String.join(", ", values.keySet()), String.join(", ", values.values())));
-    }
     Object[] parameters = relation.getParameters();
     return Sql.update(
         connection.get(),
-        sql.toString(),
+        rowSql.getMerge(source, operations),
         awaitedLock == null ? parameters : ObjectArrays.concat(parameters, awaitedLock.key()));
   }
 
@@ -207,37 +176,15 @@ public final class RowStore {
                 isReplaced.append(
                     " WHEN %s THEN t._origin_counter <@ '%s'::int8multirange"
                         .formatted(origin, counters)));
-    return updateWhere(
-        changes, createRowRelation(changes, arrivals), getAssignments(), isReplaced + " END");
-  }
-
-  private static String joinAssignments(Map<String, String> assignments) {
-    return Joiner.on(", ").withKeyValueSeparator(" = ").join(assignments);
+    return updateWhere(changes, createRowRelation(changes, arrivals), isReplaced + " END", false);
   }
 
   private List<Change> updateWhere(
-      List<Change> changes,
-      ChangeRelation relation,
-      Map<String, String> assignments,
-      String condition)
+      List<Change> changes, ChangeRelation relation, String condition, boolean keepsUniqueValues)
       throws SQLException {
-    if (changes.isEmpty()) {
-      return List.of();
-    }
-    return findSkipped(
-        changes,
-        relation,
-        "WITH written AS (UPDATE "
-            + schemaVersion.tableName()
-            + " t SET "
-            + joinAssignments(assignments)
-            + " FROM "
-            + relation.toSql()
-            + " WHERE "
-            + keyMatch
-            + " AND "
-            + condition
-            + " RETURNING u.n) SELECT array_agg(n) FROM written");
+    return changes.isEmpty()
+        ? changes
+        : findSkipped(changes, relation, rowSql.getUpdate(relation, condition, keepsUniqueValues));
   }
 
   /** Inserts rows whose keys are certainly free, which saves an index probe for each. */
@@ -249,14 +196,14 @@ public final class RowStore {
       return;
     }
     ChangeRelation relation = createRowRelation(changes, arrivals);
-    Sql.update(connection.get(), getInsert(relation), relation.getParameters());
+    Sql.update(connection.get(), rowSql.getInsert(relation), relation.getParameters());
   }
 
   /** Like {@link #appendRows}, but has no effect and returns false if a key is not free. */
   public boolean tryAppendRows(List<Change> changes, Function<Change, Arrival> arrivals)
       throws SQLException {
     ChangeRelation relation = createRowRelation(changes, arrivals);
-    return OptimisticInsert.tryInsert(connection.get(), getInsert(relation), relation);
+    return OptimisticInsert.tryInsert(connection.get(), rowSql.getInsert(relation), relation);
   }
 
   /** Inserts the rows whose keys are free. The caller deals with tombstones. */
@@ -272,7 +219,7 @@ public final class RowStore {
             .collect(Collectors.joining(", "));
     String sql =
         "WITH written AS (%s ON CONFLICT (%s) DO NOTHING RETURNING 1) SELECT count(*) FROM written"
-            .formatted(getInsert(relation), keyNames);
+            .formatted(rowSql.getInsert(relation), keyNames);
     if (Sql.queryOne(connection.get(), sql, row -> row.getInt(1), relation.getParameters())
         == changes.size()) {
       return List.of();
@@ -300,37 +247,7 @@ public final class RowStore {
     }
     ChangeRelation relation =
         new ChangeRelation(changes).withKeyColumns(schemaVersion.keyColumns()).withBase();
-    return findSkipped(
-        changes,
-        relation,
-        "WITH written AS (DELETE FROM "
-            + schemaVersion.tableName()
-            + " t USING "
-            + relation.toSql()
-            + " WHERE "
-            + keyMatch
-            + " AND "
-            + IS_BASE
-            + " RETURNING u.n) SELECT array_agg(n) FROM written");
-  }
-
-  private Map<String, String> getInsertValues() {
-    Map<String, String> assignments = getAssignments();
-    for (int index = 0; index < schemaVersion.keyColumns().size(); index++) {
-      Column column = schemaVersion.keyColumns().get(index);
-      assignments.put(column.getQuotedName(), column.fromWire("u.k" + index));
-    }
-    return assignments;
-  }
-
-  private String getInsert(ChangeRelation relation) {
-    Map<String, String> assignments = getInsertValues();
-    return "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s"
-        .formatted(
-            schemaVersion.tableName(),
-            String.join(", ", assignments.keySet()),
-            String.join(", ", assignments.values()),
-            relation.toSql());
+    return findSkipped(changes, relation, rowSql.getDelete(relation, IS_BASE));
   }
 
   private ChangeRelation createRowRelation(List<Change> changes, Function<Change, Arrival> arrivals)
@@ -344,23 +261,6 @@ public final class RowStore {
             .withNumber("position", WireType.INT8, change -> arrivals.apply(change).position());
     ValueSupport.checkValues(connection.get(), schemaVersion, changes);
     return relation;
-  }
-
-  /** Returns the expression for each column outside the key. */
-  private Map<String, String> getAssignments() {
-    Map<String, String> assignments = new LinkedHashMap<>();
-    for (Column column : schemaVersion.valueColumns()) {
-      assignments.put(column.getQuotedName(), column.fromWire("u.v" + assignments.size()));
-    }
-    assignments.put("_counter", "u.position");
-    assignments.put("_source", "u.source");
-    assignments.put("_origin", "u.origin");
-    assignments.put("_origin_counter", "u.counter");
-    assignments.put("_version", "u.version");
-    assignments.put("_edited_at", "u.edited_at");
-    assignments.put("_token_epoch", "u.token_epoch");
-    assignments.put("_token_holder", "u.token_holder");
-    return assignments;
   }
 
   /** Runs {@code sql}, which returns an array of indexes, and returns the other changes. */

@@ -1,0 +1,42 @@
+# Tables with a replica trigger
+
+Release 0.1.0 gave each change of such a table its own statements, up to eight round trips, and applied 350 to 1,200 rows/s.
+That is below the live rate. The trigger must see the changes of an origin in order, so at first sight one backend has to do
+everything, as in native replication.
+
+The figures are from `rowship bench native --workload audit --rows 100000` on PostgreSQL 15 and a 32-core machine with a load
+average of 30. Native replication took 1.7 to 2.2 s for the 50,000 changes.
+
+| Step | Seconds | Times native | Serial work for each change |
+|---|---|---|---|
+| Lock and compare the rows in parallel, then one `MERGE` for each run of distinct keys | 3.9 / 3.2 / 2.5 | 0.55 to 0.74 | 35 µs in the `MERGE`, and 11 to read the rows back |
+| Also write the run in parallel, and count writes instead of reading rows back | 1.0 / 0.8 / 0.8 | 1.9 to 2.3 | The trigger |
+
+The two parts of the second step were not timed apart. By the first row's profile, dropping the read alone would have reached about
+1.1 times native, which is why both were built.
+
+## Why it is in order
+
+`MERGE` takes its source rows in order whatever their operation, and queues `AFTER` triggers in that order. They fire when the
+statement ends. So the source has one last row whose filter waits for an advisory lock of the channel's preceding batch: the
+rows are written beside that batch, and the triggers fire after its commit. A volatile trigger function takes new snapshots, so it
+sees what the earlier triggers wrote. A `BEFORE` trigger or a `STABLE` function would run or read too early, and makes the whole
+statement wait.
+
+The rows must be locked first. An optimistic statement would fire the triggers of the changes after a conflict before that
+conflict's own.
+
+The read-back finds a trigger that modified a replicated row. An `AFTER` trigger can do so only by a write, so it is skipped if the
+transaction's tuple counters for these tables grew by exactly the number of changes.
+
+## Rejected without a measurement
+
+| Option | Why not |
+|---|---|
+| A plpgsql loop with one statement for each change | The trigger would see no later row of its run, but each statement starts an executor, so it cannot beat native replication |
+| Start a batch's triggers when the preceding batch has written, not committed | A trigger that reads its own table would miss the earlier batch's rows |
+
+## Limit
+
+A run ends at a change of another table, a repeated key, or a key of a batch that is still running. Only the first run of a
+batch is parallel, and each later one costs a round trip. The workload `hot-row-audit` has runs of 5 and 1.

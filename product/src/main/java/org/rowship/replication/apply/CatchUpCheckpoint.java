@@ -1,0 +1,56 @@
+package org.rowship.replication.apply;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.TaskGroup;
+
+/**
+ * Requests a checkpoint once a large catch-up has ended. The server's WAL is sized so that none
+ * runs during it, and a crash would otherwise replay all of that WAL before applications can write.
+ */
+final class CatchUpCheckpoint {
+  static final Duration INTERVAL = Duration.ofSeconds(15);
+
+  /** Crash recovery replays a smaller catch-up in a few seconds. */
+  private static final long MIN_ROW_COUNT = 500_000;
+
+  /**
+   * Retries and bursts of live traffic also get batches of their own, below this count in an
+   * interval.
+   */
+  private static final long MAX_IDLE_ROW_COUNT = 20_000;
+
+  private final Database database;
+  private final TaskGroup tasks;
+  private final AtomicLong recentRowCount = new AtomicLong();
+  private long catchUpRowCount;
+
+  CatchUpCheckpoint(Database database, TaskGroup tasks) {
+    this.database = database;
+    this.tasks = tasks;
+  }
+
+  void recordCommit(ScheduledBatch batch) {
+    if (!batch.isLive()) {
+      batch.getEntries().forEach(entry -> recentRowCount.addAndGet(entry.segment().rowCount()));
+    }
+  }
+
+  void checkpointIfEnded() throws SQLException {
+    long rowCount = recentRowCount.getAndSet(0);
+    boolean isLarge = catchUpRowCount >= MIN_ROW_COUNT;
+    catchUpRowCount = rowCount > MAX_IDLE_ROW_COUNT ? catchUpRowCount + rowCount : 0;
+    if (isLarge && catchUpRowCount == 0) {
+      try (Connection connection = database.connect(tasks)) {
+        // An upgraded office has this role only after a superuser has run `rowship upgrade`.
+        if (Sql.queryBoolean(connection, "SELECT pg_has_role('pg_checkpoint', 'USAGE')")) {
+          Sql.execute(connection, "CHECKPOINT");
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package org.rowship.replication.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.LogEntry;
+
+class ApplySchedulerTest {
+  private static final int CONNECTION_COUNT = 3;
+  private static final int BACKLOG_ROW_COUNT = 10_000;
+
+  private final Map<Integer, List<LogEntry>> entriesByChannel = new HashMap<>();
+  private final Set<Segment> refusedSegments = new HashSet<>();
+  private final ApplyScheduler scheduler =
+      new ApplyScheduler(
+          CONNECTION_COUNT,
+          (next, applied) -> refusedSegments.contains(next) ? "refused" : null,
+          0);
+  private final ChannelCursor.Source log =
+      new ChannelCursor.Source() {
+        @Override
+        public Map<Integer, ChannelPosition> getChannelEnds() {
+          return Maps.transformValues(
+              entriesByChannel, entries -> Iterables.getLast(entries).end());
+        }
+
+        @Override
+        public List<LogEntry> read(int channel, long afterPosition, int countHint) {
+          return entriesByChannel.get(channel).stream().skip(afterPosition).toList();
+        }
+      };
+  private long nowNanos;
+
+  @Test
+  void liveChangesShareABatchWhileABacklogOccupiesAllItsConnections() throws SQLException {
+    appendEntries(1, 5, BACKLOG_ROW_COUNT);
+    assertThat(scheduleBatches()).hasSize(CONNECTION_COUNT);
+    LogEntry first = appendEntries(2, 1, 1).get(0);
+    LogEntry second = appendEntries(3, 1, 1).get(0);
+    assertThat(scheduleOneBatch().getEntries()).containsExactly(first, second);
+  }
+
+  @Test
+  void failedChannelRestartsAtItsMarkOnceAllItsBatchesHaveEnded() throws SQLException {
+    List<LogEntry> entries = appendEntries(1, 5, BACKLOG_ROW_COUNT);
+    List<ScheduledBatch> batches = scheduleBatches();
+    scheduler.recordResult(batches.get(0), null, nowNanos);
+    failBatch(batches.get(1), ApplyFailure.Kind.OTHER);
+    assertThat(scheduleBatches()).isEmpty();
+    failBatch(batches.get(2), ApplyFailure.Kind.OTHER);
+    assertThat(scheduler.getMark().getPosition(1)).isEqualTo(entries.get(0).end());
+    assertThat(scheduleOneBatch().getEntries()).containsExactly(entries.get(1));
+  }
+
+  @Test
+  void batchEndsBeforeARefusedSegmentWhoseWaitIsReported() throws SQLException {
+    List<LogEntry> entries = appendEntries(1, 3, 1);
+    refusedSegments.add(entries.get(1).segment());
+    ScheduledBatch batch = scheduleOneBatch();
+    long refusedAtNanos = nowNanos;
+    assertThat(batch.getEntries()).containsExactly(entries.get(0));
+    scheduler.recordResult(batch, null, nowNanos);
+    assertThat(scheduleBatches()).isEmpty();
+    assertThat(scheduler.getWaits(nowNanos + Duration.ofSeconds(6).toNanos()))
+        .containsExactly(new ApplyScheduler.Wait(1, refusedAtNanos, "refused"));
+    refusedSegments.clear();
+    assertThat(scheduleOneBatch().getEntries()).isEqualTo(entries.subList(1, 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DEADLOCK, true", "LOCK_TIMEOUT, false", "OTHER, false"})
+  void onlyRepeatedDeadlocksLockTheWrittenTables(ApplyFailure.Kind kind, boolean locksTables)
+      throws SQLException {
+    appendEntries(1, 1, 1);
+    Set<Integer> lockedTableIds = new HashSet<>();
+    for (int attemptIndex = 0; attemptIndex < 100; attemptIndex++) {
+      ScheduledBatch batch = scheduleOneBatch();
+      lockedTableIds.addAll(batch.getLockPolicy().lockedTableIds());
+      failBatch(batch, kind);
+    }
+    assertThat(lockedTableIds).isEqualTo(locksTables ? Set.of(7) : Set.of());
+  }
+
+  @Test
+  void queuedLockWaitsLeaveOneConnectionFree() throws SQLException {
+    for (int channel = 1; channel <= CONNECTION_COUNT; channel++) {
+      appendEntries(channel, 1, 1);
+    }
+    for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
+      scheduleBatches().forEach(batch -> failBatch(batch, ApplyFailure.Kind.LOCK_TIMEOUT));
+    }
+    assertThat(scheduleBatches())
+        .hasSize(CONNECTION_COUNT - 1)
+        .allMatch(batch -> batch.getLockPolicy().isQueued());
+    List<LogEntry> backlog = appendEntries(9, 1, BACKLOG_ROW_COUNT);
+    assertThat(scheduleOneBatch().getEntries()).isEqualTo(backlog);
+  }
+
+  private List<LogEntry> appendEntries(int channel, int entryCount, long rowCount) {
+    List<LogEntry> entries = new ArrayList<>();
+    for (long position = 1; position <= entryCount; position++) {
+      Segment segment =
+          new Segment(
+              (long) channel << ChangeId.INCARNATION_BITS,
+              CounterSet.of(new long[] {position}),
+              rowCount,
+              rowCount,
+              new byte[0],
+              null);
+      entries.add(
+          new LogEntry(segment, channel, new ChannelPosition(position, position * rowCount, 0)));
+    }
+    entriesByChannel.put(channel, entries);
+    scheduler.addChannel(new ChannelCursor(log, channel, ChannelPosition.START));
+    return entries;
+  }
+
+  private List<ScheduledBatch> scheduleBatches() throws SQLException {
+    nowNanos += Duration.ofSeconds(1).toNanos();
+    return scheduler.scheduleBatches(VersionVector.EMPTY, nowNanos);
+  }
+
+  private ScheduledBatch scheduleOneBatch() throws SQLException {
+    return Iterables.getOnlyElement(scheduleBatches());
+  }
+
+  private void failBatch(ScheduledBatch batch, ApplyFailure.Kind kind) {
+    scheduler.recordResult(
+        batch, new ApplyFailure(kind, new SQLException("failed"), Set.of(7)), nowNanos);
+  }
+}
