@@ -291,6 +291,7 @@ class ConstraintIT {
         "INSERT INTO cargo VALUES (2, 1, 'a')", "INSERT INTO cargo VALUES (3, 1, 'A')");
     assertEverywhere("SELECT id FROM cargo WHERE code IS NOT NULL", "3");
     assertEverywhere(orphanCount, "0");
+    cluster.execute("head", "ALTER FUNCTION fold_case RENAME TO fold");
   }
 
   @Test
