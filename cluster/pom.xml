@@ -68,6 +68,30 @@
       </plugin>
       <!-- The Debian package holds the tarball's contents in /usr/share/rowship. -->
       <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <exec executable="sh" failonerror="true">
+                  <arg value="-c"/>
+                  <arg value="gzip -9nc '${root.directory}/packaging/changelog' > '${project.build.directory}/changelog.gz'"/>
+                </exec>
+                <exec executable="sh" failonerror="true">
+                  <arg value="-c"/>
+                  <arg value="gzip -9nc '${root.directory}/packaging/rowship.1' > '${project.build.directory}/rowship.1.gz'"/>
+                </exec>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <groupId>org.vafer</groupId>
         <artifactId>jdeb</artifactId>
         <version>1.15</version>
@@ -97,8 +121,28 @@
             </data>
             <data>
               <type>file</type>
-              <src>${root.directory}/LICENSE</src>
+              <src>${root.directory}/packaging/copyright</src>
               <dst>/usr/share/doc/rowship/copyright</dst>
+            </data>
+            <data>
+              <type>file</type>
+              <src>${root.directory}/packaging/rowship.path</src>
+              <dst>/lib/systemd/system/rowship.path</dst>
+            </data>
+            <data>
+              <type>file</type>
+              <src>${root.directory}/packaging/lintian-overrides</src>
+              <dst>/usr/share/lintian/overrides/rowship</dst>
+            </data>
+            <data>
+              <type>file</type>
+              <src>${project.build.directory}/changelog.gz</src>
+              <dst>/usr/share/doc/rowship/changelog.gz</dst>
+            </data>
+            <data>
+              <type>file</type>
+              <src>${project.build.directory}/rowship.1.gz</src>
+              <dst>/usr/share/man/man1/rowship.1.gz</dst>
             </data>
             <data>
               <type>link</type>

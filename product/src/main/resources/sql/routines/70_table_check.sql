@@ -71,6 +71,9 @@ CREATE OR REPLACE FUNCTION rowship.format_surrogate_key(relation regclass) RETUR
   WHERE partrelid IN (SELECT rowship.get_table_tree(relation)) HAVING count(*) = count(a.attname);
 $$;
 
+CREATE OR REPLACE FUNCTION rowship.has_own_columns(child regclass) RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (SELECT FROM pg_attribute WHERE attrelid = child AND attnum > 0 AND attinhcount = 0 AND NOT attisdropped);
+
 -- Returns each reason why the table's changes cannot be captured or applied. fix is null if it takes a decision.
 CREATE OR REPLACE FUNCTION rowship.find_table_problems(relation regclass) RETURNS TABLE (problem text, fix text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -105,7 +108,7 @@ BEGIN
   UNION ALL
   -- A child without columns of its own serves as a partition, and a script must not hide its rows.
   SELECT format('uses inheritance; use partitions, or run %s, after which queries of %s omit that table', statement, inhparent::regclass),
-    CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = inhrelid AND attnum > 0 AND attinhcount = 0 AND NOT attisdropped) THEN statement || ';' END
+    CASE WHEN rowship.has_own_columns(inhrelid) THEN statement || ';' END
   FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid, format('ALTER TABLE %s NO INHERIT %s', inhrelid::regclass, inhparent::regclass) statement
   WHERE relation IN (inhrelid, inhparent) AND NOT c.relispartition
   UNION ALL

@@ -31,7 +31,12 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT objid, refobjid, refobjsubid FROM candidate JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = oid AND deptype = 'a'
     UNION
     SELECT refobjid, adrelid, adnum FROM candidate s JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = s.oid
-      JOIN pg_attrdef d ON classid = 'pg_attrdef'::regclass AND d.oid = objid),
+      JOIN pg_attrdef d ON classid = 'pg_attrdef'::regclass AND d.oid = objid
+    UNION
+    -- A default that names its sequence as text has no dependency.
+    SELECT s.oid, adrelid, adnum FROM pg_attrdef JOIN candidate s
+      ON relname = substring(pg_get_expr(adbin, adrelid) FROM '([^''".]+)"?''::text\)::regclass')
+    WHERE adbin::text ~ (':funcid ' || 'nextval'::regproc::oid || ' ')),
   unlinked AS (
     SELECT s.oid, attrelid, attname, type, is_unbounded, starts_with(s.relname, u.relname || '_') OR EXISTS (
       SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
@@ -66,12 +71,14 @@ BEGIN
   END LOOP;
 END $$;
 
--- Returns the table that an inherited column comes from. Only there can its type be changed.
-CREATE OR REPLACE FUNCTION rowship.get_column_root(relation oid, column_name name) RETURNS regclass LANGUAGE sql STABLE AS $$
+-- Returns the table that an inherited column comes from, once the fixes for the tables have ended their inheritance.
+-- Only there can its type be changed.
+CREATE OR REPLACE FUNCTION rowship.get_column_root(tables regclass[], relation oid, column_name name) RETURNS regclass LANGUAGE sql STABLE AS $$
   WITH RECURSIVE ancestor (oid, depth) AS (
     SELECT relation, 0
     UNION ALL
-    SELECT inhparent, depth + 1 FROM ancestor JOIN pg_inherits ON inhrelid = oid JOIN pg_attribute ON attrelid = inhparent AND attname = column_name)
+    SELECT inhparent, depth + 1 FROM ancestor JOIN pg_inherits ON inhrelid = oid JOIN pg_attribute ON attrelid = inhparent AND attname = column_name
+    WHERE NOT (ARRAY[inhrelid, inhparent]::regclass[] && tables AND rowship.has_own_columns(inhrelid)))
   SELECT oid FROM ancestor ORDER BY depth DESC LIMIT 1;
 $$;
 
@@ -80,14 +87,14 @@ CREATE OR REPLACE FUNCTION rowship.get_global_key_columns(tables regclass[])
 RETURNS TABLE (relation regclass, column_name name, source text) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   WITH RECURSIVE assigned AS (SELECT * FROM rowship.get_key_sequences(tables) WHERE is_assignable),
   reference AS MATERIALIZED (
-    SELECT rowship.get_column_root(conrelid, c.attname) AS child, c.attname AS child_column,
-      rowship.get_column_root(confrelid, p.attname) AS parent, p.attname AS parent_column
+    SELECT rowship.get_column_root(tables, conrelid, c.attname) AS child, c.attname AS child_column,
+      rowship.get_column_root(tables, confrelid, p.attname) AS parent, p.attname AS parent_column
     FROM pg_constraint CROSS JOIN unnest(conkey, confkey) pair (child_number, parent_number)
       JOIN pg_attribute c ON c.attrelid = conrelid AND c.attnum = child_number
       JOIN pg_attribute p ON p.attrelid = confrelid AND p.attnum = parent_number
     WHERE contype = 'f' AND conparentid = 0),
   key_column (relation, column_name, source) AS (
-    SELECT rowship.get_column_root(attrelid, attname), attname, NULL::text COLLATE "C" FROM (
+    SELECT rowship.get_column_root(tables, attrelid, attname), attname, NULL::text COLLATE "C" FROM (
       SELECT attrelid, attname FROM unnest(tables) t, rowship.get_unique_serial_columns(t)
       UNION SELECT relation, column_name FROM assigned
       UNION SELECT attrelid, attname FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum

@@ -40,6 +40,21 @@ class PackagingIT {
   }
 
   @Test
+  void theDebianPackagePassesLintian() throws IOException {
+    runScript(
+        "lintian --allow-root --fail-on error,warning \"$TARGET/rowship_${VERSION}_all.deb\"");
+  }
+
+  @Test
+  void theClassArchiveDoesNotDependOnTheTimeZone() throws IOException {
+    runScript("tar -xzf \"$TARGET/rowship-$VERSION.tar.gz\"");
+    String listArchives = " rowship-$VERSION/bin/rowship --version; ls cache/rowship";
+    assertThat(runScript("TZ=UTC0" + listArchives))
+        .contains(".jsa")
+        .isEqualTo(runScript("TZ=CET-1" + listArchives));
+  }
+
+  @Test
   void theDebianPackageHasTheCommandTheUnitAndCompletion() throws IOException {
     runScript("dpkg-deb --extract \"$TARGET/rowship_${VERSION}_all.deb\" .");
     assertThat(runScript("usr/bin/rowship --version")).isEqualTo("Rowship " + VERSION);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.app.setup.TestDatabase.APPLICATION_ROLE;
 
+import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.rowship.cluster.PortRange;
+import org.rowship.cluster.process.Commands;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
@@ -78,7 +80,7 @@ final class SetupIT {
       Path script = directory.resolve("fix.sql");
       CommandResult dryRun =
           head.runSetup("init", "--config", network, "--dry-run", "--fix-script", script)
-              .assertFailure("obstacles: 19, with a fix: 19");
+              .assertFailure("obstacles: 21, with a fix: 21");
       assertThat(dryRun.stderr()).contains("note_tag", "count_orders", "draw_number");
       assertThat(head.queryStrings("SELECT 1 FROM pg_namespace WHERE nspname ~ 'rowship'"))
           .isEmpty();
@@ -181,6 +183,39 @@ final class SetupIT {
       assertThat(head.runCommand("doctor").assertFailure("found an error").stdout())
           .contains("writable by " + APPLICATION_ROLE);
     }
+  }
+
+  @Test
+  void theDocumentedAuditTriggerAndMappingIgnoreTheStamp() throws Exception {
+    List<String> blocks =
+        Splitter.onPattern("```\\w*")
+            .splitToList(Files.readString(Path.of("docs/existing-database.md")));
+    cluster.execute("head", blocks.get(1));
+    String program =
+        """
+        import sys, urllib.parse, django
+        from django.conf import settings
+        from django.db import models
+        url = urllib.parse.urlsplit(sys.argv[1])
+        settings.configure(DATABASES={"default": dict(ENGINE="django.db.backends.postgresql",
+            NAME=url.path[1:], USER=url.username, PASSWORD=url.password, HOST=url.hostname, PORT=url.port)})
+        django.setup()
+        %s
+        item = Item.objects.get(id=Item.objects.create(name="a").id)
+        item.name = "b"
+        item.save()
+        item.delete()
+        """
+            .formatted(blocks.get(3));
+    Commands.runCommand(
+        System.getenv().getOrDefault("ROWSHIP_PYTHON", "/usr/bin/python3"),
+        "-c",
+        program,
+        cluster.getOffice("head").getServer().getApplicationUrl());
+    assertThat(
+            cluster.queryStrings("head", "SELECT concat(operation, row_values - 'id') FROM audit"))
+        .containsExactly(
+            "INSERT{\"name\": \"a\"}", "UPDATE{\"name\": \"b\"}", "DELETE{\"name\": \"b\"}");
   }
 
   @Test

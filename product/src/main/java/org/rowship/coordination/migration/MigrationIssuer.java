@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.MigrationProgress;
+import org.rowship.storage.catalog.ObstacleFinder;
 import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
@@ -90,10 +92,17 @@ public final class MigrationIssuer {
         prepareRemoval(connection, change.findRemovedTables(connection, transaction.getCatalog()));
     int version = MigrationStore.readLastVersion(connection) + 1;
     int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
+    List<String> earlierObstacles = ObstacleFinder.findColumnObstacles(connection);
     List<SchemaVersionStep> steps =
         transaction.applyChange(change, version, id, options.allowsConstraints());
     for (Table table : transaction.finishChange()) {
       TableInstaller.checkValidated(connection, table.name());
+    }
+    List<String> obstacles = new ArrayList<>(ObstacleFinder.findColumnObstacles(connection));
+    // Counts are compared, because a rename changes the message of an earlier obstacle.
+    if (obstacles.size() > earlierObstacles.size()) {
+      obstacles.removeAll(earlierObstacles);
+      throw new IllegalArgumentException(String.join("\n", obstacles));
     }
     MigrationStore.insertMigration(
         connection,

@@ -84,9 +84,14 @@ final class SchemaChecks {
           SELECT relation, format('trigger %I on %s is %s', name, part, CASE WHEN g.oid IS NULL THEN 'missing' ELSE 'disabled' END) AS actual,
             CASE WHEN g.oid IS NULL THEN 'rebuild the office with ''rowship join'''
               ELSE format('ALTER TABLE %s ENABLE TRIGGER %I, then run ''rowship verify''', part, name) END AS fix
-          FROM member CROSS JOIN unnest(ARRAY['~rowship_stamp', '!rowship_capture']) name
+          FROM member CROSS JOIN unnest(ARRAY['~rowship_stamp', '!rowship_capture']
+              || CASE WHEN pg_partition_root(part) IS NULL THEN ARRAY['!rowship_capture_update', '!rowship_capture_delete'] END) name
             LEFT JOIN pg_trigger g ON g.tgrelid = part AND g.tgname = name
           WHERE g.oid IS NULL OR g.tgenabled NOT IN ('O', 'A')
+          UNION ALL
+          SELECT relation, format('the partition %s is half detached, and its rows are hidden', inhrelid::regclass),
+            'as a superuser with session_replication_role = replica, run DETACH PARTITION ... FINALIZE and ATTACH it again'
+          FROM member JOIN pg_inherits ON inhparent = part AND inhdetachpending
           UNION ALL
           SELECT relation, format('%s is unlogged', part), format('ALTER TABLE %s SET LOGGED', part)
           FROM member WHERE relpersistence <> 'p')
@@ -97,7 +102,7 @@ final class SchemaChecks {
             Check.require(
                 "table " + row.getString(1),
                 row.getBoolean(2),
-                "a logged table with both triggers enabled",
+                "a logged table with its triggers enabled",
                 row.getString(3),
                 row.getString(4)));
   }

@@ -35,6 +35,14 @@ public final class ObstacleFinder {
     return finder.createReport();
   }
 
+  /** Describes each column that is too narrow for its keys, or that names large objects. */
+  public static List<String> findColumnObstacles(Connection connection) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT message FROM rowship.find_column_obstacles(ARRAY(SELECT relation FROM rowship.replicated_table WHERE definition IS NOT NULL))",
+        row -> row.getString(1));
+  }
+
   private void resolveNames(List<TableConfig> addedTables) throws SQLException {
     tableNames.addAll(
         Sql.query(

@@ -1,0 +1,29 @@
+# Setting up an existing database
+
+## Problem
+
+`init` named one obstacle for each run, its remedies left narrow foreign keys behind, and each office needed the schema file from the day of `init`.
+
+## Obstacles
+
+All checks are catalog queries that return a message and a fix. Trial runs with every table replicated:
+
+| Schema | Tables | Obstacles | With a fix | After one script |
+|---|---|---|---|---|
+| Pagila, condensed: all keys and references, three views, `payment` partitioned | 15 | 35 | 35 | `init` succeeds |
+| Roundcube 1.6 | 17 | 31 | 31 | `init` succeeds |
+| Zabbix, from Debian 12 | 173 | 0 | | `init` succeeds |
+| LedgerSMB 1.6 | 166 | 346 | 307 | The script runs; the rest take a decision |
+
+Wrong guesses: widening an inherited column at its parent missed LedgerSMB's children, which the same script had detached.
+`nextval('name'::text)` records no dependency, so its sequence looked unused. Detaching an old Pagila's `payment` children would hide every
+payment, so that fix is withheld. Dropping a cascade's action would make ordinary deletes fail, so a trigger replaces it.
+
+## Options that were not built
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| An application's sequence | Interleaving changes the increment, which pooled allocators rely on. A 32-bit range leaves 4,095 offices 500,000 values each | A 64-bit range, marked by its bounds so that a dump carries it |
+| A superuser's tables | Membership in the superuser is its password under another name. A refusal breaks the released guide | An owner role without a login |
+| Default privileges | A list of expected grants goes stale with each new object | Suspend the defaults inside the transaction |
+| The joining schema | A dump from `init` does not exist in upgraded networks, and lacks later views and grants | `pg_dump` now, with the table IDs and migration history. The stamp columns stay, since `SELECT *` views use them |
