@@ -51,3 +51,10 @@ ${extra_schema}
 -- Rows whose arrival is timed.
 CREATE TABLE probe (id bigint PRIMARY KEY);
 CREATE TABLE marker (round int, office_id int, PRIMARY KEY (round, office_id));
+
+-- The demo merges a delivery with a payment.
+CREATE TABLE parcel (id bigint PRIMARY KEY, delivered_at timestamptz, paid_at timestamptz);
+CREATE FUNCTION rowship_merge(winner parcel, loser parcel)
+RETURNS TABLE (delivered_at timestamptz, paid_at timestamptz) STABLE LANGUAGE sql AS $$
+  SELECT least(winner.delivered_at, loser.delivered_at), least(winner.paid_at, loser.paid_at)
+$$;

@@ -17,7 +17,7 @@ import org.rowship.platform.config.TableConfig;
 public final class FreightNetwork {
   static final int RATE_COUNT = 1600;
   static final List<String> TABLE_NAMES =
-      List.of("shipment", "customer", "rate", "probe", "marker");
+      List.of("shipment", "customer", "rate", "parcel", "probe", "marker");
 
   private final ScenarioOptions options;
   private final List<Office> hubs = new ArrayList<>();

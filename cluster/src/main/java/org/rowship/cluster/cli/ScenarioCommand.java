@@ -34,7 +34,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
   @Option(
       names = "--offices",
       paramLabel = "N",
-      description = "Default: 40 with 24 cores, 30 GiB of memory and 30 GiB of disk, else 7.")
+      description = "Default: 7; for bench, 40 with 24 cores, 30 GiB of memory and 30 GiB of disk.")
   private @Nullable Integer officeCount;
 
   @Option(
@@ -85,9 +85,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
   @Option(
       names = "--live-duration",
       paramLabel = "DURATION",
-      defaultValue = "20s",
-      description = "Measured time before the cut. Default: ${DEFAULT-VALUE}.")
-  private Duration liveDuration;
+      description = "Measured time before the cut. Default: 5s; for bench, 20s.")
+  private @Nullable Duration liveDuration;
 
   @Option(
       names = "--timeout",
@@ -164,11 +163,15 @@ abstract class ScenarioCommand implements Callable<Integer> {
         transactionRowCount,
         temporary.getDelayMs(),
         bandwidthMbitS,
-        liveDuration,
+        Objects.requireNonNullElse(liveDuration, getDefaultLiveDuration()),
         timeout);
   }
 
-  private int chooseOfficeCount() throws IOException {
+  Duration getDefaultLiveDuration() {
+    return Duration.ofSeconds(20);
+  }
+
+  int chooseOfficeCount() throws IOException {
     boolean isLarge =
         CORE_COUNT >= 24
             && ServerSettings.getMemoryBytes() >= 30 * GIB

@@ -354,9 +354,13 @@ class ConstraintIT {
     String key =
         cluster.queryString(
             "hub-1", "SELECT row_key FROM rowship.conflict WHERE table_name = 'rate'");
+    String winningKey =
+        cluster.queryString("hub-1", "SELECT jsonb_build_object('id', id) FROM rate");
     cluster.execute("hub-1", "CALL rowship.acquire_token('rate', '" + key + "', '2 minutes')");
     waitUntilChecked();
-    assertEverywhere("SELECT jsonb_build_object('id', id) FROM rate", key);
+    assertEverywhere("SELECT jsonb_build_object('id', id) FROM rate", winningKey);
+    assertEverywhere(
+        "SELECT row_key FROM rowship.conflict WHERE table_name = 'rate' AND state = 'open'", key);
     assertEverywhere(
         "SELECT count(*) FROM rowship.conflict WHERE table_name = 'rate' AND state = 'open'", "1");
   }

@@ -3,7 +3,11 @@ package org.rowship.app.agent;
 import java.time.Duration;
 import org.rowship.operations.conflict.ConflictRetention;
 import org.rowship.operations.conflict.Format1ReplacedRows;
+import org.rowship.operations.conflict.SetAsideService;
 import org.rowship.operations.merge.Merger;
+import org.rowship.platform.admin.AdminServer;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.replication.apply.Applier;
 import org.rowship.replication.progress.Replication;
 
 /** Starts the periodic jobs for conflicts. */
@@ -18,6 +22,13 @@ final class ConflictWiring {
         "conflict-retention", RETENTION_INTERVAL, ConflictRetention::deleteResolvedConflicts);
     office.scheduler.schedule(
         "format1-replaced-rows", PUBLICATION_INTERVAL, Format1ReplacedRows::publishRows);
+  }
+
+  static void startSetAside(OfficeContext office, Applier applier, Rpc rpc, AdminServer admin) {
+    office.tasks.register(
+        new SetAsideService(
+                office.officeId, office.database, office.log, office.marks, office.applied, applier)
+            .registerEndpoints(rpc, admin));
   }
 
   static Merger startMerger(OfficeContext office, Replication replication) {

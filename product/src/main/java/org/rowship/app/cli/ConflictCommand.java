@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       ConflictListCommand.class,
       ConflictShowCommand.class,
       ConflictResolveCommand.class,
-      ConflictMergeCommand.class
+      ConflictMergeCommand.class,
+      ConflictSetAsideCommand.class
     })
 final class ConflictCommand {}

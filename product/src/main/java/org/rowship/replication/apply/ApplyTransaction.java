@@ -153,6 +153,10 @@ public final class ApplyTransaction {
     return job::getArrival;
   }
 
+  boolean locksNewKeys() {
+    return overlapsStream || lockPolicy.locksNewKeys() || job instanceof RejectedChanges;
+  }
+
   boolean overlapsStream() {
     return overlapsStream;
   }

@@ -47,7 +47,7 @@ public final class FastPath {
       List<Change> skipped)
       throws SQLException {
     Table table = transaction.getCatalog().getTable(schemaVersion.tableId());
-    boolean canInsert = !transaction.overlapsStream() && !table.observesEachChange();
+    boolean canInsert = !transaction.locksNewKeys() && !table.observesEachChange();
     List<Change> deletes = new ArrayList<>();
     List<Change> updates = new ArrayList<>();
     List<Change> inserts = new ArrayList<>();

@@ -2,6 +2,8 @@ package org.rowship.replication.apply;
 
 import java.util.HashSet;
 import java.util.Set;
+import org.rowship.platform.database.RetryException;
+import org.rowship.platform.database.SqlStates;
 
 /**
  * Chooses the {@link LockPolicy} for each attempt at the same changes.
@@ -20,6 +22,7 @@ final class LockEscalation {
   private final long firstAttemptNanos;
   private final Set<Integer> writtenTableIds = new HashSet<>();
   private int lockFailureCount;
+  private boolean wasRejected;
 
   /** Counts queued attempts, since the last one that timed out. */
   private int deadlockCount;
@@ -34,17 +37,21 @@ final class LockEscalation {
 
   LockPolicy getPolicy(boolean isLarge) {
     if (!isQueued(isLarge)) {
-      return LockPolicy.SHORT_TIMEOUT;
+      return wasRejected ? LockPolicy.AFTER_REJECTION : LockPolicy.SHORT_TIMEOUT;
     }
     return new LockPolicy(
         true,
         firstAttemptNanos,
         deadlockCount % 2 == 1,
-        deadlockCount >= TABLE_LOCK_DEADLOCK_COUNT ? Set.copyOf(writtenTableIds) : Set.of());
+        deadlockCount >= TABLE_LOCK_DEADLOCK_COUNT ? Set.copyOf(writtenTableIds) : Set.of(),
+        wasRejected);
   }
 
   void recordFailure(LockPolicy policy, ApplyFailure failure) {
     if (failure.kind() == ApplyFailure.Kind.OTHER) {
+      wasRejected |=
+          !SqlStates.isUniqueViolation(failure.cause())
+              && !(failure.cause() instanceof RetryException);
       lockFailureCount = 0;
       deadlockCount = 0;
       return;

@@ -10,9 +10,16 @@ import java.util.Set;
  * @param firstAttemptNanos when these changes first met a lock, or first started if they are large
  * @param isReversed whether it writes tables and keys in descending order
  * @param lockedTableIds the tables whose writers it blocks before its first write
+ * @param locksNewKeys whether it locks and reads a key before an insert, so that a row that loses
+ *     never meets a constraint
  */
 record LockPolicy(
-    boolean isQueued, long firstAttemptNanos, boolean isReversed, Set<Integer> lockedTableIds) {
+    boolean isQueued,
+    long firstAttemptNanos,
+    boolean isReversed,
+    Set<Integer> lockedTableIds,
+    boolean locksNewKeys) {
   static final int TIMEOUT_MILLIS = 25;
-  static final LockPolicy SHORT_TIMEOUT = new LockPolicy(false, 0, false, Set.of());
+  static final LockPolicy SHORT_TIMEOUT = new LockPolicy(false, 0, false, Set.of(), false);
+  static final LockPolicy AFTER_REJECTION = new LockPolicy(false, 0, false, Set.of(), true);
 }

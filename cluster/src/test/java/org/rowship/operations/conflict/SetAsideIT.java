@@ -1,0 +1,77 @@
+package org.rowship.operations.conflict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
+import static org.rowship.testing.Waits.waitUntilAsserted;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.testing.TestCluster;
+
+/** One command moves the rows that block replication to the conflict log. */
+class SetAsideIT {
+  /** Only the depot accepts a negative amount. */
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              TestCluster.CHAIN,
+              "item: {}\nparcel: {}",
+              """
+      CREATE FUNCTION is_accepted(amount int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN IF amount < 0 THEN RETURN rowship.get_office_id() = 3; END IF; RETURN true; END';
+      CREATE DOMAIN amount AS int CHECK (public.is_accepted(VALUE));
+      CREATE TABLE item (id int PRIMARY KEY, amount amount);
+      CREATE TABLE parcel (id int PRIMARY KEY, weight int)
+      """)
+          .withSeed("INSERT INTO item VALUES (1, 1); INSERT INTO parcel VALUES (1, 1)");
+
+  private static void waitUntilBlocked(String cause) {
+    waitUntilAsserted(() -> assertThat(cluster.runCommand("status").stdout()).contains(cause));
+  }
+
+  @Test
+  void setsAsideTheRowsThatOtherOfficesReject() throws Exception {
+    cluster.execute(
+        "depot-1", "UPDATE item SET amount = -1; INSERT INTO item VALUES (2, -2), (3, 3)");
+    cluster.execute("depot-1", "INSERT INTO item VALUES (4, 4)");
+    cluster.execute("depot-1", "UPDATE item SET amount = -4 WHERE id = 4");
+    waitUntilBlocked("amount_check");
+    assertThat(cluster.runCommand("conflict", "set-aside", "--dry-run").assertSuccess().stdout())
+        .contains("{\"id\": 2}", "amount_check")
+        .doesNotContain("{\"id\": 3}");
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM item")).isEqualTo(1);
+    cluster.runCommand("conflict", "set-aside").assertSuccess();
+    cluster.waitUntilConverged();
+    assertEverywhere(
+        cluster, "SELECT id || '=' || amount FROM item ORDER BY id", "1=1", "3=3", "4=4");
+    assertEverywhere(
+        cluster,
+        "SELECT losing_row ->> 'amount' FROM rowship.conflict WHERE table_name = 'item' AND losing_row -> 'amount' < '0' AND state = 'open' ORDER BY row_key",
+        "-1",
+        "-2",
+        "-4");
+    cluster.runCommand("verify").assertSuccess();
+  }
+
+  @Test
+  void setsAsideTheRowsThatBlockAMigration() throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute("depot-1", "INSERT INTO parcel VALUES (2, 0), (3, 3)");
+    cluster
+        .applyMigration(
+            "ALTER TABLE parcel ADD CONSTRAINT positive_weight CHECK (weight > 0)",
+            "--allow-constraints")
+        .assertSuccess();
+    cluster.healLink("depot-1");
+    waitUntilBlocked("fails and will be retried");
+    cluster.runCommand("conflict", "set-aside").assertSuccess();
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT id FROM parcel ORDER BY id", "1", "3");
+    assertEverywhere(
+        cluster,
+        "SELECT losing_row ->> 'weight' FROM rowship.conflict WHERE table_name = 'parcel' AND state = 'open'",
+        "0");
+    assertEverywhere(
+        cluster, "SELECT convalidated FROM pg_constraint WHERE conname = 'positive_weight'", "t");
+  }
+}

@@ -1,0 +1,131 @@
+package org.rowship.operations.conflict;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.rowship.coordination.migration.ViolatingRows;
+import org.rowship.platform.admin.AdminServer;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.routing.Endpoint;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.replication.apply.Applier;
+import org.rowship.replication.apply.ApplyJob;
+import org.rowship.replication.apply.RejectedChanges;
+import org.rowship.replication.apply.RejectedChanges.Rejection;
+import org.rowship.replication.apply.SetAsideJob;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.TableReader;
+import org.rowship.storage.log.AppliedVersionVector;
+import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.ChannelStatus;
+import org.rowship.storage.log.Marks;
+import org.rowship.storage.log.SegmentLog;
+import org.rowship.storage.store.ChangeRelation;
+
+/** Moves the rows that block an office's channels or its next migration to the conflict log. */
+public record SetAsideService(
+    int officeId,
+    Database database,
+    SegmentLog log,
+    Marks marks,
+    AppliedVersionVector applied,
+    Applier applier) {
+  public static final Endpoint<Request, Result> ENDPOINT =
+      new Endpoint<>("conflict/set-aside", Request.class, Result.class);
+  public static final Duration TIMEOUT = Duration.ofMinutes(30);
+
+  private static final int MAX_LISTED_ROW_COUNT = 100;
+  private static final int MAX_ATTEMPT_COUNT = 20;
+
+  /** With {@code dryRun}, the rows are only listed. */
+  public record Request(int officeId, boolean dryRun) {}
+
+  /** {@code rowKey} is JSON text. */
+  public record Row(String tableName, String rowKey, String cause) {}
+
+  /** {@code rows} are the first of {@code rowCount}. */
+  public record Result(int rowCount, List<Row> rows) {}
+
+  /** Serves requests, and passes on those for other offices, until the result is closed. */
+  public AutoCloseable registerEndpoints(Rpc rpc, AdminServer admin) {
+    rpc.register(ENDPOINT, (senderId, request) -> setRowsAside(request.dryRun()));
+    return admin.register(
+        ENDPOINT,
+        request ->
+            request.officeId() == officeId
+                ? setRowsAside(request.dryRun())
+                : rpc.call(request.officeId(), ENDPOINT, request, TIMEOUT));
+  }
+
+  private synchronized Result setRowsAside(boolean dryRun)
+      throws SQLException, InterruptedException {
+    List<Rejection> rejections = new ArrayList<>();
+    try (Connection connection = database.connect()) {
+      ViolatingRows.findRows(connection, officeId)
+          .forEach(
+              row ->
+                  rejections.add(
+                      new Rejection(row, "violates a constraint of the next migration")));
+    }
+    for (ChannelStatus blocked : applier.getBlockedChannels()) {
+      int channel = blocked.officeId();
+      RejectedChanges trial =
+          new RejectedChanges(
+              log,
+              new ChannelCursor(log, channel, marks.get(officeId).getPosition(channel)),
+              applied);
+      runJob(trial);
+      rejections.addAll(trial.getRejections());
+    }
+    if (!dryRun && !rejections.isEmpty()) {
+      runJob(new SetAsideJob(rejections.stream().map(Rejection::change).toList()));
+    }
+    List<Row> rows = new ArrayList<>();
+    try (Connection connection = database.connect()) {
+      for (Rejection rejection : Iterables.limit(rejections, MAX_LISTED_ROW_COUNT)) {
+        rows.add(describeRow(connection, rejection));
+      }
+    }
+    return new Result(rejections.size(), rows);
+  }
+
+  private void runJob(ApplyJob job) throws SQLException, InterruptedException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        applier.runExclusively(job).get();
+        return;
+      } catch (ExecutionException e) {
+        if (!SqlStates.isLockFailure(e.getCause()) || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw new SQLException(Throwables.getRootCause(e).getMessage(), e);
+        }
+      }
+    }
+  }
+
+  private static Row describeRow(Connection connection, Rejection rejection) throws SQLException {
+    SchemaVersion schemaVersion =
+        TableReader.readTable(connection, rejection.change().key().tableId()).schemaVersion();
+    ChangeRelation relation =
+        new ChangeRelation(List.of(rejection.change())).withKeyColumns(schemaVersion.keyColumns());
+    String columns =
+        IntStream.range(0, schemaVersion.keyColumns().size())
+            .mapToObj(
+                index ->
+                    "u.k" + index + " AS " + schemaVersion.keyColumns().get(index).getQuotedName())
+            .collect(Collectors.joining(", "));
+    return Sql.queryOne(
+        connection,
+        "SELECT to_jsonb(k.*) FROM (SELECT " + columns + " FROM " + relation.toSql() + ") k",
+        row -> new Row(schemaVersion.tableName(), row.getString(1), rejection.cause()),
+        relation.getParameters());
+  }
+}
