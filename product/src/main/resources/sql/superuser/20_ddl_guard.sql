@@ -38,7 +38,7 @@ BEGIN
     IF FOUND THEN
       PERFORM rowship.refuse_ddl(problem);
     END IF;
-    problem := rowship.find_table_problem(replicated.relation);
+    SELECT * INTO problem FROM rowship.list_table_problems(replicated.relation);
     IF problem IS NOT NULL THEN
       RAISE feature_not_supported USING MESSAGE = format('%s is refused: after it, the replicated %s', TG_TAG, problem);
     END IF;

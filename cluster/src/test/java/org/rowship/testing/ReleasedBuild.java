@@ -15,11 +15,15 @@ public final class ReleasedBuild {
   private ReleasedBuild() {}
 
   public static CommandResult runRowship(List<String> arguments) throws IOException {
+    return CommandResult.runProcess(createBuilder(arguments));
+  }
+
+  public static ProcessBuilder createBuilder(List<String> arguments) throws IOException {
     FileMutex.runLocked(
         DIRECTORY.resolveSibling("release-checkout"), ReleasedBuild::extractSources);
     ProcessBuilder builder = new ProcessBuilder(DIRECTORY.resolve("bin/rowship").toString());
     builder.command().addAll(arguments);
-    return CommandResult.runProcess(builder);
+    return builder;
   }
 
   private static void extractSources() throws IOException {

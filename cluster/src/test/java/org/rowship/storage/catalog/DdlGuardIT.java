@@ -109,6 +109,11 @@ final class DdlGuardIT {
   }
 
   @Test
+  void refusesAnOwnerWhosePrivilegesTheAgentLacks() {
+    assertThatThrownBy(() -> cluster.executeAsAdmin("head", "CREATE ROLE new_owner; ALTER TABLE other OWNER TO new_owner")).hasMessageContaining("GRANT new_owner");
+  }
+
+  @Test
   void migrationDoesNotLockOtherTables() throws Exception {
     try (Connection connection = cluster.connect("head")) {
       Sql.execute(connection, "BEGIN; LOCK TABLE item");
