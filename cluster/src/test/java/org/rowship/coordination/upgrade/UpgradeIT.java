@@ -1,9 +1,5 @@
 package org.rowship.coordination.upgrade;
 
-import org.rowship.platform.database.Database;
-import org.rowship.cluster.PortRange;
-import java.util.stream.Stream;
-import org.rowship.testing.ReleasedBuild;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.cluster.ProcessKind.AGENT;
 import static org.rowship.cluster.ProcessKind.BOTH;
@@ -16,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -23,12 +20,15 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.PortRange;
 import org.rowship.cluster.postgres.PostgresServer;
 import org.rowship.coordination.membership.Backups;
 import org.rowship.coordination.membership.LiveTraffic;
+import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.DependentSteps;
+import org.rowship.testing.ReleasedBuild;
 import org.rowship.testing.TestCluster;
 
 /** Upgrades a network of release 0.1.0 office by office. Each test continues the previous one. */
@@ -44,8 +44,9 @@ class UpgradeIT {
       UNION ALL SELECT version || md5(encoded) || applied_at FROM rowship.migration ORDER BY 1
       """;
 
-  private static final String SCHEMA = LiveTraffic.SCHEMA
-                  + """
+  private static final String SCHEMA =
+      LiveTraffic.SCHEMA
+          + """
                   ; CREATE UNIQUE INDEX ON item (name);
                   CREATE TABLE rate (code text PRIMARY KEY, price int);
                   CREATE TABLE event (day int, id bigserial, note text, PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
@@ -193,7 +194,8 @@ class UpgradeIT {
   void upgradedHubServesReleasedOffices() throws Exception {
     applyReleasedMigration("ALTER TABLE event ADD weight int");
     rebuildWithReleasedBuild("depot-1");
-    assertInvitationWorks(8, ReleasedBuild.createBuilder(List.of()), CommandResult.createRowshipBuilder());
+    assertInvitationWorks(
+        8, ReleasedBuild.createBuilder(List.of()), CommandResult.createRowshipBuilder());
     assertMixedNetworkWorks("depot-2", "head");
     waitUntilReleases("depot-2", "0.1.0", "0.2.0", "0.1.0", "0.2.0");
   }
@@ -209,7 +211,8 @@ class UpgradeIT {
       cluster.start("depot-1", BOTH);
       traffic.assertDelivered();
     }
-    assertInvitationWorks(9, CommandResult.createRowshipBuilder(), ReleasedBuild.createBuilder(List.of()));
+    assertInvitationWorks(
+        9, CommandResult.createRowshipBuilder(), ReleasedBuild.createBuilder(List.of()));
     assertMixedNetworkWorks("head", "hub-1");
     waitUntilReleases("depot-1", "0.2.0", "0.1.0", "0.2.0", "0.2.0");
     cluster.waitUntilValue("head", "SELECT rowship.get_outdated_offices()", "{hub-1}");
@@ -300,22 +303,60 @@ class UpgradeIT {
   }
 
   /** Joins an office with another release than the head office's, and retires it again. */
-  private static void assertInvitationWorks(int id, ProcessBuilder headRelease, ProcessBuilder joiningRelease) throws Exception {
+  private static void assertInvitationWorks(
+      int id, ProcessBuilder headRelease, ProcessBuilder joiningRelease) throws Exception {
     String name = "added" + id;
     String invitation = cluster.getDirectory().resolve("_invitation-" + id).toString();
     String head = "--directory=" + cluster.getDirectory();
     String office = "--directory=" + cluster.getDirectory().resolve("_" + name);
-    String url = cluster.getOffice("head").getServer().getAdminUrl().replaceFirst("/\\w+$", "/" + name);
+    String url =
+        cluster.getOffice("head").getServer().getAdminUrl().replaceFirst("/\\w+$", "/" + name);
     cluster.executeAsAdmin("head", "CREATE DATABASE " + name);
     try (Connection connection = new Database(url).connectWithDefaults()) {
-      Sql.execute(connection, "CREATE ROLE %1$s; GRANT ALL ON SCHEMA public TO %1$s; SET ROLE %1$s; %2$s".formatted(name, SCHEMA));
-      CommandResult.runProcess(addArguments(headRelease, "office", "invite", name, "--id=" + id, "--parent=head", "--output", invitation, head)).assertSuccess();
-      CommandResult.runProcess(addArguments(joiningRelease, "join", "--invitation", invitation, "--database", url, "--admin-listen=127.0.0.1:" + PortRange.reservePorts(1), office)).assertSuccess();
-      Process agent = addArguments(joiningRelease, "run", office).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
+      Sql.execute(
+          connection,
+          "CREATE ROLE %1$s; GRANT ALL ON SCHEMA public TO %1$s; SET ROLE %1$s; %2$s"
+              .formatted(name, SCHEMA));
+      CommandResult.runProcess(
+              addArguments(
+                  headRelease,
+                  "office",
+                  "invite",
+                  name,
+                  "--id=" + id,
+                  "--parent=head",
+                  "--output",
+                  invitation,
+                  head))
+          .assertSuccess();
+      CommandResult.runProcess(
+              addArguments(
+                  joiningRelease,
+                  "join",
+                  "--invitation",
+                  invitation,
+                  "--database",
+                  url,
+                  "--admin-listen=127.0.0.1:" + PortRange.reservePorts(1),
+                  office))
+          .assertSuccess();
+      Process agent =
+          addArguments(joiningRelease, "run", office)
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+              .start();
       try {
-        waitUntilAsserted(() -> assertThat(Sql.update(connection, "INSERT INTO item (id, priority) SELECT ?, priority FROM item WHERE id = 200", 1000 + id)).isOne());
+        waitUntilAsserted(
+            () ->
+                assertThat(
+                        Sql.update(
+                            connection,
+                            "INSERT INTO item (id, priority) SELECT ?, priority FROM item WHERE id = 200",
+                            1000 + id))
+                    .isOne());
         cluster.waitUntilValue("depot-2", "SELECT priority FROM item WHERE id = 1000 + " + id, 7);
-        CommandResult.runProcess(addArguments(headRelease, "office", "retire", name, head)).assertSuccess();
+        CommandResult.runProcess(addArguments(headRelease, "office", "retire", name, head))
+            .assertSuccess();
       } finally {
         agent.destroyForcibly().waitFor();
       }
@@ -323,7 +364,8 @@ class UpgradeIT {
   }
 
   private static ProcessBuilder addArguments(ProcessBuilder program, String... arguments) {
-    return new ProcessBuilder(Stream.concat(program.command().stream(), Stream.of(arguments)).toList());
+    return new ProcessBuilder(
+        Stream.concat(program.command().stream(), Stream.of(arguments)).toList());
   }
 
   private static void upgradeAgent(String office) throws IOException {

@@ -110,7 +110,11 @@ final class DdlGuardIT {
 
   @Test
   void refusesAnOwnerWhosePrivilegesTheAgentLacks() {
-    assertThatThrownBy(() -> cluster.executeAsAdmin("head", "CREATE ROLE new_owner; ALTER TABLE other OWNER TO new_owner")).hasMessageContaining("GRANT new_owner");
+    assertThatThrownBy(
+            () ->
+                cluster.executeAsAdmin(
+                    "head", "CREATE ROLE new_owner; ALTER TABLE other OWNER TO new_owner"))
+        .hasMessageContaining("GRANT new_owner");
   }
 
   @Test
