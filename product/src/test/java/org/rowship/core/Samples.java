@@ -13,7 +13,6 @@ import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
-import org.rowship.core.segment.SnapshotEstimate;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.version.ChangeId;
@@ -121,7 +120,7 @@ public final class Samples {
         new SnapshotHeader(
             createVersionVector(random),
             createVersionVector(random),
-            new SnapshotEstimate(9, 3, createChanges(random, random.nextInt(3))),
+            9,
             7,
             chunkedPayload,
             random.nextBoolean());

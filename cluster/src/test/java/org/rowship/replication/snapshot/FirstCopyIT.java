@@ -8,7 +8,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.testing.TestCluster;
 
-/** A first copy that is large enough to be merged while it arrives. */
+/** A first copy that is large enough to be loaded into shadow tables. */
 class FirstCopyIT {
   private static final String SCHEMA =
       """
@@ -35,8 +35,8 @@ class FirstCopyIT {
       "SELECT concat(pg_get_indexdef(indexrelid), indisvalid, relowner::regrole, obj_description(indexrelid, 'pg_class'))"
           + " FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = 'scan'::regclass ORDER BY 1";
 
-  private static final String IS_MERGING =
-      "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'scan'::regclass AND mode = 'AccessExclusiveLock')";
+  private static final String HAS_SHADOW =
+      "SELECT to_regclass(rowship.get_shadow_name('scan'::regclass)) IS NOT NULL";
 
   @RegisterExtension
   static final TestCluster cluster =
@@ -44,13 +44,13 @@ class FirstCopyIT {
           .withSeed(SEED);
 
   @Test
-  void rollsBackEarlyMergeWhenLinkIsCut() throws Exception {
+  void dropsShadowWhenLinkIsCutAndResumes() throws Exception {
     cluster.deleteDisk("depot-1");
     cluster.slowLink("depot-1", 5, 40);
     cluster.start("depot-1", ProcessKind.BOTH);
-    cluster.waitUntilValue("depot-1", IS_MERGING, "t");
+    cluster.waitUntilValue("depot-1", HAS_SHADOW, "t");
     cluster.cutLink("depot-1");
-    cluster.waitUntilValue("depot-1", IS_MERGING, "f");
+    cluster.waitUntilValue("depot-1", HAS_SHADOW, "f");
     assertThat(cluster.queryStrings("depot-1", INDEXES))
         .isEqualTo(cluster.queryStrings("head", INDEXES));
     cluster.healLink("depot-1");

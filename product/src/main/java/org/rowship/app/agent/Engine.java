@@ -92,7 +92,7 @@ final class Engine implements Replication {
     apply.start();
     links.complete(
         tasks.register(new LinkManager(getLinkConfig(office.directory), office.topology, peers)));
-    LogWiring.start(office, snapshots.sender, peers);
+    LogWiring.start(office, peers);
     CaptureWiring.start(office, segmentWriter);
     snapshots.start();
     SetupWiring.startAdoption(office);

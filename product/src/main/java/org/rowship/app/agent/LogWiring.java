@@ -7,7 +7,6 @@ import java.util.List;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.Confirmations;
 import org.rowship.replication.ship.Peers;
-import org.rowship.replication.snapshot.SnapshotSender;
 import org.rowship.storage.log.LogRetention;
 
 /** Starts the periodic jobs of the log and of shipping. */
@@ -35,7 +34,7 @@ final class LogWiring {
         () -> Sql.queryBoolean(office.claimConnection, "SELECT true"));
   }
 
-  static void start(OfficeContext office, SnapshotSender snapshotSender, Peers peers) {
+  static void start(OfficeContext office, Peers peers) {
     Confirmations confirmations = new Confirmations(office.officeId);
     office.scheduler.schedule(
         "refresh",
@@ -60,7 +59,6 @@ final class LogWiring {
           connection.setAutoCommit(false);
           List<Integer> neighborIds = office.topology.get().getNeighborIds(office.officeId);
           peers.refreshBacklogAges(connection);
-          snapshotSender.deleteFinishedSnapshots(connection, office.marks, neighborIds);
           retention.run(connection, neighborIds);
         });
   }

@@ -9,6 +9,7 @@ import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.JobScheduler;
 import org.rowship.platform.task.TaskGroup;
+import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.storage.catalog.CatalogCache;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.log.AppliedVersionVector;
@@ -65,6 +66,7 @@ final class OfficeContext {
     topology = new TopologyCache(officeId, directory.getNetwork().topology());
     topology.refresh(claimConnection);
     LogRetention.deleteAbandonedChunks(claimConnection, officeId);
+    ShadowCleaner.completeRestoredExchange(claimConnection);
     catalogs = new CatalogCache(claimConnection);
     marks = new Marks(claimConnection);
     applied =

@@ -1,40 +1,63 @@
 package org.rowship.app.agent;
 
+import java.sql.SQLException;
 import java.time.Duration;
+import org.rowship.coordination.migration.PendingMigrations;
 import org.rowship.replication.apply.Applier;
+import org.rowship.replication.snapshot.ChangeObservers;
 import org.rowship.replication.snapshot.KeyCounter;
-import org.rowship.replication.snapshot.Repacker;
+import org.rowship.replication.snapshot.SnapshotContext;
 import org.rowship.replication.snapshot.SnapshotReceiver;
 import org.rowship.replication.snapshot.SnapshotSender;
 
 /** Creates and starts both ends of snapshot transfers. */
 final class SnapshotWiring {
-  private static final Duration FILLFACTOR_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CONDITION_INTERVAL = Duration.ofSeconds(10);
 
   final SnapshotSender sender;
   final SnapshotReceiver receiver;
   private final OfficeContext office;
 
-  SnapshotWiring(OfficeContext office, Applier applier) {
+  SnapshotWiring(OfficeContext office, Applier applier) throws SQLException {
     this.office = office;
-    sender = new SnapshotSender(office.officeId, office.database, office.writer, office.tasks);
-    receiver =
-        new SnapshotReceiver(
+    SnapshotContext context =
+        new SnapshotContext(
+            office.origin,
+            office.database,
+            office.pool,
+            office.tasks,
             office.log,
             office.applied,
+            office.marks,
+            office.topology,
             applier,
-            new Repacker(office.database, office.catalogs, office.tasks),
-            office::getParentId,
-            office.tasks);
+            connection -> PendingMigrations.admitMerge(connection)::downgradeChanges);
+    sender = new SnapshotSender(context, office.writer);
+    receiver =
+        new SnapshotReceiver(
+            context,
+            sender,
+            new ChangeObservers(context, office.catalogs, office.claimConnection),
+            office::getParentId);
+    receiver.checkExchangeConditions(office.claimConnection);
   }
 
   void start() {
+    office.scheduler.schedule(
+        "exchange-conditions", CONDITION_INTERVAL, receiver::checkExchangeConditions);
     KeyCounter keyCounter = new KeyCounter(office.origin);
     office.scheduler.schedule(
         "key-counter",
         OfficeContext.REFRESH_INTERVAL,
         connection ->
             keyCounter.raiseIfNeeded(connection, office.catalogs.get(), office.applied.get()));
-    office.scheduler.schedule("fillfactors", FILLFACTOR_INTERVAL, receiver::restoreFillfactors);
+    office.scheduler.schedule(
+        "snapshot-maintenance",
+        MAINTENANCE_INTERVAL,
+        connection -> {
+          sender.deleteFinishedSnapshots(connection);
+          receiver.runMaintenance(connection);
+        });
   }
 }

@@ -13,6 +13,7 @@ import org.rowship.core.change.Change;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
+import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.replication.snapshot.FirstCopyGuard;
 import org.rowship.storage.catalog.CaptureTriggers;
 import org.rowship.storage.catalog.Catalog;
@@ -47,6 +48,8 @@ final class MigrationTransaction {
     Sql.execute(
         connection,
         "LOCK TABLE rowship.migration_column; INSERT INTO rowship.migration_column VALUES (0, 0)");
+    // They name columns that the migration may change.
+    ShadowCleaner.disableTriggers(connection);
     catalog = CatalogReader.readCatalog(connection);
   }
 

@@ -7,20 +7,20 @@ import org.rowship.core.version.VersionVector;
 /**
  * Describes a snapshot transfer.
  *
- * @param since what the receiver must have applied, because the state omits it
- * @param covered exactly what the sender's snapshot contained
- * @param isComplete false while the state is being built: the counts are then those so far
+ * @param since what the receiver must have applied, because the snapshot omits it
+ * @param covered exactly what the sender's tables contained
+ * @param isComplete false while the snapshot is being built: the counts are then those so far
  */
 public record SnapshotHeader(
     VersionVector since,
     VersionVector covered,
-    SnapshotEstimate estimate,
+    long estimatedRowCount,
     long rowCount,
     ChunkedPayload chunkedPayload,
     boolean isComplete) {
   /** Returns the final row count, or an estimate of it. */
   public long getExpectedRowCount() {
-    return isComplete ? rowCount : Math.max(estimate.rowCount(), rowCount + 1);
+    return isComplete ? rowCount : Math.max(estimatedRowCount, rowCount + 1);
   }
 
   /** Returns the final size, an estimate of it, or 0 before the first chunk. */
@@ -37,30 +37,37 @@ public record SnapshotHeader(
   /** Omits the fields that all headers of one state share. */
   public SnapshotHeader withoutSharedFields() {
     return new SnapshotHeader(
-        VersionVector.EMPTY,
-        VersionVector.EMPTY,
-        SnapshotEstimate.EMPTY,
-        rowCount,
-        chunkedPayload,
-        isComplete);
+        VersionVector.EMPTY, VersionVector.EMPTY, 0, rowCount, chunkedPayload, isComplete);
+  }
+
+  public SnapshotHeader withContent(
+      long newRowCount, ChunkedPayload newPayload, boolean isNowComplete) {
+    return new SnapshotHeader(
+        since, covered, estimatedRowCount, newRowCount, newPayload, isNowComplete);
   }
 
   public SnapshotHeader withSharedFields(SnapshotHeader first) {
-    return new SnapshotHeader(
-        first.since, first.covered, first.estimate, rowCount, chunkedPayload, isComplete);
+    return first.withContent(rowCount, chunkedPayload, isComplete);
   }
 
   public Encoder encode(Encoder output) {
-    estimate.encode(output.writeVersionVector(since).writeVersionVector(covered));
+    output.writeVersionVector(since).writeVersionVector(covered).writeUnsigned(estimatedRowCount);
+    // Format 1 has the weight and the block of a row sample here, which is now always empty.
+    output.writeUnsigned(0).writeBytes(new byte[0]);
     chunkedPayload.encode(output.writeUnsigned(rowCount));
     return output.writeBoolean(isComplete);
   }
 
   public static SnapshotHeader decode(Decoder input) {
+    VersionVector since = input.readVersionVector();
+    VersionVector covered = input.readVersionVector();
+    long estimatedRowCount = input.readLong("an estimated row count", Long.MAX_VALUE);
+    input.readUnsigned();
+    input.readBytes();
     return new SnapshotHeader(
-        input.readVersionVector(),
-        input.readVersionVector(),
-        SnapshotEstimate.decode(input),
+        since,
+        covered,
+        estimatedRowCount,
         input.readLong("a row count", Long.MAX_VALUE),
         ChunkedPayload.decode(input),
         input.readBoolean());

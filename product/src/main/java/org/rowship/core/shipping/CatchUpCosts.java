@@ -2,20 +2,18 @@ package org.rowship.core.shipping;
 
 /**
  * Estimates how long a peer needs for a backlog, by replay and by a snapshot transfer. The apply
- * costs are those of a 4-core office; see journal/state-transfer.md.
+ * costs are those of a 4-core office; see journal/table-exchange.md.
  *
  * @param linkBytesPerSecond infinite until the link is measured
  */
 public record CatchUpCosts(long changeCount, long byteCount, double linkBytesPerSecond) {
   private static final double REPLAY_SECONDS_PER_CHANGE = 15e-6;
 
-  /** The cost without a repack, which is known to apply only once the state is sampled. */
-  static final double MERGE_SECONDS_PER_ROW = 23e-6;
-
   /**
-   * Replay blocks no writer, so it is kept unless it is slower than this and than twice a state.
+   * Replay delivers each change, so it is kept unless it is slower than this and than twice a
+   * snapshot.
    */
-  private static final double MAX_REPLAY_SECONDS = 120;
+  private static final double MAX_REPLAY_SECONDS = 60;
 
   private static final double MIN_SPEEDUP = 2;
 
@@ -23,19 +21,33 @@ public record CatchUpCosts(long changeCount, long byteCount, double linkBytesPer
   private static final long MIN_BYTE_COUNT = 8 << 20;
 
   public boolean isReplayTooSlow() {
-    return byteCount >= MIN_BYTE_COUNT
-        && estimateSeconds(changeCount, REPLAY_SECONDS_PER_CHANGE) > MAX_REPLAY_SECONDS;
+    return byteCount >= MIN_BYTE_COUNT && estimateReplaySeconds() > MAX_REPLAY_SECONDS;
   }
 
-  /** Assumes that the backlog has touched as many of the {@code tableRowCount} rows as it can. */
-  public boolean isSnapshotMuchFaster(long tableRowCount) {
-    return MIN_SPEEDUP
-            * estimateSeconds(Math.min(changeCount, tableRowCount), MERGE_SECONDS_PER_ROW)
-        < estimateSeconds(changeCount, REPLAY_SECONDS_PER_CHANGE);
+  /**
+   * Assumes that the backlog has touched as many of the {@code tableRowCount} rows as it can.
+   *
+   * @param hopCount the links to the farthest office through the peer. Replay uses them all at
+   *     once, and snapshots one after another
+   */
+  public boolean isSnapshotMuchFaster(long tableRowCount, int hopCount, boolean canExchange) {
+    MergeCosts merge = new MergeCosts(Math.min(changeCount, tableRowCount), 0, tableRowCount);
+    double linkSeconds = estimateLinkSeconds(merge.snapshotRowCount());
+    double seconds =
+        canExchange
+            ? Math.max(linkSeconds, merge.estimateLoadSeconds()) + merge.estimateFinishSeconds()
+            : linkSeconds + merge.estimateInPlaceSeconds();
+    return Math.max(MIN_SPEEDUP, hopCount) * seconds < estimateReplaySeconds();
   }
 
-  private double estimateSeconds(long rowCount, double applySecondsPerRow) {
-    double bytesPerRow = byteCount / (double) Math.max(1, changeCount);
-    return rowCount * Math.max(applySecondsPerRow, bytesPerRow / Math.max(1, linkBytesPerSecond));
+  private double estimateReplaySeconds() {
+    return Math.max(REPLAY_SECONDS_PER_CHANGE * changeCount, estimateLinkSeconds(changeCount));
+  }
+
+  private double estimateLinkSeconds(long rowCount) {
+    return byteCount
+        / (double) Math.max(1, changeCount)
+        * rowCount
+        / Math.max(1, linkBytesPerSecond);
   }
 }

@@ -26,8 +26,8 @@ public sealed interface Message {
    * What the sender states before anything is shipped. {@link HelloExchange} delivers it.
    *
    * @param hasRows false until the sender has its first copy
-   * @param observesEachChange whether a trigger at the sender could tell a snapshot transfer from a
-   *     replay
+   * @param observesEachChange whether a trigger at or beyond the sender could tell a snapshot
+   *     transfer from a replay
    * @param chunkCounts how many chunks the sender has of each incomplete chunked payload
    */
   record Hello(
@@ -108,6 +108,15 @@ public sealed interface Message {
    * The sender offers a snapshot transfer. {@code withheld} is a part of what it will not replay.
    */
   record SnapshotOffer(VersionVector withheld) implements SnapshotMessage {}
+
+  /**
+   * Is sent to an upgraded peer after the hello, and whenever it changes.
+   *
+   * @param observesEachChange as in the {@link Hello}
+   * @param blocksWriters whether a snapshot would be merged in place while applications write
+   */
+  record SnapshotPreference(boolean observesEachChange, boolean canExchange, boolean blocksWriters)
+      implements SnapshotMessage {}
 
   record SnapshotRequest(VersionVector applied) implements SnapshotMessage {}
 

@@ -15,6 +15,7 @@ final class SnapshotCodec {
   private static final int SNAPSHOT_REQUEST = 7;
   private static final int SNAPSHOT_START = 8;
   private static final int SNAPSHOT_GROWTH = 12;
+  private static final int SNAPSHOT_PREFERENCE = 13;
 
   private SnapshotCodec() {}
 
@@ -27,6 +28,9 @@ final class SnapshotCodec {
       start.header().encode(output.writeUnsigned(SNAPSHOT_START));
     } else if (message instanceof SnapshotGrowth growth) {
       growth.header().encode(output.writeUnsigned(SNAPSHOT_GROWTH));
+    } else if (message instanceof Message.SnapshotPreference preference) {
+      output.writeUnsigned(SNAPSHOT_PREFERENCE).writeBoolean(preference.observesEachChange());
+      output.writeBoolean(preference.canExchange()).writeBoolean(preference.blocksWriters());
     }
   }
 
@@ -36,6 +40,9 @@ final class SnapshotCodec {
       case SNAPSHOT_REQUEST -> new SnapshotRequest(input.readVersionVector());
       case SNAPSHOT_START -> new SnapshotStart(SnapshotHeader.decode(input));
       case SNAPSHOT_GROWTH -> new SnapshotGrowth(SnapshotHeader.decode(input));
+      case SNAPSHOT_PREFERENCE ->
+          new Message.SnapshotPreference(
+              input.readBoolean(), input.readBoolean(), input.readBoolean());
       default -> throw new MalformedDataException("unknown message type " + type);
     };
   }

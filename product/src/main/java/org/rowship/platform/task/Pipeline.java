@@ -79,14 +79,19 @@ public final class Pipeline implements AutoCloseable {
 
   private void awaitSteps(int maxCount) throws SQLException, InterruptedException {
     while (steps.size() > maxCount) {
-      try {
-        steps.remove().get();
-      } catch (ExecutionException e) {
-        Throwable cause = e.getCause() == null ? e : e.getCause();
-        Throwables.throwIfInstanceOf(cause, SQLException.class);
-        Throwables.throwIfUnchecked(cause);
-        throw new IllegalStateException(cause);
-      }
+      getResult(steps.remove());
+    }
+  }
+
+  /** Waits for database work on another thread, and throws its own failure. */
+  public static <T> T getResult(Future<T> future) throws SQLException, InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      Throwables.throwIfInstanceOf(cause, SQLException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IllegalStateException(cause);
     }
   }
 

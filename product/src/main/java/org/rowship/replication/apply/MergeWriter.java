@@ -1,22 +1,17 @@
 package org.rowship.replication.apply;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
-import org.rowship.core.conflict.LoserAction;
 import org.rowship.core.conflict.RowHeads;
-import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.RetryException;
 import org.rowship.replication.constraint.TransactionChecks;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.ConflictWriter;
 import org.rowship.storage.store.TombstoneStore;
 
 /** Collects the differences between locked rows and their merged heads, and writes them in sets. */
@@ -26,9 +21,7 @@ final class MergeWriter {
   private final List<Change> updates = new ArrayList<>();
   private final List<Change> inserts = new ArrayList<>();
   private final List<Change> tombstones = new ArrayList<>();
-  private final ListMultimap<LoserAction, Change> losers = ArrayListMultimap.create();
-  private final List<Change> newMissingBases = new ArrayList<>();
-  private final List<Change> arrivedBases = new ArrayList<>();
+  private final ConflictWriter conflicts = new ConflictWriter();
 
   MergeWriter(ApplyTransaction transaction) {
     this.transaction = transaction;
@@ -37,24 +30,7 @@ final class MergeWriter {
   void addRow(StoredRow stored, RowHeads merged) throws SQLException {
     Change winner = readValues(stored, merged.getWinner());
     addWinner(stored.winner, stored.isInTable, winner);
-    LoserAction.computeActions(stored.losers, merged, losers::put);
-    Set<ChangeId> storedIds = new HashSet<>();
-    for (Change base : stored.missingBases) {
-      storedIds.add(base.id());
-      if (!merged.getMissingBases().containsKey(base.id())) {
-        arrivedBases.add(base);
-      }
-    }
-    merged
-        .getMissingBases()
-        .forEach(
-            (id, version) -> {
-              if (!storedIds.contains(id)) {
-                newMissingBases.add(
-                    ConflictStore.createMissingBase(
-                        winner.key(), winner.schemaVersionId(), id, version));
-              }
-            });
+    conflicts.addRow(stored.losers, stored.missingBases, merged);
   }
 
   /** Stored losers are read without their values, which only a promoted one needs. */
@@ -91,7 +67,7 @@ final class MergeWriter {
     }
   }
 
-  void write() throws SQLException {
+  void write(SchemaVersion schemaVersion) throws SQLException {
     TransactionChecks checks = transaction.getChecks();
     if (checks.isEvicting()) {
       checks.evictCollisions(updates, true);
@@ -125,23 +101,11 @@ final class MergeWriter {
               .getRowStore(group.getKey())
               .insertRows(group.getValue(), transaction.getArrivals()));
     }
-    writeConflicts(new ConflictStore(transaction.getConnection()));
-  }
-
-  private void writeConflicts(ConflictStore conflicts) throws SQLException {
-    for (Map.Entry<SchemaVersion, List<Change>> group :
-        transaction.groupBySchemaVersion(losers.get(LoserAction.INSERT_REPORTED)).entrySet()) {
-      conflicts.insertEntries(group.getKey(), group.getValue(), true, true);
+    for (Change loser : conflicts.getNewLosers()) {
+      // This throws if the loser's migration has not run here.
+      transaction.getCatalog().getSchemaVersion(schemaVersion.tableId(), loser.schemaVersionId());
     }
-    for (Map.Entry<SchemaVersion, List<Change>> group :
-        transaction.groupBySchemaVersion(losers.get(LoserAction.INSERT_UNREPORTED)).entrySet()) {
-      conflicts.insertEntries(group.getKey(), group.getValue(), true, false);
-    }
-    conflicts.markReported(losers.get(LoserAction.REPORT));
-    conflicts.markSuperseded(losers.get(LoserAction.SUPERSEDE));
-    conflicts.deleteEntries(losers.get(LoserAction.DELETE));
-    conflicts.insertMissingBases(newMissingBases);
-    conflicts.deleteMissingBases(arrivedBases);
+    conflicts.writeDifferences(new ConflictStore(transaction.getConnection()), schemaVersion);
   }
 
   private static void checkWritten(List<Change> skipped) throws RetryException {

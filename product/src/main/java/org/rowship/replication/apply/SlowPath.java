@@ -121,7 +121,7 @@ public final class SlowPath {
       merger.merge(change.key(), heads, isKnown);
       writer.addRow(row, heads);
     }
-    writer.write();
+    writer.write(schemaVersion);
     return true;
   }
 

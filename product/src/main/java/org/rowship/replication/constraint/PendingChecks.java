@@ -127,6 +127,16 @@ final class PendingChecks {
         .collect(Collectors.joining(", ", "jsonb_build_array(", ")"));
   }
 
+  /** Records that any referenced value of {@code key} may be missing. */
+  void addWholeTable(ForeignKey key) throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.pending_check (table_id, foreign_key, frontier, item_count) VALUES (?, ?, ?, 0)",
+        key.childTableId(),
+        key.name(),
+        DependencyVector.EMPTY.toByteArray());
+  }
+
   /** Returns the highest ID in the queue, or 0. */
   long readLastId() throws SQLException {
     return Sql.queryOne(
@@ -193,18 +203,38 @@ final class PendingChecks {
         """
         WITH r AS MATERIALIZED (SELECT %s FROM rowship.pending_check, jsonb_array_elements(removed_values) removed WHERE check_id = ANY (?))
         INSERT INTO rowship.pending_check (table_id, frontier, item_count, keys) SELECT ?, ?, count(*), array_agg(key)
-        FROM (SELECT %s AS key, row_number() OVER () AS n FROM %s t WHERE %s AND EXISTS (SELECT FROM r WHERE %s)) referencing GROUP BY n / %s
+        FROM (SELECT %s AS key, row_number() OVER () AS n FROM %s t WHERE %s AND %s) referencing GROUP BY n / %s
         """
             .formatted(
                 String.join(", ", values),
                 child.getKeyImage("t"),
                 child.tableName(),
                 key.childCondition(),
-                String.join(" AND ", comparisons),
+                Sql.queryBoolean(
+                        connection,
+                        "SELECT bool_or(removed_values IS NULL) FROM rowship.pending_check WHERE check_id = ANY (?)",
+                        (Object) checkIds)
+                    ? getOrphanCandidateCondition(key)
+                    : "EXISTS (SELECT FROM r WHERE " + String.join(" AND ", comparisons) + ")",
                 PAGE_KEY_COUNT),
         checkIds,
         child.tableId(),
         dependencyVector.toByteArray());
+  }
+
+  /** An anti-join cannot tell whether several parents cover a period together. */
+  private static String getOrphanCandidateCondition(ForeignKey key) {
+    return key.hasPeriod()
+        ? "true"
+        : "%s AND NOT EXISTS (SELECT FROM %s p WHERE %s)"
+            .formatted(
+                key.references().stream()
+                    .map(reference -> "t." + reference.childColumn() + " IS DISTINCT FROM NULL")
+                    .collect(Collectors.joining(" AND ")),
+                key.parentName(),
+                key.references().stream()
+                    .map(reference -> reference.getComparison("p." + reference.parentColumn()))
+                    .collect(Collectors.joining(" AND ")));
   }
 
   /** Returns what the origins of all queued changes had applied. */

@@ -2,45 +2,83 @@ package org.rowship.replication.ship;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.CatchUpCosts;
 import org.rowship.core.shipping.SendWindow;
+import org.rowship.core.version.VersionVector;
 
 /**
- * Decides whether a peer gets its backlog as a snapshot transfer: when the link opens, and once
- * more when replay has shown the link's rate.
+ * Decides whether a peer gets its backlog as a snapshot transfer: when the link opens, and then
+ * periodically with the rate that replay achieves.
  */
 final class CatchUpPlanner {
   private static final Duration MEASURED_TIME = Duration.ofSeconds(5);
 
+  /** A channel with a smaller backlog is still replayed, so that its live changes do not pause. */
+  private static final long MIN_WITHHELD_BYTES = 256 << 10;
+
   private final LocalOffice local;
+  private final int peerId;
   private final Shipper shipper;
   private final SendWindow window;
-  private final long startNanos = System.nanoTime();
-  private boolean isDecided;
+  private VersionVector withheld = VersionVector.EMPTY;
+  private long measuredAtNanos = System.nanoTime() - MEASURED_TIME.toNanos();
+  private long measuredBytes;
 
-  CatchUpPlanner(LocalOffice local, Shipper shipper, SendWindow window) throws SQLException {
+  /** Only a link that had a backlog throughout shows its rate. */
+  private boolean hadBacklog;
+
+  CatchUpPlanner(LocalOffice local, int peerId, Shipper shipper, SendWindow window) {
     this.local = local;
+    this.peerId = peerId;
     this.shipper = shipper;
     this.window = window;
-    isDecided = chooseState(Double.POSITIVE_INFINITY);
   }
 
-  void reviseDecision() throws SQLException {
-    long elapsedNanos = System.nanoTime() - startNanos;
-    if (!isDecided && elapsedNanos > MEASURED_TIME.toNanos()) {
-      isDecided = true;
-      // A state that is already being sent would not cover what is withheld now.
-      if (shipper.getWithheld().isEmpty()) {
-        chooseState(1e9 * window.getAcknowledgedBytes() / elapsedNanos);
-      }
+  void reviseDecision(boolean canExchange) throws SQLException {
+    long elapsedNanos = System.nanoTime() - measuredAtNanos;
+    if (elapsedNanos < MEASURED_TIME.toNanos()) {
+      return;
+    }
+    double linkBytesPerSecond =
+        hadBacklog
+            ? 1e9 * (window.getAcknowledgedBytes() - measuredBytes) / elapsedNanos
+            : Double.POSITIVE_INFINITY;
+    measuredAtNanos += elapsedNanos;
+    measuredBytes = window.getAcknowledgedBytes();
+    Mark mark = shipper.getMark();
+    ChannelPosition backlog = mark.getBacklog(local.log().getChannelEnds());
+    // A snapshot that is already being sent would not cover what is withheld now.
+    hadBacklog = backlog.byteTotal() >= MIN_WITHHELD_BYTES && shipper.getWithheld().isEmpty();
+    if (hadBacklog && isSnapshotBetter(mark, backlog, linkBytesPerSecond, canExchange)) {
+      Map<Integer, ChannelPosition> ends = local.log().getChannelEnds();
+      long minBytes = Math.min(MIN_WITHHELD_BYTES, backlog.byteTotal() / ends.size());
+      withheld =
+          local
+              .applied()
+              .get()
+              .filterOffices(
+                  channel ->
+                      ends.getOrDefault(channel, ChannelPosition.START).byteTotal()
+                              - mark.getPosition(channel).byteTotal()
+                          >= minBytes);
+      shipper.withhold(withheld);
     }
   }
 
-  private boolean chooseState(double linkBytesPerSecond) throws SQLException {
-    Mark mark = shipper.getMark();
-    ChannelPosition backlog = mark.getBacklog(local.log().getChannelEnds());
+  /** A shared snapshot can be older than the decision. What it lacks is replayed after it. */
+  void limitWithheld(VersionVector covered) {
+    if (!covered.containsAll(withheld)) {
+      withheld = withheld.subtract(withheld.subtract(covered));
+      shipper.withhold(withheld);
+    }
+  }
+
+  private boolean isSnapshotBetter(
+      Mark mark, ChannelPosition backlog, double linkBytesPerSecond, boolean canExchange)
+      throws SQLException {
     // After a restore or a move, the mark is far behind what the peer knows.
     long changeCount =
         Math.min(
@@ -48,12 +86,10 @@ final class CatchUpPlanner {
     long byteCount =
         (long) (backlog.byteTotal() / (double) Math.max(1, backlog.rowTotal()) * changeCount);
     CatchUpCosts costs = new CatchUpCosts(changeCount, byteCount, linkBytesPerSecond);
-    boolean isChosen =
-        costs.isReplayTooSlow()
-            && costs.isSnapshotMuchFaster(local.snapshotSender().estimateRowCount());
-    if (isChosen) {
-      shipper.withhold(local.applied().get());
-    }
-    return isChosen;
+    return costs.isReplayTooSlow()
+        && costs.isSnapshotMuchFaster(
+            local.snapshotSender().estimateRowCount(),
+            local.snapshotSender().countHops(peerId),
+            canExchange);
   }
 }

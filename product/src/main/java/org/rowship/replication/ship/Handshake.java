@@ -24,7 +24,7 @@ final class Handshake {
         new Message.Hello(
             local.origin(),
             local.applied().hasRows(),
-            local.catalogs().get().observesEachChange(),
+            local.snapshotReceiver().getObservers().observesChangesFrom(peerId),
             local.log().getLogged(),
             local.log().getStore().readChunkCounts(ChangeId.getOfficeId(local.origin())),
             local.historyGuard().readHistory(peerId));

@@ -3,9 +3,11 @@ package org.rowship.replication.ship;
 import java.sql.SQLException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
+import org.rowship.replication.snapshot.SnapshotSender;
 
 /** Negotiates snapshot transfers on one link. Only the link's thread calls it. */
 final class SnapshotProtocol {
@@ -17,7 +19,10 @@ final class SnapshotProtocol {
   private final Shipper shipper;
   private final FrameWriter frames;
   private final Executor linkThread;
-  private final @Nullable CatchUpPlanner planner;
+  private final CatchUpPlanner planner;
+  private final Message.Hello peerHello;
+  private Message.@Nullable SnapshotPreference peerPreference;
+  private Message.@Nullable SnapshotPreference sentPreference;
 
   SnapshotProtocol(
       LocalOffice local,
@@ -31,23 +36,37 @@ final class SnapshotProtocol {
     this.frames = frames;
     this.linkThread = linkThread;
     peerId = ChangeId.getOfficeId(peerHello.origin());
-    planner =
-        peerHello.observesEachChange()
-            ? null
-            : new CatchUpPlanner(local, shipper, frames.getWindow());
+    this.peerHello = peerHello;
+    planner = new CatchUpPlanner(local, peerId, shipper, frames.getWindow());
+    if (!peerHello.isUpgraded()) {
+      peerPreference = new Message.SnapshotPreference(peerHello.observesEachChange(), false, false);
+    }
   }
 
   /** Runs before each round of shipping. */
   void update() throws SQLException {
-    if (planner != null) {
-      planner.reviseDecision();
+    if (peerPreference != null) {
+      local
+          .snapshotReceiver()
+          .getObservers()
+          .recordNeighbor(peerId, peerPreference.observesEachChange());
+      if (!peerPreference.observesEachChange() && !peerPreference.blocksWriters()) {
+        planner.reviseDecision(peerPreference.canExchange());
+      }
     }
   }
 
   /** Runs with each progress report. */
   void sendOffer() {
+    Message.SnapshotPreference preference = local.snapshotReceiver().getPreference(peerId);
+    if (peerHello.isUpgraded() && !preference.equals(sentPreference)) {
+      frames.write(preference);
+      sentPreference = preference;
+    }
     VersionVector withheld = shipper.getWithheld();
-    if (local.applied().hasRows() && !withheld.isEmpty()) {
+    if (local.applied().hasRows()
+        ? !withheld.isEmpty()
+        : !peerHello.hasRows() && local.snapshotSender().isRelaying()) {
       frames.write(new Message.SnapshotOffer(withheld.limitOrigins(MAX_OFFERED_ORIGIN_COUNT)));
     }
   }
@@ -58,13 +77,27 @@ final class SnapshotProtocol {
       if (local.snapshotReceiver().acceptOffer(peerId, offer.withheld())) {
         frames.write(new Message.SnapshotRequest(local.applied().get()));
       }
+    } else if (message instanceof Message.SnapshotPreference preference) {
+      peerPreference = preference;
     } else if (message instanceof Message.SnapshotRequest request) {
       local
           .snapshotSender()
           .prepareSnapshot(
               peerId,
               request.applied(),
-              header -> linkThread.execute(() -> shipper.startSnapshot(header)));
+              new SnapshotSender.Subscriber(
+                  header -> linkThread.execute(() -> sendHeader(header)),
+                  () -> linkThread.execute(SnapshotProtocol::closeLink)));
     }
+  }
+
+  private void sendHeader(SnapshotHeader header) {
+    planner.limitWithheld(header.covered());
+    shipper.startSnapshot(header);
+  }
+
+  /** Only a closed link makes the peer give up a snapshot. */
+  private static void closeLink() {
+    throw new LinkException("the first copy that this office was relaying is interrupted");
   }
 }

@@ -47,7 +47,24 @@ public final class FirstCopyGuard {
     }
   }
 
-  /** Locks the tables, so readers wait for the commit of the first copy. */
+  /**
+   * Runs in the first copy's transaction, after which the policies refuse only older MVCC
+   * snapshots. The permissive policy must then admit only those whom the table's own row security
+   * exempts.
+   */
+  public static void admitReaders(Connection connection) throws SQLException {
+    for (String ddl :
+        Sql.query(
+            connection,
+            """
+            SELECT format('ALTER POLICY rowship_first_copy_permissive ON %s TO %s USING (%L)', relation, relowner::regrole, NOT was_forced)
+            FROM rowship.guarded_table JOIN pg_class c ON c.oid = relation WHERE had_row_security
+            """,
+            row -> row.getString(1))) {
+      Sql.execute(connection, ddl);
+    }
+  }
+
   public static void removePolicies(Connection connection) throws SQLException {
     removePolicies(connection, CatalogReader.readCatalog(connection).getTables());
   }

@@ -1,40 +1,38 @@
 package org.rowship.replication.snapshot;
 
 import java.sql.SQLException;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.SnapshotHeader;
-import org.rowship.core.shipping.EarlyMergeRule;
 
-/** A state whose chunks are arriving, and for which its merge waits. Thread-safe. */
+/** A snapshot whose chunks are arriving. Thread-safe. */
 final class IncomingSnapshot {
-  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
-
-  private final EarlyMergeRule rule;
   private SnapshotHeader header;
   private int chunkCount;
   private boolean isLinkClosed;
-  private boolean hasStalled;
-
-  /**
-   * Rolls back a merge that has started before the last chunk, which is no failure of the merge.
-   */
-  @SuppressWarnings("serial")
-  static final class StalledException extends SQLException {
-    StalledException(int chunkIndex) {
-      super("part " + chunkIndex + " of the state did not arrive in time");
-    }
-  }
 
   IncomingSnapshot(SnapshotHeader header, int loggedChunkCount) {
     this.header = header;
     chunkCount = loggedChunkCount;
-    rule = new EarlyMergeRule(getByteCount(), System.nanoTime());
   }
 
   synchronized SnapshotHeader getHeader() {
     return header;
+  }
+
+  /** Returns a header for only the chunks that are in this office's log. */
+  synchronized SnapshotHeader getLoggedPrefix() {
+    ChunkedPayload payload = header.chunkedPayload();
+    int count = Math.min(chunkCount, payload.chunkCount());
+    return hasAllChunks()
+        ? header
+        : header.withContent(
+            header.rowCount() * count / Math.max(1, payload.chunkCount()),
+            new ChunkedPayload(payload.id(), count, (long) count * ChunkedPayload.CHUNK_BYTES),
+            false);
+  }
+
+  synchronized long getByteCount() {
+    return (long) chunkCount * ChunkedPayload.CHUNK_BYTES;
   }
 
   synchronized void recordChunks(SnapshotHeader latest, int loggedChunkCount) {
@@ -52,41 +50,26 @@ final class IncomingSnapshot {
     notifyAll();
   }
 
-  /** Returns whether the link has closed before the last chunk, so that no merge will start. */
+  /** Returns whether the link has closed before the last chunk. */
   synchronized boolean isAbandoned() {
     return isLinkClosed && !hasAllChunks();
   }
 
-  /** Waits until a merge may start, and returns false if the link has closed before that. */
-  synchronized boolean awaitMergeable() throws InterruptedException {
-    while (!hasAllChunks() && !isLinkClosed) {
-      if (!hasStalled && rule.mayStart(header, getByteCount(), System.nanoTime())) {
-        return true;
-      }
-      wait();
-    }
-    return hasAllChunks();
-  }
-
   /**
-   * Waits until the chunk {@code index} is in the log, and returns false if the state ends before
-   * it.
+   * Waits until the chunk {@code index} is in the log, and returns false if the snapshot ends
+   * before it.
    */
-  synchronized boolean awaitChunk(int index) throws StalledException {
-    long deadlineNanos = System.nanoTime() + CHUNK_TIMEOUT.toNanos();
+  synchronized boolean awaitChunk(int index) throws SQLException {
     while (index >= chunkCount && !hasAllChunks()) {
-      long remainingNanos = deadlineNanos - System.nanoTime();
-      if (isLinkClosed
-          || remainingNanos <= 0
-          || !rule.mayContinue(getByteCount(), System.nanoTime())) {
-        hasStalled = true;
-        throw new StalledException(index);
+      if (isLinkClosed) {
+        throw new SQLException(
+            "the link closed before chunk " + index + " of the snapshot arrived");
       }
       try {
-        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        wait();
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
-        throw new StalledException(index);
+        isLinkClosed = true;
       }
     }
     return !header.isComplete() || index < header.chunkedPayload().chunkCount();
@@ -94,9 +77,5 @@ final class IncomingSnapshot {
 
   private boolean hasAllChunks() {
     return header.isComplete() && chunkCount >= header.chunkedPayload().chunkCount();
-  }
-
-  synchronized long getByteCount() {
-    return (long) chunkCount * ChunkedPayload.CHUNK_BYTES;
   }
 }

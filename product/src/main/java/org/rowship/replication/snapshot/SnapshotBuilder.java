@@ -1,5 +1,6 @@
 package org.rowship.replication.snapshot;
 
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -7,18 +8,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
-import org.rowship.core.codec.BlockCodec;
-import org.rowship.core.segment.ChunkedPayload;
-import org.rowship.core.segment.SnapshotEstimate;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.segment.SnapshotRole;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ConnectionWorkers;
 import org.rowship.platform.database.CopyReader;
 import org.rowship.platform.database.Sql;
-import org.rowship.platform.task.Pipeline;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.SchemaVersion;
@@ -26,6 +24,7 @@ import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.log.ChunkWriter;
 import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.PageRanges;
 import org.rowship.storage.store.RowCopy;
 import org.rowship.storage.store.RowPartitioner;
 import org.rowship.storage.store.RowStore;
@@ -39,79 +38,112 @@ import org.rowship.storage.store.VisibleVersionVector;
  */
 final class SnapshotBuilder {
   private static final int FORKED_PAGE_SIZE = 500;
-  private static final int CHUNKS_PER_REPORT = 16;
+
+  /** Each reader occupies a backend and a thread, and live traffic needs the remaining cores. */
+  private static final int READER_COUNT =
+      Ints.constrainToRange(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
   private static final String FORKED_KEYS =
       "(SELECT key FROM rowship.conflict_entry WHERE table_id = %1$s AND is_head UNION SELECT key FROM rowship.missing_base WHERE table_id = %1$s)";
 
+  private final SnapshotContext context;
   private final Connection connection;
-  private final ChunkWriter output;
   private final VersionVector since;
-  private final Consumer<SnapshotHeader> progress;
-  private final Pipeline encoders = new Pipeline("state-encoder");
-  private VersionVector covered = VersionVector.EMPTY;
-  private SnapshotEstimate estimate = SnapshotEstimate.EMPTY;
-  private List<Change> block = new ArrayList<>();
-  private long blockBytes;
-  private long rowCount;
-  private int reportedChunkCount;
 
-  SnapshotBuilder(
-      Connection connection,
-      ChunkWriter output,
-      VersionVector since,
-      Consumer<SnapshotHeader> progress) {
+  /** The scans of large tables, and those tables. */
+  private final List<ConnectionWorkers.Task> parallelScans = new ArrayList<>();
+
+  private final List<String> largeTables = new ArrayList<>();
+
+  /** {@code connection} is in auto-commit mode before and after the build. */
+  SnapshotBuilder(SnapshotContext context, Connection connection, VersionVector since) {
+    this.context = context;
     this.connection = connection;
-    this.output = output;
     this.since = since;
-    this.progress = progress;
   }
 
-  SnapshotHeader build() throws SQLException, InterruptedException {
-    covered = VisibleVersionVector.beginSnapshot(connection);
+  SnapshotHeader buildSnapshot(ChunkWriter chunks, Consumer<SnapshotHeader> listener)
+      throws SQLException, InterruptedException {
+    VersionVector covered = VisibleVersionVector.beginSnapshot(connection);
     Catalog catalog = CatalogReader.readCatalog(connection);
-    estimate = SnapshotSampler.estimateSnapshot(connection, catalog, since);
-    progress.accept(
-        new SnapshotHeader(since, covered, estimate, 0, output.getLoggedPrefix(), false));
-    try (encoders) {
-      writeSnapshot(catalog);
-      encoders.finish();
-    }
-    connection.commit();
-    connection.setAutoCommit(true);
-    return new SnapshotHeader(since, covered, estimate, rowCount, output.finish(), true);
-  }
-
-  private void writeSnapshot(Catalog catalog) throws SQLException, InterruptedException {
+    long estimate = SnapshotEstimator.estimateSnapshotRowCount(connection, catalog, since);
+    SnapshotOutput output =
+        new SnapshotOutput(
+            chunks,
+            new SnapshotHeader(since, covered, estimate, 0, chunks.getLoggedPrefix(), false),
+            listener);
+    // The changes of one forked row can span blocks, so no other thread writes meanwhile.
+    SnapshotOutput.Buffer buffer = output.new Buffer();
     for (Table table : catalog.getTables()) {
-      writeTable(table.schemaVersion());
+      writeTable(table.schemaVersion(), output, buffer);
     }
     writeQuery(
         SnapshotRole.SUPERSEDED_LOSER,
-        "SELECT "
-            + StoredChanges.LOSER_RECORD
-            + " FROM rowship.conflict_entry t WHERE NOT is_head");
-    writeBlock();
+        "SELECT " + StoredChanges.LOSER_RECORD + " FROM rowship.conflict_entry t WHERE NOT is_head",
+        buffer);
+    buffer.flush();
+    if (!parallelScans.isEmpty()) {
+      runParallelScans();
+    }
+    connection.setAutoCommit(true);
+    return output.finish();
   }
 
-  private void writeTable(SchemaVersion schemaVersion) throws SQLException, InterruptedException {
+  /**
+   * The lock timeout ends a wait behind DDL that itself waits for this builder's own connection.
+   */
+  private void runParallelScans() throws SQLException, InterruptedException {
+    try (ConnectionWorkers readers =
+        ConnectionWorkers.open(
+            "snapshot-reader",
+            context.database(),
+            context.tasks(),
+            READER_COUNT,
+            "%s; SET lock_timeout = '10s'; SET max_parallel_workers_per_gather = 0; LOCK TABLE %s IN ACCESS SHARE MODE"
+                .formatted(
+                    PageRanges.exportSnapshot(connection), String.join(", ", largeTables)))) {
+      for (ConnectionWorkers.Task scan : parallelScans) {
+        readers.submit(scan);
+      }
+      readers.finish();
+    }
+  }
+
+  private void writeTable(
+      SchemaVersion schemaVersion, SnapshotOutput output, SnapshotOutput.Buffer buffer)
+      throws SQLException, InterruptedException {
     String forkedKeys = FORKED_KEYS.formatted(schemaVersion.tableId());
-    boolean hasForks = writeForkedRows(schemaVersion, forkedKeys);
     String isNotForked =
-        hasForks ? " AND NOT EXISTS (SELECT FROM " + forkedKeys + " f WHERE f.key = %s)" : "";
-    CopyReader rows =
-        new CopyReader(
+        writeForkedRows(schemaVersion, forkedKeys, buffer)
+            ? " AND NOT EXISTS (SELECT FROM " + forkedKeys + " f WHERE f.key = %s)"
+            : "";
+    for (String leaf :
+        Sql.query(
             connection,
-            "SELECT "
-                + RowCopy.getSelectList(schemaVersion)
-                + " FROM "
-                + schemaVersion.tableName()
-                + " t WHERE "
-                + StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter")
-                + isNotForked.formatted(schemaVersion.getKeyImage("t"))
-                + getOrderClause(schemaVersion));
-    for (ByteBuffer row = rows.readRow(); row != null; row = rows.readRow()) {
-      writeChange(SnapshotRole.HEAD.assignTo(RowCopy.decodeRow(schemaVersion, row)));
+            "SELECT oid::regclass::text FROM rowship.get_table_tree(?::regclass) member JOIN pg_class ON oid = member WHERE relkind = 'r'",
+            row -> row.getString(1),
+            schemaVersion.tableName())) {
+      String query =
+          "SELECT "
+              + RowCopy.getSelectList(schemaVersion)
+              + " FROM "
+              + leaf
+              + " t WHERE "
+              + StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter")
+              + isNotForked.formatted(schemaVersion.getKeyImage("t"));
+      Sql.execute(connection, "LOCK TABLE " + leaf + " IN ACCESS SHARE MODE");
+      List<String> ranges =
+          PageRanges.splitTable(connection, leaf, hasLargeValues(leaf) ? 1 : READER_COUNT);
+      if (ranges.size() == 1) {
+        writeRows(connection, schemaVersion, query, buffer);
+        continue;
+      }
+      largeTables.add(leaf);
+      for (String range : ranges) {
+        parallelScans.add(
+            reader ->
+                writeRows(reader, schemaVersion, query + " AND " + range, output.new Buffer()));
+      }
     }
     writeQuery(
         SnapshotRole.HEAD,
@@ -121,29 +153,34 @@ final class SnapshotBuilder {
             + new TombstoneTable(schemaVersion).getSubquery()
             + " t WHERE "
             + StoredChanges.getUnknownCondition(since, "t.origin", "t.counter")
-            + isNotForked.formatted("t.key"));
+            + isNotForked.formatted("t.key"),
+        buffer);
   }
 
-  /**
-   * In key order, the receiver's index probes are sequential, and so are its heap accesses if keys
-   * ascend over time. Only a state with a sample gains from that, and a limit on temporary files
-   * could make its sort fail.
-   */
-  private String getOrderClause(SchemaVersion schemaVersion) throws SQLException {
-    return estimate.sample().isEmpty()
-            || Sql.queryBoolean(connection, "SELECT current_setting('temp_file_limit') <> '-1'")
-        ? ""
-        : schemaVersion.keyColumns().stream()
-            .map(column -> "t." + column.getQuotedName())
-            .collect(Collectors.joining(", ", " ORDER BY ", ""));
+  /** Several readers of rows near the size limit would not fit the agent's memory. */
+  private boolean hasLargeValues(String tableName) throws SQLException {
+    return Sql.queryBoolean(
+        connection,
+        "SELECT coalesce(pg_relation_size(nullif(reltoastrelid, 0)) > 0, false) FROM pg_class WHERE oid = ?::regclass",
+        tableName);
+  }
+
+  private static void writeRows(
+      Connection reader, SchemaVersion schemaVersion, String query, SnapshotOutput.Buffer buffer)
+      throws SQLException, InterruptedException {
+    CopyReader rows = new CopyReader(reader, query);
+    for (ByteBuffer row = rows.readRow(); row != null; row = rows.readRow()) {
+      buffer.addChange(SnapshotRole.HEAD.assignTo(RowCopy.decodeRow(schemaVersion, row)));
+    }
+    buffer.flush();
   }
 
   /** Returns whether there were any. */
-  private boolean writeForkedRows(SchemaVersion schemaVersion, String forkedKeys)
+  private boolean writeForkedRows(
+      SchemaVersion schemaVersion, String forkedKeys, SnapshotOutput.Buffer buffer)
       throws SQLException, InterruptedException {
-    long previousRowCount = rowCount;
     Sql.execute(connection, "DECLARE forked CURSOR FOR SELECT key FROM " + forkedKeys + " f");
-    while (true) {
+    for (boolean hasForks = false; ; hasForks = true) {
       List<Change> keys =
           Sql.query(
               connection,
@@ -156,15 +193,16 @@ final class SnapshotBuilder {
                       0));
       if (keys.isEmpty()) {
         Sql.execute(connection, "CLOSE forked");
-        return rowCount > previousRowCount;
+        return hasForks;
       }
       for (List<Change> group : RowPartitioner.partitionChanges(connection, schemaVersion, keys)) {
-        writeForkedGroup(schemaVersion, group);
+        writeForkedGroup(schemaVersion, group, buffer);
       }
     }
   }
 
-  private void writeForkedGroup(SchemaVersion schemaVersion, List<Change> keys)
+  private void writeForkedGroup(
+      SchemaVersion schemaVersion, List<Change> keys, SnapshotOutput.Buffer buffer)
       throws SQLException, InterruptedException {
     ConflictStore conflicts = new ConflictStore(connection);
     List<Change> changes =
@@ -176,49 +214,15 @@ final class SnapshotBuilder {
         .forEach(base -> changes.add(SnapshotRole.MISSING_BASE.assignTo(base)));
     changes.sort(Comparator.comparing(change -> change.key().image(), java.util.Arrays::compare));
     for (Change change : changes) {
-      writeChange(change);
+      buffer.addChange(change);
     }
   }
 
-  private void writeQuery(SnapshotRole role, String query)
+  private void writeQuery(SnapshotRole role, String query, SnapshotOutput.Buffer buffer)
       throws SQLException, InterruptedException {
     CopyReader reader = new CopyReader(connection, query);
     for (byte[] image = reader.read(); image != null; image = reader.read()) {
-      writeChange(role.assignTo(StoredChanges.decodeRecord(image)));
-    }
-  }
-
-  private void writeChange(Change change) throws SQLException, InterruptedException {
-    block.add(change);
-    rowCount++;
-    blockBytes += change.getByteCount();
-    if (blockBytes > BlockCodec.TARGET_BYTES) {
-      writeBlock();
-    }
-  }
-
-  private void writeBlock() throws SQLException, InterruptedException {
-    if (!block.isEmpty()) {
-      List<Change> changes = block;
-      long rowTotal = rowCount;
-      encoders.submit(
-          blockBytes,
-          turn -> {
-            byte[] encoded = BlockCodec.encode(changes);
-            turn.await();
-            output.writeBlock(encoded);
-            reportProgress(rowTotal);
-          });
-      block = new ArrayList<>();
-      blockBytes = 0;
-    }
-  }
-
-  private void reportProgress(long rowTotal) {
-    ChunkedPayload prefix = output.getLoggedPrefix();
-    if (prefix.chunkCount() >= reportedChunkCount + CHUNKS_PER_REPORT) {
-      reportedChunkCount = prefix.chunkCount();
-      progress.accept(new SnapshotHeader(since, covered, estimate, rowTotal, prefix, false));
+      buffer.addChange(role.assignTo(StoredChanges.decodeRecord(image)));
     }
   }
 }

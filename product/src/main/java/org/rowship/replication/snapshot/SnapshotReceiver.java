@@ -1,19 +1,22 @@
 package org.rowship.replication.snapshot;
 
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rowship.core.segment.SnapshotEstimate;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.TransferProgress;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
-import org.rowship.platform.task.TaskGroup;
-import org.rowship.replication.apply.Applier;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.exchange.ShadowCleaner;
+import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.SegmentLog;
@@ -24,45 +27,65 @@ import org.slf4j.LoggerFactory;
  * Takes snapshot transfers from one neighbor at a time, since one usually makes the others small or
  * unnecessary. Neighbors repeat their offers, and the parent's is preferred.
  *
- * <p>Idle, then receiving once an offer is accepted, then also merging when {@link
- * IncomingSnapshot} allows it, then idle. A closed link ends the transfer, unless all chunks are in
- * the log.
+ * <p>Idle, then receiving once an offer is accepted, then also merging from the first header on,
+ * then idle. A closed link ends the transfer, unless all chunks are in the log.
  */
 public final class SnapshotReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
   private static final Duration PARENT_PREFERENCE = Duration.ofMillis(1500);
-  static final long LARGE_SNAPSHOT_ROW_COUNT = 100_000;
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final double MAX_WRITER_IDLE_SECONDS = 30;
 
+  private final SnapshotContext context;
+  private final SnapshotSender sender;
+  private final ChangeObservers observers;
   private final SegmentLog log;
   private final AppliedVersionVector applied;
-  private final Applier applier;
-  private final Repacker repacker;
   private final IntSupplier parentId;
-  private final TaskGroup tasks;
+  private final LocalActivity activity = new LocalActivity();
+  private final GuardRemoval guardRemoval = new GuardRemoval();
+
+  /** Keeps the maintenance from dropping the shadows of a running merge. */
+  private final Lock shadowLock = new ReentrantLock();
 
   private int activePeerId = Office.NONE;
   private long idleSinceNanos = System.nanoTime();
   private @Nullable IncomingSnapshot incoming;
-  private @Nullable SnapshotMerge merge;
-  private volatile @Nullable ChannelStatus failure;
+  private @Nullable SnapshotMerger merger;
+  private boolean isCleanedUp;
+  private volatile boolean canExchange = true;
 
   public SnapshotReceiver(
-      SegmentLog log,
-      AppliedVersionVector applied,
-      Applier applier,
-      Repacker repacker,
-      IntSupplier parentId,
-      TaskGroup tasks) {
-    this.log = log;
-    this.applied = applied;
-    this.applier = applier;
-    this.repacker = repacker;
+      SnapshotContext context,
+      SnapshotSender sender,
+      ChangeObservers observers,
+      IntSupplier parentId) {
+    this.observers = observers;
+    this.sender = sender;
+    this.context = context;
     this.parentId = parentId;
-    this.tasks = tasks;
+    log = context.log();
+    applied = context.applied();
   }
 
-  /** Returns whether to request the state that a peer offers. */
+  public ChangeObservers getObservers() {
+    return observers;
+  }
+
+  /**
+   * Returns what {@code peerId} must know to choose between replay and a snapshot for this office.
+   */
+  public Message.SnapshotPreference getPreference(int peerId) {
+    return new Message.SnapshotPreference(
+        observers.observesChangesFrom(peerId),
+        canExchange,
+        !canExchange && activity.getIdleSeconds() < MAX_WRITER_IDLE_SECONDS);
+  }
+
+  public void checkExchangeConditions(Connection connection) throws SQLException {
+    canExchange = TableExchange.isPossible(connection);
+  }
+
+  /** Returns whether to request the snapshot that a peer offers. */
   public synchronized boolean acceptOffer(int peerId, VersionVector withheld) {
     boolean mayGoFirst =
         peerId == parentId.getAsInt()
@@ -77,20 +100,25 @@ public final class SnapshotReceiver {
     return true;
   }
 
-  /** Records that the first {@code loggedChunkCount} parts of a requested state are in the log. */
-  public synchronized void recordChunks(int peerId, SnapshotHeader state, int loggedChunkCount) {
-    if (peerId != activePeerId || !applied.get().containsAll(state.since())) {
+  /**
+   * Records that the first {@code loggedChunkCount} chunks of a requested snapshot are in the log.
+   */
+  public synchronized void recordChunks(int peerId, SnapshotHeader header, int loggedChunkCount) {
+    if (peerId != activePeerId || !applied.get().containsAll(header.since())) {
       return;
     }
     if (incoming != null) {
-      incoming.recordChunks(state, loggedChunkCount);
+      incoming.recordChunks(header, loggedChunkCount);
       return;
     }
-    IncomingSnapshot started = new IncomingSnapshot(state, loggedChunkCount);
-    SnapshotMerge job = new SnapshotMerge(started, peerId, log, !applied.hasRows());
+    IncomingSnapshot started = new IncomingSnapshot(header, loggedChunkCount);
+    SnapshotMerger startedMerger = new SnapshotMerger(context, peerId, started, activity);
     incoming = started;
-    merge = job;
-    tasks.start("state-merge", () -> runMerge(peerId, started, job));
+    merger = startedMerger;
+    if (!applied.hasRows() && header.since().isEmpty() && context.getNeighborIds().size() > 1) {
+      context.tasks().start("snapshot-relay", () -> sender.relayFirstCopy(started));
+    }
+    context.tasks().start("snapshot-merge", () -> runMerge(startedMerger));
   }
 
   public synchronized void recordClosedLink(int peerId) {
@@ -105,68 +133,70 @@ public final class SnapshotReceiver {
     if (peerId != activePeerId) {
       return null;
     }
-    if (incoming == null) {
-      return new TransferProgress(0, 0, 0, 0);
-    }
-    SnapshotHeader header = incoming.getHeader();
-    long totalBytes = header.getExpectedByteCount();
-    return new TransferProgress(
-        totalBytes,
-        Math.min(totalBytes, incoming.getByteCount()),
-        header.getExpectedRowCount(),
-        merge == null ? 0 : merge.getMergedRowCount());
-  }
-
-  /** Takes an auto-commit connection. */
-  public void restoreFillfactors(Connection connection) {
-    repacker.restoreFillfactors(connection);
+    return merger == null ? TransferProgress.REQUESTED : merger.getProgress();
   }
 
   /** Returns why the merge keeps failing, if it does. */
-  public List<ChannelStatus> getFailures() {
-    ChannelStatus status = failure;
-    return status == null ? List.of() : List.of(status);
+  public synchronized List<ChannelStatus> getFailures() {
+    return Stream.ofNullable(merger == null ? null : merger.getFailure()).toList();
   }
 
-  private void runMerge(int peerId, IncomingSnapshot state, SnapshotMerge job)
-      throws InterruptedException {
-    SnapshotEstimate estimate = state.getHeader().estimate();
-    if (!estimate.sample().isEmpty()) {
-      repacker.repackTables(estimate, state::isAbandoned);
-    }
-    Instant startedAt = null;
-    for (int failureCount = 0; state.awaitMergeable(); ) {
-      startedAt = failureCount == 0 || startedAt == null ? Instant.now() : startedAt;
+  /**
+   * Samples the local activity, and removes what earlier merges have left. Takes an auto-commit
+   * connection.
+   */
+  public void runMaintenance(Connection connection) throws SQLException {
+    activity.sampleCounter(connection);
+    if (shadowLock.tryLock()) {
       try {
-        applier.runExclusively(job).get();
-        applied.setHasRows();
-        log.raiseLogStart(job.getLogStartAddition());
-        LOG.info(
-            "merged a state transfer from office {} in {} ms",
-            peerId,
-            Duration.between(startedAt, Instant.now()).toMillis());
-        break;
-      } catch (ExecutionException e) {
-        if (e.getCause() instanceof IncomingSnapshot.StalledException stall) {
-          LOG.info("office {}: {}; the merge waits for all parts", peerId, stall.getMessage());
-          continue;
+        if (!isCleanedUp) {
+          boolean hasShadows = !ShadowCleaner.tryDropShadows(connection);
+          isCleanedUp = guardRemoval.tryRemovePolicies(connection) && !hasShadows;
         }
-        String cause = "merging its state transfer failed: " + String.valueOf(e.getCause());
-        if (failureCount++ == 0) {
-          LOG.warn("office {}: {}; retrying", peerId, cause);
-        }
-        failure = new ChannelStatus(peerId, startedAt, cause);
-        Thread.sleep(RETRY_DELAY.toMillis());
+      } finally {
+        shadowLock.unlock();
       }
     }
+  }
+
+  private void runMerge(SnapshotMerger started) throws SQLException, InterruptedException {
+    shadowLock.lockInterruptibly();
+    try {
+      isCleanedUp = false;
+      if (started.mergeSnapshot() && !applied.hasRows()) {
+        for (int attempt = 0;
+            attempt < 50 && !context.pool().call(guardRemoval::tryRemovePolicies);
+            attempt++) {
+          Thread.sleep(20);
+        }
+        applied.setHasRows();
+      }
+    } finally {
+      shadowLock.unlock();
+    }
     reset();
+    context.pool().run(this::runMaintenance);
+    if (!started.getExchangedTables().isEmpty()) {
+      vacuumTables(String.join(", ", started.getExchangedTables()));
+    }
+  }
+
+  /** Autovacuum has counted none of the new rows. The checkpoint shortens a crash recovery. */
+  private void vacuumTables(String names) {
+    try (Connection connection = context.database().connect(context.tasks())) {
+      for (String sql :
+          List.of("ANALYZE " + names, "VACUUM (TRUNCATE off) " + names, "CHECKPOINT")) {
+        Sql.execute(connection, sql);
+      }
+    } catch (SQLException e) {
+      LOG.warn("maintenance after a table exchange failed: {}", e.getMessage());
+    }
   }
 
   private synchronized void reset() {
     activePeerId = Office.NONE;
     idleSinceNanos = System.nanoTime();
     incoming = null;
-    merge = null;
-    failure = null;
+    merger = null;
   }
 }

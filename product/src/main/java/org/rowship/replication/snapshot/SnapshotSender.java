@@ -2,164 +2,219 @@ package org.rowship.replication.snapshot;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.rowship.core.codec.Decoder;
-import org.rowship.core.codec.Encoder;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
-import org.rowship.platform.database.Database;
-import org.rowship.platform.database.Sql;
-import org.rowship.platform.task.TaskGroup;
+import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.log.ChunkWriter;
 import org.rowship.storage.log.LogWriter;
-import org.rowship.storage.log.Marks;
-import org.rowship.storage.log.VersionVectorStore;
 
 /**
- * Builds the states that peers request, and keeps each until it is merged, so a transfer can
- * resume.
+ * Provides the snapshots that peers request, and keeps each until it is merged, so a transfer can
+ * resume. One snapshot grows at a time, and peers that lack about the same rows share it. An office
+ * that is receiving its first copy relays that to new neighbors.
  */
 public final class SnapshotSender {
-  private final int officeId;
-  private final Database database;
-  private final LogWriter writer;
-  private final TaskGroup tasks;
+  /** A peer accepts a snapshot that is this much larger than its own would be. */
+  private static final double MAX_SHARED_GROWTH = 1.2;
 
-  /** One state is built at a time, so peers that need the same one share it. */
+  private static final long MIN_WIDENED_ROW_COUNT = 50_000;
+
+  /**
+   * A peer's link.
+   *
+   * @param headerConsumer gets a large snapshot several times while it is incomplete
+   * @param abortAction runs if the snapshot will not be completed
+   */
+  public record Subscriber(Consumer<SnapshotHeader> headerConsumer, Runnable abortAction) {}
+
+  private final int officeId;
+  private final SnapshotContext context;
+  private final LogWriter writer;
+  private final GrowingSnapshot growing = new GrowingSnapshot();
+
+  /** Is held while a snapshot grows, and for each write of {@link OutgoingSnapshots}. */
   private final Lock lock = new ReentrantLock();
 
-  public SnapshotSender(int officeId, Database database, LogWriter writer, TaskGroup tasks) {
-    this.officeId = officeId;
-    this.database = database;
+  private volatile boolean isRelaying;
+
+  public SnapshotSender(SnapshotContext context, LogWriter writer) {
+    officeId = context.getOfficeId();
+    this.context = context;
     this.writer = writer;
-    this.tasks = tasks;
+  }
+
+  /** Returns whether a peer without rows can get a snapshot although this office has none yet. */
+  public boolean isRelaying() {
+    return isRelaying;
   }
 
   /**
-   * Passes to {@code consumer}, on another thread, a state for a peer that has {@code applied}. A
-   * large state is also passed several times while it is incomplete.
+   * Passes to {@code subscriber}, on another thread, a snapshot for a peer that has {@code
+   * applied}.
    */
-  public void prepareSnapshot(
-      int peerId, VersionVector applied, Consumer<SnapshotHeader> consumer) {
-    tasks.start(
-        "state-builder-" + peerId,
-        () -> {
-          lock.lockInterruptibly();
-          try (Connection connection = database.connect(tasks)) {
-            consumer.accept(findOrBuildSnapshot(connection, peerId, applied, consumer));
-          } finally {
-            lock.unlock();
-          }
-        });
+  public void prepareSnapshot(int peerId, VersionVector applied, Subscriber subscriber) {
+    context
+        .tasks()
+        .start("snapshot-builder-" + peerId, () -> provideSnapshot(peerId, applied, subscriber));
   }
 
   /** Returns the number of replicated rows, from the server's statistics. */
   public long estimateRowCount() throws SQLException {
-    try (Connection connection = database.connect(tasks)) {
-      return Sql.queryOne(
-          connection,
-          """
-          SELECT sum(greatest(c.reltuples::int8, pg_stat_get_live_tuples(c.oid)))::int8
-          FROM rowship.replicated_table t JOIN pg_class c ON t.relation IN (c.oid, pg_partition_root(c.oid)) WHERE c.relkind = 'r'
-          """,
-          row -> row.getLong(1));
-    }
+    return context.pool().call(SnapshotEstimator::estimateTableRowCount);
   }
 
-  /** Deletes the states that are merged, or whose receiver is no longer a neighbor. */
-  public void deleteFinishedSnapshots(Connection connection, Marks marks, List<Integer> neighborIds)
-      throws SQLException {
-    for (int peerId : readPeerIds(connection)) {
-      if (lock.tryLock()) {
-        try {
-          for (SnapshotHeader header : readState(connection, peerId)) {
-            if (!neighborIds.contains(peerId)
-                || marks.get(peerId).versionVector().containsAll(header.covered())) {
-              deleteSnapshot(connection, peerId);
-            }
+  /** Returns the number of links to the farthest office that is reached through {@code peerId}. */
+  public int countHops(int peerId) {
+    Topology topology = context.topology().get();
+    Set<Integer> visitedIds = new HashSet<>(List.of(officeId, peerId));
+    int hopCount = 0;
+    for (List<Integer> level = List.of(peerId); !level.isEmpty(); hopCount++) {
+      level =
+          level.stream()
+              .flatMap(id -> topology.getNeighborIds(id).stream())
+              .filter(visitedIds::add)
+              .toList();
+    }
+    return hopCount;
+  }
+
+  /** Deletes the snapshots that are merged, or whose receiver is no longer a neighbor. */
+  public void deleteFinishedSnapshots(Connection connection) throws SQLException {
+    if (context.applied().hasRows() && lock.tryLock()) {
+      try {
+        OutgoingSnapshots store = new OutgoingSnapshots(connection);
+        for (Map.Entry<Integer, SnapshotHeader> entry : store.readHeaders().entrySet()) {
+          if (!context.getNeighborIds().contains(entry.getKey())
+              || context
+                  .marks()
+                  .get(entry.getKey())
+                  .versionVector()
+                  .containsAll(entry.getValue().covered())) {
+            store.deleteEntry(entry.getKey());
           }
-        } finally {
-          lock.unlock();
         }
+      } finally {
+        lock.unlock();
       }
     }
   }
 
-  private SnapshotHeader findOrBuildSnapshot(
-      Connection connection, int peerId, VersionVector applied, Consumer<SnapshotHeader> progress)
+  /** Relays this office's first copy while it arrives. */
+  void relayFirstCopy(IncomingSnapshot snapshot) throws SQLException, InterruptedException {
+    lock.lockInterruptibly();
+    try {
+      isRelaying = true;
+      SnapshotHeader prefix = snapshot.getLoggedPrefix();
+      for (; !prefix.isComplete() && !snapshot.isAbandoned(); prefix = snapshot.getLoggedPrefix()) {
+        growing.publishHeader(prefix);
+        Thread.sleep(100);
+      }
+      SnapshotHeader last = prefix;
+      isRelaying = last.isComplete();
+      if (last.isComplete()) {
+        context
+            .pool()
+            .run(
+                connection -> {
+                  new OutgoingSnapshots(connection).assignSnapshot(officeId, last);
+                  completeSnapshot(connection, last);
+                });
+      } else {
+        growing.takeSubscribers().values().forEach(subscriber -> subscriber.abortAction.run());
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void provideSnapshot(int peerId, VersionVector applied, Subscriber subscriber)
       throws SQLException, InterruptedException {
-    for (SnapshotHeader header : readState(connection, peerId)) {
-      if (applied.containsAll(header.since()) && !applied.containsAll(header.covered())) {
-        return header;
+    long rowCount = applied.isEmpty() ? 0 : estimateSnapshotRowCount(applied);
+    Predicate<SnapshotHeader> isSuitable =
+        header ->
+            isUseful(header, applied)
+                && header.covered().union(applied).containsAll(context.log().getLogStart())
+                && (header.since().equals(applied)
+                    || header.estimatedRowCount() <= MAX_SHARED_GROWTH * rowCount);
+    while (!lock.tryLock(50, TimeUnit.MILLISECONDS)) {
+      if (growing.trySubscribe(peerId, subscriber, isSuitable)) {
+        return;
       }
     }
-    deleteSnapshot(connection, peerId);
-    SnapshotHeader shared = shareSnapshot(connection, peerId, applied);
-    if (shared != null) {
-      return shared;
+    try (Connection connection = context.database().connect(context.tasks())) {
+      OutgoingSnapshots store = new OutgoingSnapshots(connection);
+      Map<Integer, SnapshotHeader> headers = store.readHeaders();
+      Optional<SnapshotHeader> stored =
+          Stream.concat(
+                  Stream.ofNullable(headers.get(peerId))
+                      .filter(header -> isUseful(header, applied)),
+                  headers.values().stream().filter(isSuitable))
+              .findFirst();
+      if (stored.isEmpty() && !context.applied().hasRows()) {
+        subscriber.abortAction.run();
+        return;
+      }
+      growing.subscribe(peerId, subscriber);
+      completeSnapshot(
+          connection,
+          stored.isPresent()
+              ? stored.get()
+              : new SnapshotBuilder(context, connection, widenForNeighbors(applied, rowCount))
+                  .buildSnapshot(new ChunkWriter(writer, officeId), growing::publishHeader));
+    } finally {
+      lock.unlock();
     }
-    SnapshotHeader header =
-        new SnapshotBuilder(connection, new ChunkWriter(writer, officeId), applied, progress)
-            .build();
-    Sql.update(
-        connection,
-        "INSERT INTO rowship.outgoing_state VALUES (?, ?, ?)",
-        peerId,
-        header.chunkedPayload().id(),
-        header.encode(new Encoder()).toByteArray());
-    return header;
+  }
+
+  private static boolean isUseful(SnapshotHeader header, VersionVector applied) {
+    return applied.containsAll(header.since()) && !applied.containsAll(header.covered());
   }
 
   /**
-   * Gives {@code peerId} another peer's state, if that is for the same version vector and not
-   * outdated.
+   * Returns less than {@code applied} if few more rows make the snapshot suitable for other
+   * neighbors too.
    */
-  private static @Nullable SnapshotHeader shareSnapshot(
-      Connection connection, int peerId, VersionVector applied) throws SQLException {
-    VersionVector logStart = VersionVectorStore.LOG_START.read(connection);
-    for (int otherId : readPeerIds(connection)) {
-      for (SnapshotHeader header : readState(connection, otherId)) {
-        if (header.since().equals(applied)
-            && header.covered().containsAll(logStart)
-            && Sql.update(
-                    connection,
-                    "INSERT INTO rowship.outgoing_state SELECT ?, parcel_id, header FROM rowship.outgoing_state WHERE peer_id = ? FOR SHARE",
-                    peerId,
-                    otherId)
-                == 1) {
-          return header;
-        }
+  private VersionVector widenForNeighbors(VersionVector applied, long rowCount)
+      throws SQLException {
+    VersionVector since = applied;
+    for (int neighborId : context.getNeighborIds()) {
+      VersionVector known = context.marks().get(neighborId).versionVector();
+      VersionVector common = since.subtract(since.subtract(known));
+      if (rowCount >= MIN_WIDENED_ROW_COUNT
+          && !common.isEmpty()
+          && !common.equals(since)
+          && estimateSnapshotRowCount(common) <= Math.sqrt(MAX_SHARED_GROWTH) * rowCount) {
+        since = common;
       }
     }
-    return null;
+    return since;
   }
 
-  private static List<Integer> readPeerIds(Connection connection) throws SQLException {
-    return Sql.query(
-        connection, "SELECT peer_id FROM rowship.outgoing_state", row -> row.getInt(1));
+  private long estimateSnapshotRowCount(VersionVector since) throws SQLException {
+    return context
+        .pool()
+        .call(
+            connection ->
+                SnapshotEstimator.estimateSnapshotRowCount(
+                    connection, CatalogReader.readCatalog(connection), since));
   }
 
-  private static List<SnapshotHeader> readState(Connection connection, int peerId)
-      throws SQLException {
-    return Sql.query(
-        connection,
-        "SELECT header FROM rowship.outgoing_state WHERE peer_id = ?",
-        row -> SnapshotHeader.decode(new Decoder(row.getBytes(1))),
-        peerId);
-  }
-
-  private static void deleteSnapshot(Connection connection, int peerId) throws SQLException {
-    Sql.update(
-        connection,
-        """
-        WITH deleted AS (DELETE FROM rowship.outgoing_state WHERE peer_id = ? RETURNING peer_id, parcel_id)
-        DELETE FROM rowship.part WHERE parcel_id = (SELECT parcel_id FROM deleted d WHERE NOT EXISTS (
-          SELECT FROM rowship.outgoing_state s WHERE s.parcel_id = d.parcel_id AND s.peer_id <> d.peer_id))
-        """,
-        peerId);
+  private void completeSnapshot(Connection connection, SnapshotHeader header) throws SQLException {
+    for (Map.Entry<Integer, Subscriber> entry : growing.takeSubscribers().entrySet()) {
+      new OutgoingSnapshots(connection).assignSnapshot(entry.getKey(), header);
+      entry.getValue().headerConsumer.accept(header);
+    }
   }
 }

@@ -19,13 +19,8 @@ public final class TombstoneTable {
   private final String name;
 
   public TombstoneTable(SchemaVersion schemaVersion) {
-    this(schemaVersion, "rowship.tombstone_" + schemaVersion.tableId());
-  }
-
-  /** Describes a copy of the tombstone table with the qualified {@code name}. */
-  public TombstoneTable(SchemaVersion schemaVersion, String name) {
     this.schemaVersion = schemaVersion;
-    this.name = name;
+    name = schemaVersion.getSideSchema() + ".tombstone_" + schemaVersion.tableId();
   }
 
   /** Returns the qualified name. */

@@ -24,7 +24,7 @@ public record WriteTraits(
       EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = t.relation AND g.tgenabled IN ('A', 'R')
         AND (g.tgtype & 1 = 0 OR coalesce(g.tgoldtable, g.tgnewtable) IS NOT NULL)
         AND g.tgtype & 28 <> 0 -- INSERT, DELETE or UPDATE
-        AND (SELECT pronamespace FROM pg_proc WHERE oid = g.tgfoid) <> 'rowship'::regnamespace) AS has_statement_trigger,
+        AND g.tgfoid::regproc::text !~ '^rowship(_shadow)?[.]') AS has_statement_trigger,
       EXISTS (SELECT FROM (SELECT t.relation UNION SELECT relid FROM pg_partition_tree(t.relation)) r
           JOIN pg_trigger g ON g.tgrelid = r.relation AND g.tgenabled IN ('A', 'R') JOIN pg_proc p ON p.oid = g.tgfoid
         WHERE (g.tgtype & 2 <> 0 OR p.provolatile <> 'v') AND p.pronamespace <> 'rowship'::regnamespace) AS has_early_trigger

@@ -27,7 +27,8 @@ public final class ChangeRelation {
    * first column, a table that was last analyzed while empty is scanned as the outer relation, and
    * {@code u} once for each of its rows. {@code ANY} leaves the planner only the index probe.
    */
-  static final String KEY_MATCH = " WHERE t.table_id = ANY (ARRAY[u.table_id]) AND t.key = u.key";
+  public static final String KEY_MATCH =
+      " WHERE t.table_id = ANY (ARRAY[u.table_id]) AND t.key = u.key";
 
   private final List<Change> changes;
   private final BinaryArray indexes;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.rowship.core.change.Change;
 import org.rowship.core.conflict.Loser;
 import org.rowship.core.conflict.LoserAction;
@@ -43,7 +44,15 @@ public final class ConflictWriter {
             });
   }
 
-  /** All added rows must have {@code schemaVersion}. */
+  /** Returns the losers that are not yet logged. */
+  public List<Change> getNewLosers() {
+    return Stream.concat(
+            losers.get(LoserAction.INSERT_REPORTED).stream(),
+            losers.get(LoserAction.INSERT_UNREPORTED).stream())
+        .toList();
+  }
+
+  /** All new losers must have {@code schemaVersion}. */
   public void writeDifferences(ConflictStore conflicts, SchemaVersion schemaVersion)
       throws SQLException {
     conflicts.insertEntries(schemaVersion, losers.get(LoserAction.INSERT_REPORTED), true, true);

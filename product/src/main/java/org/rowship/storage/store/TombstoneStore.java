@@ -15,13 +15,9 @@ public final class TombstoneStore {
   private final TombstoneTable table;
 
   public TombstoneStore(Connection connection, SchemaVersion schemaVersion) {
-    this(connection, schemaVersion, new TombstoneTable(schemaVersion));
-  }
-
-  public TombstoneStore(Connection connection, SchemaVersion schemaVersion, TombstoneTable table) {
     this.connection = connection;
     this.schemaVersion = schemaVersion;
-    this.table = table;
+    table = new TombstoneTable(schemaVersion);
   }
 
   public List<Change> readTombstones(List<Change> changes) throws SQLException {

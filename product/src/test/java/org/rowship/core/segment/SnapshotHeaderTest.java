@@ -2,7 +2,6 @@ package org.rowship.core.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rowship.core.version.VersionVector;
@@ -18,12 +17,11 @@ class SnapshotHeaderTest {
   })
   void extrapolatesTotalsUntilStateIsComplete(
       long rowCount, long byteCount, boolean isComplete, long expectedRows, long expectedBytes) {
-    SnapshotEstimate estimate = new SnapshotEstimate(1000, 0, List.of());
     SnapshotHeader header =
         new SnapshotHeader(
             VersionVector.EMPTY,
             VersionVector.EMPTY,
-            estimate,
+            1000,
             rowCount,
             new ChunkedPayload(1, 1, byteCount),
             isComplete);

@@ -8,20 +8,31 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CatchUpCostsTest {
   @ParameterizedTest
   @CsvSource({
-    "80000000, 12000000, Infinity, true",
-    "2000000, 12000000, 10, false",
-    "20000000, 12000000, 100, false",
-    "2000000, 100000, 100, false",
-    "2000000, 100000, 1, true",
-    "26000000, 12000000, 100, false",
-    "26000000, 12000000, 10, true",
-    "10000, 100, 0, false",
-    "0, 0, 0, false"
+    // A depot that can exchange its tables.
+    "80000000, 12000000, Infinity, 1, true, true",
+    "12000000, 12000000, 100, 1, true, true",
+    "2000000, 12000000, 10, 1, true, false",
+    "2000000, 100000, 100, 1, true, false",
+    "2000000, 100000, 1, 1, true, true",
+    "10000, 100, 0, 1, true, false",
+    "0, 0, 0, 1, true, false",
+    // Snapshots would cross four links one after another.
+    "12000000, 12000000, 100, 4, true, false",
+    // A depot that merges in place.
+    "80000000, 12000000, Infinity, 1, false, true",
+    "26000000, 12000000, 100, 1, false, false"
   })
-  void choosesStateOnlyIfReplayIsSlowAndStateIsMuchFaster(
-      long changeCount, long tableRowCount, double mbitPerSecond, boolean expected) {
+  void choosesSnapshotOnlyIfReplayIsSlowAndSnapshotIsMuchFaster(
+      long changeCount,
+      long tableRowCount,
+      double mbitPerSecond,
+      int hopCount,
+      boolean canExchange,
+      boolean expected) {
     CatchUpCosts costs = new CatchUpCosts(changeCount, changeCount * 30, mbitPerSecond * 1e6 / 8);
-    assertThat(costs.isReplayTooSlow() && costs.isSnapshotMuchFaster(tableRowCount))
+    assertThat(
+            costs.isReplayTooSlow()
+                && costs.isSnapshotMuchFaster(tableRowCount, hopCount, canExchange))
         .isEqualTo(expected);
   }
 }

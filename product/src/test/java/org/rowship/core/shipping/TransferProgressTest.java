@@ -23,21 +23,30 @@ class TransferProgressTest {
   })
   void estimatesSlowerOfReceivingAndMerging(
       long earlierBytes, long bytes, long earlierRows, long rows, @Nullable Double expected) {
-    TransferProgress earlier = new TransferProgress(1000, earlierBytes, 1000, earlierRows);
-    assertThat(new TransferProgress(1000, bytes, 1000, rows).estimateSecondsLeft(earlier, 2))
+    TransferProgress earlier = createProgress(1000, earlierBytes, 1000, earlierRows);
+    assertThat(createProgress(1000, bytes, 1000, rows).estimateSecondsLeft(earlier, 2))
         .isEqualTo(expected);
   }
 
   @Test
-  void includesMergeThatHasNotStarted() {
-    TransferProgress received = new TransferProgress(1000, 1000, 12_000_000, 0);
-    assertThat(received.estimateSecondsLeft(received, 2))
-        .isEqualTo(Math.ceil(12_000_000 * CatchUpCosts.MERGE_SECONDS_PER_ROW));
+  void addsLaterPhasesUnlessExchangeIsDelayed() {
+    TransferProgress indexing =
+        new TransferProgress(TransferProgress.Phase.INDEXING, 9, 9, 5, 5, 17.5, null, null);
+    assertThat(indexing.estimateSecondsLeft(indexing, 2)).isEqualTo(18);
+    TransferProgress delayed =
+        new TransferProgress(TransferProgress.Phase.EXCHANGING, 9, 9, 5, 5, 1, null, "a dump");
+    assertThat(delayed.estimateSecondsLeft(indexing, 2)).isNull();
   }
 
   @Test
   void hasNoEstimateBeforeFirstChunk() {
-    TransferProgress empty = new TransferProgress(0, 0, 1000, 0);
+    TransferProgress empty = createProgress(0, 0, 1000, 0);
     assertThat(empty.estimateSecondsLeft(empty, 2)).isNull();
+  }
+
+  private static TransferProgress createProgress(
+      long totalBytes, long bytes, long totalRows, long rows) {
+    return new TransferProgress(
+        TransferProgress.Phase.RECEIVING, totalBytes, bytes, totalRows, rows, 0, null, null);
   }
 }

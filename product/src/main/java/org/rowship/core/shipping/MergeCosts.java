@@ -1,0 +1,67 @@
+package org.rowship.core.shipping;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses between the two ways to merge a snapshot. An in-place merge costs by the received rows,
+ * but blocks the writers of those rows and all other channels until it commits. An exchange costs
+ * by the tables' rows, and blocks nobody. The rates are those of a 4-core office; see
+ * journal/table-exchange.md.
+ *
+ * @param byteCount the size of the encoded snapshot
+ */
+public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCount) {
+  private static final double IN_PLACE_SECONDS_PER_ROW = 23e-6;
+  private static final double IN_PLACE_SECONDS_PER_BYTE = 2e-8;
+  private static final double LOAD_SECONDS_PER_ROW = 1.5e-6;
+  private static final double COPY_SECONDS_PER_ROW = 1e-6;
+  private static final double INDEX_SECONDS_PER_ROW = 1.5e-6;
+
+  /** An exchange can block writers as long. */
+  private static final double MAX_WRITER_WAIT_SECONDS = 0.5;
+
+  private static final double MAX_CHANNEL_PAUSE_SECONDS = 4;
+  private static final double MIN_IDLE_SECONDS = 3;
+  private static final double MAX_DELAY_SECONDS = 30;
+
+  public double estimateInPlaceSeconds() {
+    return Math.max(
+        IN_PLACE_SECONDS_PER_ROW * snapshotRowCount, IN_PLACE_SECONDS_PER_BYTE * byteCount);
+  }
+
+  /** The load overlaps with the transfer. */
+  public double estimateLoadSeconds() {
+    return LOAD_SECONDS_PER_ROW * snapshotRowCount;
+  }
+
+  /** Returns the time from the end of the load until the exchange. */
+  public double estimateFinishSeconds() {
+    return 1
+        + COPY_SECONDS_PER_ROW * Math.max(0, tableRowCount - snapshotRowCount)
+        + INDEX_SECONDS_PER_ROW * Math.max(tableRowCount, snapshotRowCount);
+  }
+
+  /**
+   * Returns why an in-place merge is better, or null. {@code idleSeconds} is the time since the
+   * last local edit.
+   */
+  public @Nullable String findInPlaceReason(double idleSeconds) {
+    double seconds = estimateInPlaceSeconds();
+    if (seconds <= MAX_WRITER_WAIT_SECONDS) {
+      return "the snapshot is small";
+    }
+    return idleSeconds >= MIN_IDLE_SECONDS
+            && seconds <= Math.min(MAX_CHANNEL_PAUSE_SECONDS, estimateFinishSeconds())
+        ? "few of the rows changed, and nobody is writing"
+        : null;
+  }
+
+  /**
+   * Returns whether to merge in place after all, when a reader has delayed the exchange for {@code
+   * delaySeconds}.
+   */
+  public boolean isDelayTooLong(double delaySeconds, double idleSeconds) {
+    return Math.min(delaySeconds, idleSeconds)
+        >= Math.min(MAX_DELAY_SECONDS, MIN_IDLE_SECONDS + 2 * estimateInPlaceSeconds());
+  }
+}

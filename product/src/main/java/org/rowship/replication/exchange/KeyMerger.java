@@ -1,0 +1,177 @@
+package org.rowship.replication.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.conflict.RowHeads;
+import org.rowship.core.segment.SnapshotRole;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.BinaryArray;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.WireType;
+import org.rowship.replication.apply.StoredRow;
+import org.rowship.replication.constraint.ShadowConstraints;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.log.AppliedVersionVector;
+import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.ConflictWriter;
+import org.rowship.storage.store.RowPartitioner;
+import org.rowship.storage.store.RowStore;
+import org.rowship.storage.store.TombstoneStore;
+
+/**
+ * Sets the shadows of some keys to the merge of the live tables and the snapshot. The result does
+ * not depend on what the shadows held, so a key can be merged any number of times. The caller's
+ * transaction must see one consistent state of these keys.
+ */
+record KeyMerger(
+    ShadowSet shadows,
+    ExchangeSource source,
+    AppliedVersionVector applied,
+    ShadowConstraints constraints) {
+  /**
+   * Takes distinct keys of one table, and the IDs of their conflict entries that were written.
+   *
+   * @return whether a row of the shadow had to be written, which older MVCC snapshots do not see
+   */
+  boolean mergeKeys(
+      Connection connection, SchemaVersion live, List<Change> keys, long[] conflictIds)
+      throws SQLException {
+    Sql.execute(
+        connection,
+        "SET LOCAL enable_seqscan = off; SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL enable_bitmapscan = off");
+    ShadowSet.ShadowTable table = shadows.findTable(live.tableId());
+    copyConflicts(connection, keys, conflictIds, table != null);
+    boolean hasWritten = false;
+    for (List<Change> liveGroup : RowPartitioner.partitionByRowSize(connection, live, keys)) {
+      if (table == null) {
+        insertSuperseded(
+            connection, live, new SavedVersions(connection, source).readChanges(liveGroup));
+        continue;
+      }
+      for (List<Change> group :
+          RowPartitioner.partitionByRowSize(connection, table.getShadow(), liveGroup)) {
+        hasWritten |= mergeGroup(connection, table, group);
+      }
+    }
+    return hasWritten;
+  }
+
+  /** The evictions of an exchanged table follow from the shadow's own rows. */
+  private void copyConflicts(
+      Connection connection, List<Change> keys, long[] conflictIds, boolean isExchanged)
+      throws SQLException {
+    BinaryArray images = new BinaryArray(WireType.BYTEA, keys.size());
+    keys.forEach(key -> images.addBytes(key.key().image()));
+    String hasKey = "table_id = " + keys.get(0).key().tableId() + " AND key = ANY (?)";
+    Sql.update(
+        connection,
+        "DELETE FROM rowship_shadow.conflict_entry WHERE is_head AND " + hasKey,
+        images);
+    copyEntries(
+        connection,
+        "conflict_entry",
+        "conflict_id = ANY (?::int8[] || ARRAY(SELECT conflict_id FROM rowship.conflict_entry WHERE is_head AND "
+            + hasKey
+            + "))",
+        conflictIds,
+        images);
+    copyEntries(connection, "missing_base", hasKey, images);
+    copyEntries(
+        connection, "violation", hasKey + (isExchanged ? " AND cause <> 'eviction'" : ""), images);
+  }
+
+  private void copyEntries(
+      Connection connection, String tableName, String condition, Object... parameters)
+      throws SQLException {
+    Sql.update(
+        connection, "DELETE FROM rowship_shadow." + tableName + " WHERE " + condition, parameters);
+    Sql.update(
+        connection,
+        "INSERT INTO rowship_shadow.%1$s (%2$s) SELECT %2$s FROM rowship.%1$s WHERE %3$s"
+            .formatted(
+                tableName,
+                shadows.getSideRelation(tableName).getRoot().writableColumns(),
+                condition),
+        parameters);
+  }
+
+  private boolean mergeGroup(Connection connection, ShadowSet.ShadowTable table, List<Change> keys)
+      throws SQLException {
+    ConflictStore conflicts = new ConflictStore(connection, "rowship_shadow");
+    Map<RowKey, StoredRow> liveRows = readLiveRows(connection, table.getLive(), conflicts, keys);
+    ShadowWriter writer =
+        new ShadowWriter(connection, table.getShadow(), source, constraints, keys);
+    List<Change> saved = new SavedVersions(connection, source).readChanges(keys);
+    ListMultimap<RowKey, Change> received =
+        Multimaps.index(Iterables.concat(saved, writer.getReceivedVersions()), Change::key);
+    VersionVector known = applied.getAfterCommits();
+    ConflictWriter conflictWriter = new ConflictWriter();
+    for (Change key : keys) {
+      StoredRow stored = requireNonNull(liveRows.get(key.key()));
+      RowHeads heads = stored.toHeads();
+      RowHeads sender = SnapshotRole.toHeads(received.get(key.key()));
+      Change winner = stored.winner;
+      if (!sender.getHeads().isEmpty()) {
+        // A change outranks its ancestors, so the winner needs no version vector.
+        if (winner == null || sender.getWinner().stamp().compareTo(winner.stamp()) > 0) {
+          winner = sender.getWinner();
+        }
+        heads.mergeSnapshot(
+            sender,
+            source.covered()::contains,
+            id -> id.origin() == source.localOrigin() || known.contains(id));
+        // known can be newer than this transaction's MVCC snapshot. Such a key is merged again.
+        if (!heads.getHeads().isEmpty()) {
+          conflictWriter.addRow(stored.losers, stored.missingBases, heads);
+        }
+      }
+      writer.setWinner(key.key(), winner);
+    }
+    conflictWriter.writeDifferences(conflicts, table.getLive());
+    insertSuperseded(connection, table.getLive(), saved);
+    return writer.writeDifferences();
+  }
+
+  /** The shadow's conflict entries equal the live ones at this point. */
+  private static Map<RowKey, StoredRow> readLiveRows(
+      Connection connection, SchemaVersion live, ConflictStore conflicts, List<Change> keys)
+      throws SQLException {
+    Map<RowKey, StoredRow> rows = new HashMap<>();
+    keys.forEach(key -> rows.put(key.key(), new StoredRow()));
+    for (Change winner :
+        Iterables.concat(
+            new TombstoneStore(connection, live).readTombstones(keys),
+            new RowStore(connection, live).readRows(keys, false))) {
+      requireNonNull(rows.get(winner.key())).winner = winner;
+    }
+    conflicts
+        .readHeadStamps(keys)
+        .forEach(loser -> requireNonNull(rows.get(loser.change().key())).losers.add(loser));
+    conflicts
+        .readMissingBases(keys)
+        .forEach(base -> requireNonNull(rows.get(base.key())).missingBases.add(base));
+    return rows;
+  }
+
+  private static void insertSuperseded(
+      Connection connection, SchemaVersion live, List<Change> saved) throws SQLException {
+    new ConflictStore(connection, "rowship_shadow")
+        .insertEntries(
+            live,
+            saved.stream()
+                .filter(change -> SnapshotRole.of(change) == SnapshotRole.SUPERSEDED_LOSER)
+                .toList(),
+            false,
+            true);
+  }
+}

@@ -1,0 +1,52 @@
+package org.rowship.replication.exchange;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.rowship.core.change.Change;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.StoredChanges;
+
+/** Reads and writes {@code rowship_shadow.saved_version}. */
+record SavedVersions(Connection connection, ExchangeSource source) {
+  /** Takes changes of the snapshot, with their roles. */
+  void saveChanges(List<Change> changes) throws SQLException {
+    if (!changes.isEmpty()) {
+      ChangeRelation relation =
+          new ChangeRelation(changes)
+              .withRowKey()
+              .withBytes("block", change -> BlockCodec.encode(List.of(change)));
+      Sql.update(
+          connection,
+          "INSERT INTO rowship_shadow.saved_version SELECT table_id, key, NULL, block FROM "
+              + relation.toSql(),
+          relation.getParameters());
+    }
+  }
+
+  /** Returns the snapshot's saved changes for {@code keys}, possibly with duplicates. */
+  List<Change> readChanges(List<Change> keys) throws SQLException {
+    ChangeRelation relation = new ChangeRelation(keys).withRowKey();
+    List<Change> changes = new ArrayList<>();
+    Sql.forEachRow(
+        connection,
+        "SELECT record, block FROM rowship_shadow.saved_version t, "
+            + relation.toSql()
+            + ChangeRelation.KEY_MATCH,
+        row -> {
+          if (row.getBytes(1) == null) {
+            changes.addAll(BlockCodec.decode(row.getBytes(2)));
+            return;
+          }
+          Change removed = StoredChanges.readChange(row);
+          if (source.isNew(removed.id())) {
+            changes.add(removed);
+          }
+        },
+        relation.getParameters());
+    return changes;
+  }
+}

@@ -1,0 +1,105 @@
+package org.rowship.replication.exchange;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+import org.rowship.replication.constraint.ShadowConstraints;
+import org.rowship.storage.catalog.CatalogReader;
+
+/** Removes what a finished, failed or interrupted exchange has left. */
+public final class ShadowCleaner {
+  /** A dump fails if a table or trigger of its MVCC snapshot disappears. */
+  private static final String IS_DUMP_RUNNING =
+      "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_dump')";
+
+  private static final String DROP_FUNCTIONS =
+      "SELECT format('DROP FUNCTION %s CASCADE', oid::regprocedure) FROM pg_proc WHERE pronamespace = to_regnamespace('rowship_shadow')";
+
+  private static final String DROP_RELATIONS =
+      """
+      SELECT format('DROP %s IF EXISTS %s', CASE relkind WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END, oid::regclass)
+      FROM pg_class WHERE relnamespace = to_regnamespace('rowship_shadow') AND relkind IN ('r', 'p', 'S')
+      """;
+
+  private ShadowCleaner() {}
+
+  /**
+   * Records the version vector of an exchange whose files this database has without its
+   * transaction. That is so after restoring a dump whose MVCC snapshot preceded the exchange and
+   * whose locks followed it.
+   */
+  public static void completeRestoredExchange(Connection connection) throws SQLException {
+    if (Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.exchanged_snapshot)")) {
+      new ShadowConstraints(connection, CatalogReader.readCatalog(connection))
+          .queueOrphanChecks(connection, tableId -> true);
+      Sql.execute(
+          connection,
+          """
+          INSERT INTO rowship.knowledge SELECT unnest('{applied,floor}'::text[]), covered FROM rowship.exchanged_snapshot;
+          UPDATE rowship.local_state SET has_rows = true WHERE NOT has_rows; DELETE FROM rowship.exchanged_snapshot
+          """);
+    }
+  }
+
+  /** Turns the triggers into no-ops, without a table lock. A running exchange then starts again. */
+  public static void disableTriggers(Connection connection) throws SQLException {
+    for (String name :
+        Sql.query(
+            connection,
+            "SELECT oid::regprocedure::text FROM pg_proc WHERE pronamespace = to_regnamespace('rowship_shadow') AND prosecdef",
+            row -> row.getString(1))) {
+      Sql.execute(
+          connection,
+          "CREATE OR REPLACE FUNCTION "
+              + name
+              + " RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'");
+    }
+  }
+
+  /** Takes an auto-commit connection. Returns false if a dump or a lock has prevented it. */
+  public static boolean tryDropShadows(Connection connection) throws SQLException {
+    if (Sql.query(connection, DROP_RELATIONS, row -> true).isEmpty()) {
+      return true;
+    }
+    String begin =
+        "BEGIN; SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off; SET LOCAL deadlock_timeout = 1; SET LOCAL lock_timeout = 100;";
+    try {
+      Sql.execute(connection, begin);
+      disableTriggers(connection);
+      Sql.execute(connection, "COMMIT");
+      // A trigger that is still running survives the loss of any relation but these two.
+      for (String query :
+          List.of(
+              DROP_RELATIONS + " AND relname NOT IN ('changed_key', 'mirror_deadline')",
+              DROP_FUNCTIONS,
+              DROP_RELATIONS)) {
+        for (String ddl : Sql.query(connection, query, row -> row.getString(1))) {
+          if (Sql.queryBoolean(connection, IS_DUMP_RUNNING)) {
+            return false;
+          }
+          Sql.execute(connection, begin + ddl + "; COMMIT");
+        }
+      }
+      return true;
+    } catch (SQLException e) {
+      if (!SqlStates.isLockFailure(e)) {
+        throw e;
+      }
+      Sql.execute(connection, "ROLLBACK");
+      return false;
+    }
+  }
+
+  /** Ends the mirroring inside the transaction that has locked all tables. */
+  static void removeLockedTriggers(Connection connection) throws SQLException {
+    if (Sql.queryBoolean(connection, IS_DUMP_RUNNING)) {
+      disableTriggers(connection);
+    } else {
+      Sql.execute(
+          connection,
+          String.join(";", Sql.query(connection, DROP_FUNCTIONS, row -> row.getString(1))));
+    }
+  }
+}

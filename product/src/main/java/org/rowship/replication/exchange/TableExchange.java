@@ -1,0 +1,306 @@
+package org.rowship.replication.exchange;
+
+import com.google.common.primitives.Ints;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.rowship.core.change.Change;
+import org.rowship.core.shipping.TransferProgress;
+import org.rowship.platform.database.ApplicationSettings;
+import org.rowship.platform.database.ConnectionWorkers;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.RetryException;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.replication.apply.ApplyTransaction;
+import org.rowship.replication.constraint.ShadowConstraints;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.log.AppliedVersionVector;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One exchange. After a failure at any step the live tables are unchanged, and {@link
+ * ShadowCleaner} removes what is left.
+ *
+ * <ol>
+ *   <li>Load the snapshot's rows into shadows while they arrive.
+ *   <li>Create triggers that record each key that is written from here on.
+ *   <li>Copy the other live rows, and build the indexes.
+ *   <li>Merge the keys that both sides changed, and the recorded keys.
+ *   <li>Let writers mirror their changes. Merge and wait for older MVCC snapshots until the merges
+ *       find nothing to write. Each MVCC snapshot then sees a right shadow, which matters because
+ *       it can read it after the exchange.
+ *   <li>Lock, merge the last keys, and exchange the files. On failure, repeat from step 5.
+ * </ol>
+ */
+public final class TableExchange implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TableExchange.class);
+  private static final int WORKER_COUNT =
+      Ints.constrainToRange(Runtime.getRuntime().availableProcessors(), 2, 8);
+
+  /** The replica role skips the DDL guard, and the early deadlock check cancels autovacuum. */
+  private static final String SETTINGS =
+      """
+      SET session_replication_role = replica; SET synchronous_commit = off; SET deadlock_timeout = 1;
+      SET client_connection_check_interval = 1000; SET cursor_tuple_fraction = 1;
+      SELECT set_config('search_path', %s, false), set_config('TimeZone', %s, false);
+      SELECT set_config(name, greatest(setting::int8, 192 * 1024)::text, false) FROM pg_settings WHERE name = 'maintenance_work_mem'
+      """;
+
+  /**
+   * It stays below PostgreSQL's default deadlock_timeout unless long queries defeat several
+   * attempts.
+   */
+  private static final int FIRST_LOCK_TIMEOUT_MILLIS = 600;
+
+  private static final int MAX_LOCK_TIMEOUT_MILLIS = 4500;
+
+  /** Follows DDL that does not affect apply, in the same transaction. */
+  public static final String KEEP_CATALOG_VERSION =
+      "DELETE FROM rowship.catalog_change WHERE xmin = pg_current_xact_id()::xid";
+
+  /** Work inside the apply transaction that commits the snapshot. */
+  @FunctionalInterface
+  public interface Step {
+    void run(ApplyTransaction transaction) throws SQLException, InterruptedException;
+  }
+
+  /**
+   * Runs a step while no other apply transaction runs, and commits the snapshot's version vector
+   * with it.
+   */
+  @FunctionalInterface
+  public interface Committer {
+    void commit(Step step) throws SQLException, InterruptedException;
+  }
+
+  @FunctionalInterface
+  private interface Attempt {
+    void run(int lockTimeoutMillis) throws SQLException, InterruptedException;
+  }
+
+  private final Database database;
+  private final TaskGroup tasks;
+  private final Connection control;
+  private final ExchangeSource source;
+  private final ExchangeObserver observer;
+  private final Catalog catalog;
+  private final ShadowSet shadows;
+  private final ShadowConstraints constraints;
+  private final ChangedKeys changedKeys;
+  private final ShadowLoader loader;
+  private final ConnectionWorkers workers;
+  private List<String> triggerVersions = List.of();
+
+  /**
+   * {@code control} is an auto-commit connection, which the caller closes after the exchange. No
+   * shadow may exist.
+   */
+  public TableExchange(
+      Database database,
+      TaskGroup tasks,
+      Connection control,
+      AppliedVersionVector applied,
+      ExchangeSource source,
+      ExchangeObserver observer)
+      throws SQLException {
+    this.database = database;
+    this.tasks = tasks;
+    this.control = control;
+    this.source = source;
+    this.observer = observer;
+    ExchangeConditions.checkServer(control);
+    catalog = CatalogReader.readCatalog(control);
+    constraints = new ShadowConstraints(control, catalog);
+    ApplicationSettings application = ApplicationSettings.read(control);
+    String settings =
+        SETTINGS.formatted(
+            Sql.quoteLiteral(application.searchPath()), Sql.quoteLiteral(application.timeZone()));
+    Sql.execute(control, settings);
+    shadows = new ShadowSet(control, source.covered());
+    changedKeys = new ChangedKeys(catalog, new KeyMerger(shadows, source, applied, constraints));
+    loader = new ShadowLoader(control, shadows, catalog, source);
+    workers = ConnectionWorkers.open("exchange", database, tasks, WORKER_COUNT, settings);
+  }
+
+  /** Returns whether the server and all replicated tables allow an exchange. */
+  public static boolean isPossible(Connection connection) throws SQLException {
+    try {
+      ExchangeConditions.checkServer(connection);
+      ExchangeConditions.checkTables(
+          connection,
+          Sql.query(
+              connection,
+              "SELECT relation::text FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation",
+              row -> row.getString(1)));
+      return true;
+    } catch (ExchangeRefusedException e) {
+      return false;
+    }
+  }
+
+  /** Takes changes of the snapshot. Those of one key are consecutive, and all in one call. */
+  public void loadChanges(List<Change> changes) throws SQLException, InterruptedException {
+    loader.loadChanges(catalog.upgradeChanges(changes), workers);
+  }
+
+  /** Performs the steps after the load, and returns the names of the exchanged tables. */
+  public List<String> exchangeTables(Committer committer)
+      throws SQLException, InterruptedException {
+    workers.finish();
+    observer.startPhase(TransferProgress.Phase.COPYING);
+    for (Map.Entry<String, String> script : ChangeMirror.getScripts(shadows).entrySet()) {
+      retryWhileBusy(
+          timeoutMillis -> createTriggers(script.getKey(), script.getValue(), timeoutMillis));
+    }
+    triggerVersions = ChangeMirror.readTriggerVersions(control);
+    ShadowBuilder builder = new ShadowBuilder(control, workers, shadows, constraints);
+    builder.copyLiveRows();
+    observer.startPhase(TransferProgress.Phase.INDEXING);
+    builder.buildIndexes();
+    observer.startPhase(TransferProgress.Phase.MERGING_LOCAL_CHANGES);
+    changedKeys.mergeContestedKeys(control, workers);
+    observer.startPhase(TransferProgress.Phase.EXCHANGING);
+    // Writers do not pay for the mirror while a long report runs.
+    awaitOldSnapshots();
+    changedKeys.mergeQueuedKeys(control, workers);
+    retryWhileBusy(
+        timeoutMillis -> {
+          synchronizeShadows();
+          try (ExchangeLock lock =
+              new ExchangeLock(
+                  database, tasks, control, shadows, !source.isFirstCopy(), timeoutMillis)) {
+            committer.commit(transaction -> exchangeFiles(transaction, lock));
+          }
+        });
+    return shadows.getRelations().stream().map(relation -> relation.getRoot().liveName()).toList();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    workers.close();
+  }
+
+  private void createTriggers(String tableName, String script, int timeoutMillis)
+      throws SQLException {
+    try {
+      Sql.execute(
+          control,
+          "BEGIN; SET LOCAL statement_timeout = %s; LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE; SET LOCAL statement_timeout = 0; %s; %s; COMMIT"
+              .formatted(timeoutMillis, tableName, script, KEEP_CATALOG_VERSION));
+    } catch (SQLException e) {
+      Sql.execute(control, "ROLLBACK");
+      throw e;
+    }
+  }
+
+  /**
+   * A writer whose MVCC snapshot precedes a write of the agent can mirror wrongly without noticing.
+   * The first clean pass follows the end of all such writers, and the second that of all their
+   * readers.
+   */
+  private void synchronizeShadows() throws SQLException, InterruptedException {
+    boolean areEvictionsSettled = false;
+    for (int cleanCount = 0; cleanCount < 2; ) {
+      ChangeMirror.enableWrites(control);
+      boolean isClean = changedKeys.mergeQueuedKeys(control, workers) && areEvictionsSettled;
+      cleanCount = isClean ? cleanCount + 1 : 0;
+      if (!isClean) {
+        areEvictionsSettled =
+            constraints.trySettleEvictions(
+                control,
+                shadows.getTables().stream().map(ShadowSet.ShadowTable::getShadow).toList());
+      }
+      if (cleanCount < 2) {
+        awaitOldSnapshots();
+      }
+    }
+  }
+
+  private void exchangeFiles(ApplyTransaction transaction, ExchangeLock lock)
+      throws SQLException, InterruptedException {
+    Connection connection = transaction.getConnection();
+    // The first call also warms the catalog caches, which shortens the time under the lock.
+    checkDefinitions(transaction);
+    lock.acquire(connection);
+    checkDefinitions(transaction);
+    if (!changedKeys.mergeLastKeys(connection)) {
+      throw new RetryException("local changes that could not be mirrored");
+    }
+    for (ShadowRelation.Member member : shadows.getMembers()) {
+      if (member.hasFiles()) {
+        Sql.forEachRow(
+            connection, "SELECT rowship.exchange_files(?::regclass)", row -> {}, member.liveName());
+      }
+    }
+    ShadowCleaner.removeLockedTriggers(connection);
+    constraints.queueOrphanChecks(connection, tableId -> shadows.findTable(tableId) != null);
+    Sql.execute(connection, "DELETE FROM rowship.exchanged_snapshot");
+  }
+
+  private void checkDefinitions(ApplyTransaction transaction) throws SQLException {
+    Connection connection = transaction.getConnection();
+    ExchangeConditions.checkServer(connection);
+    ExchangeConditions.checkTables(connection, shadows.getLiveNames());
+    boolean isUnchanged =
+        getSchemaVersions(catalog).equals(getSchemaVersions(transaction.getCatalog()))
+            && triggerVersions.equals(ChangeMirror.readTriggerVersions(connection));
+    for (ShadowRelation relation : shadows.getRelations()) {
+      isUnchanged &=
+          relation.equals(ShadowRelation.read(connection, relation.getRoot().liveName()));
+    }
+    if (!isUnchanged) {
+      throw new SQLException("a table's definition changed while its shadow was built");
+    }
+  }
+
+  private static List<SchemaVersion> getSchemaVersions(Catalog catalog) {
+    return catalog.getTables().stream().map(Table::schemaVersion).toList();
+  }
+
+  /**
+   * Without the random pause, each attempt would start just after a looping reader's next long
+   * query.
+   */
+  private void retryWhileBusy(Attempt attempt) throws SQLException, InterruptedException {
+    for (int failureCount = 0; ; failureCount++) {
+      int timeoutMillis =
+          Math.min(
+              MAX_LOCK_TIMEOUT_MILLIS,
+              FIRST_LOCK_TIMEOUT_MILLIS << Ints.constrainToRange(2 * (failureCount - 2), 0, 4));
+      try {
+        attempt.run(timeoutMillis);
+        return;
+      } catch (SQLException e) {
+        if (!(e instanceof RetryException)
+            && !SqlStates.isLockFailure(e)
+            && !SqlStates.isCancellation(e)) {
+          throw e;
+        }
+        LOG.info("a table exchange repeats a step: {}", e.getMessage());
+        observer.reportDelay(
+            e instanceof RetryException ? String.valueOf(e.getMessage()) : "a table lock");
+      }
+      awaitOldSnapshots();
+      Thread.sleep(ThreadLocalRandom.current().nextInt(Math.min(500 * (failureCount + 1), 20_000)));
+    }
+  }
+
+  private void awaitOldSnapshots() throws SQLException, InterruptedException {
+    SnapshotHorizon horizon =
+        SnapshotHorizon.setMark(control, ExchangeLock.getLockedTables(shadows));
+    for (int pollCount = 1; !horizon.hasPassed(); pollCount++) {
+      Thread.sleep(Math.min(5L * pollCount, 100));
+      if (pollCount >= 20 && pollCount % 10 == 0) {
+        observer.reportDelay(horizon.describeBlocker());
+      }
+    }
+  }
+}

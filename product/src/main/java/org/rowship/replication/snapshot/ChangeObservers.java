@@ -1,0 +1,48 @@
+package org.rowship.replication.snapshot;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.CatalogCache;
+
+/**
+ * Knows which neighbors lead to an office with a replica trigger. An office that merges a snapshot
+ * cannot replay its changes to anyone, so no snapshot may be chosen on the way to such an office.
+ * Thread-safe.
+ */
+public final class ChangeObservers {
+  private final SnapshotContext context;
+  private final CatalogCache catalogs;
+  private final Set<Integer> neighborIds = ConcurrentHashMap.newKeySet();
+
+  public ChangeObservers(SnapshotContext context, CatalogCache catalogs, Connection connection)
+      throws SQLException {
+    this.context = context;
+    this.catalogs = catalogs;
+    neighborIds.addAll(
+        Sql.query(
+            connection, "SELECT peer_id FROM rowship.observing_neighbor", row -> row.getInt(1)));
+  }
+
+  /**
+   * Returns whether a trigger here or beyond another neighbor fires for what {@code peerId} sends.
+   */
+  public boolean observesChangesFrom(int peerId) {
+    return catalogs.get().observesEachChange()
+        || context.getNeighborIds().stream()
+            .anyMatch(id -> id != peerId && neighborIds.contains(id));
+  }
+
+  /** Stores what a neighbor has stated, since that still holds while it is offline. */
+  public void recordNeighbor(int peerId, boolean observesEachChange) throws SQLException {
+    if (observesEachChange ? neighborIds.add(peerId) : neighborIds.remove(peerId)) {
+      String sql =
+          observesEachChange
+              ? "INSERT INTO rowship.observing_neighbor VALUES (?) ON CONFLICT DO NOTHING"
+              : "DELETE FROM rowship.observing_neighbor WHERE peer_id = ?";
+      context.pool().run(connection -> Sql.update(connection, sql, peerId));
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package org.rowship.replication.snapshot;
+
+import static java.util.Objects.requireNonNull;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.segment.SnapshotRole;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.replication.apply.ApplyTransaction;
+import org.rowship.replication.apply.ChunkPipeline;
+import org.rowship.replication.apply.FastPath;
+import org.rowship.replication.apply.SlowPath;
+import org.rowship.replication.apply.TriggerCheck;
+import org.rowship.replication.exchange.ExchangeSource;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.store.ConflictStore;
+
+/** Merges a snapshot into the live tables, in one transaction and in bounded memory. */
+final class InPlaceMerge {
+  private final VersionVector covered;
+  private final boolean isFirstCopy;
+  private final ForkedKeys forkedKeys = new ForkedKeys();
+
+  InPlaceMerge(ExchangeSource source) {
+    covered = source.covered();
+    isFirstCopy = source.isFirstCopy();
+  }
+
+  void mergeSnapshot(ApplyTransaction transaction, SnapshotReader reader)
+      throws SQLException, InterruptedException {
+    forkedKeys.load(transaction.getConnection());
+    Predicate<ChangeId> isApplied = transaction.getKnownChanges();
+    try (ChunkPipeline pipeline = new ChunkPipeline(transaction)) {
+      for (List<Change> batch = reader.readBatch(); !batch.isEmpty(); batch = reader.readBatch()) {
+        List<Change> chunk = transaction.getCatalog().upgradeChanges(batch);
+        pipeline.submit(Change.sumByteCounts(chunk), step -> mergeChunk(step, chunk, isApplied));
+      }
+      pipeline.finish();
+    }
+  }
+
+  private void mergeChunk(
+      ApplyTransaction transaction, List<Change> chunk, Predicate<ChangeId> isApplied)
+      throws SQLException {
+    Map<RowKey, List<Change>> rows = new LinkedHashMap<>(chunk.size() * 2);
+    List<Change> superseded = new ArrayList<>();
+    for (Change change : chunk) {
+      (SnapshotRole.of(change) == SnapshotRole.SUPERSEDED_LOSER
+              ? superseded
+              : rows.computeIfAbsent(change.key(), key -> new ArrayList<>(1)))
+          .add(change);
+    }
+    transaction
+        .getChecks()
+        .applyBisecting(
+            List.copyOf(rows.values()),
+            row -> row.get(0).key(),
+            subset -> mergeRows(transaction, subset, rows, isApplied));
+    for (Map.Entry<SchemaVersion, List<Change>> group :
+        transaction.groupBySchemaVersion(superseded).entrySet()) {
+      new ConflictStore(transaction.getConnection())
+          .insertEntries(group.getKey(), group.getValue(), false, true);
+    }
+  }
+
+  private void mergeRows(
+      ApplyTransaction transaction,
+      List<List<Change>> subset,
+      Map<RowKey, List<Change>> rows,
+      Predicate<ChangeId> isApplied)
+      throws SQLException {
+    // A single new head replaces a single head that the sender knows, so that row need not be read.
+    List<Change> singleHeads = new ArrayList<>();
+    List<Change> merges = new ArrayList<>();
+    List<Change> observed = new ArrayList<>();
+    for (List<Change> row : subset) {
+      Change head = row.get(0);
+      // The slow path detects a trigger that skips a row.
+      boolean isObserved =
+          transaction.getCatalog().getTable(head.key().tableId()).observesEachChange();
+      if (isObserved) {
+        row.stream()
+            .filter(change -> SnapshotRole.of(change) == SnapshotRole.HEAD && !change.isDelete())
+            .forEach(observed::add);
+      }
+      boolean isSingleHead =
+          row.size() == 1
+              && !isObserved
+              && !head.isDelete()
+              && !isApplied.test(head.id())
+              && !forkedKeys.mightContain(head.key());
+      (isSingleHead ? singleHeads : merges).add(head);
+    }
+    merges.addAll(
+        isFirstCopy
+            ? FastPath.appendRows(transaction, singleHeads)
+            // A head has no base, so those that replaced nothing are tried as inserts.
+            : FastPath.writeChanges(
+                transaction, FastPath.replaceRows(transaction, singleHeads, covered)));
+    SlowPath.mergeRows(
+        transaction,
+        merges,
+        (key, heads, isKnown) ->
+            heads.mergeSnapshot(
+                SnapshotRole.toHeads(requireNonNull(rows.get(key))), covered::contains, isKnown));
+    TriggerCheck.checkUnmodified(transaction, observed);
+  }
+}

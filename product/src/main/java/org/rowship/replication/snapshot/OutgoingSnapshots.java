@@ -1,0 +1,51 @@
+package org.rowship.replication.snapshot;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.Encoder;
+import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.platform.database.Sql;
+
+/**
+ * The table {@code rowship.outgoing_state}: the complete snapshot that each office has yet to
+ * merge. A snapshot's chunks are deleted with its last entry.
+ */
+record OutgoingSnapshots(Connection connection) {
+  Map<Integer, SnapshotHeader> readHeaders() throws SQLException {
+    Map<Integer, SnapshotHeader> headers = new HashMap<>();
+    Sql.forEachRow(
+        connection,
+        "SELECT peer_id, header FROM rowship.outgoing_state",
+        row -> headers.put(row.getInt(1), SnapshotHeader.decode(new Decoder(row.getBytes(2)))));
+    return headers;
+  }
+
+  void assignSnapshot(int officeId, SnapshotHeader header) throws SQLException {
+    long payloadId = header.chunkedPayload().id();
+    deleteWhere("peer_id = " + officeId + " AND parcel_id <> " + payloadId);
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.outgoing_state VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
+        officeId,
+        payloadId,
+        header.encode(new Encoder()).toByteArray());
+  }
+
+  void deleteEntry(int officeId) throws SQLException {
+    deleteWhere("peer_id = " + officeId);
+  }
+
+  private void deleteWhere(String condition) throws SQLException {
+    Sql.execute(
+        connection,
+        """
+        WITH deleted AS (DELETE FROM rowship.outgoing_state WHERE %s RETURNING peer_id, parcel_id)
+        DELETE FROM rowship.part WHERE parcel_id = (SELECT parcel_id FROM deleted d WHERE NOT EXISTS (
+          SELECT FROM rowship.outgoing_state s WHERE s.parcel_id = d.parcel_id AND s.peer_id <> d.peer_id))
+        """
+            .formatted(condition));
+  }
+}

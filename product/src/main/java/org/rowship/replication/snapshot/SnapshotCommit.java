@@ -1,0 +1,113 @@
+package org.rowship.replication.snapshot;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.Pipeline;
+import org.rowship.replication.apply.ApplyJob;
+import org.rowship.replication.apply.ApplyTransaction;
+import org.rowship.replication.apply.SlowPath;
+import org.rowship.replication.exchange.ExchangeSource;
+import org.rowship.replication.exchange.TableExchange;
+import org.rowship.storage.log.VersionVectorStore;
+import org.rowship.storage.store.Arrival;
+import org.rowship.storage.store.ComparisonRequests;
+import org.rowship.storage.store.ConflictStore;
+
+/**
+ * The apply transaction that makes a snapshot visible, on either path. It records the version
+ * vector after {@code rowWriter} has put the rows into the tables.
+ *
+ * @param managesLocks whether {@code rowWriter} is an exchange
+ */
+record SnapshotCommit(
+    SnapshotContext context,
+    IncomingSnapshot snapshot,
+    ExchangeSource source,
+    TableExchange.Step rowWriter,
+    boolean managesLocks)
+    implements ApplyJob {
+  private static final int OMITTED_PAGE_SIZE = 1000;
+
+  @Override
+  public VersionVector getVersionVector() {
+    return source.covered();
+  }
+
+  @Override
+  public Arrival getArrival(Change change) {
+    return new Arrival(source.peerId(), 0);
+  }
+
+  @Override
+  public void apply(ApplyTransaction transaction) throws SQLException, InterruptedException {
+    Connection connection = transaction.getConnection();
+    context.migrations().admitMerge(connection);
+    // Deleting the chunks takes too long for an exchange's locks. The sender deletes them with this
+    // entry.
+    new OutgoingSnapshots(connection).assignSnapshot(context.getOfficeId(), snapshot.getHeader());
+    rowWriter.run(transaction);
+    mergeOmittedRows(transaction);
+    if (source.isFirstCopy()) {
+      FirstCopyGuard.admitReaders(connection);
+      KeyCounter.raiseAboveStoredKeys(connection, transaction.getCatalog());
+    }
+    VersionVectorStore.LOG_START.append(connection, getLogStartAddition());
+    ComparisonRequests.requestComparison(connection);
+    // The log cannot replay this transaction, so its commit is flushed.
+    Sql.execute(
+        connection,
+        "UPDATE rowship.local_state SET has_rows = true WHERE NOT has_rows; SET LOCAL synchronous_commit = local");
+  }
+
+  /**
+   * Commits the transaction, or throws why it was rolled back. Each repetition waits longer for
+   * locks.
+   */
+  void runExclusively() throws SQLException, InterruptedException {
+    VersionVector logStartAddition = getLogStartAddition();
+    Pipeline.getResult(context.applier().runExclusively(this));
+    context.log().raiseLogStart(logStartAddition);
+  }
+
+  private VersionVector getLogStartAddition() {
+    return source.covered().subtract(context.log().getLogged());
+  }
+
+  /**
+   * A missing base that the snapshot covers is left only on rows that the snapshot did not contain.
+   */
+  private void mergeOmittedRows(ApplyTransaction transaction) throws SQLException {
+    VersionVector covered = source.covered();
+    Map<RowKey, Change> page = new HashMap<>();
+    SlowPath.Merger merger = (key, heads, isKnown) -> heads.mergeOmittedSnapshot(covered::contains);
+    Sql.forEachRow(
+        transaction.getConnection(),
+        "SELECT table_id, key, origin, counter FROM rowship.missing_base",
+        row -> {
+          ChangeId id = new ChangeId(row.getLong(3), row.getLong(4));
+          if (covered.contains(id)) {
+            RowKey key = new RowKey(row.getInt(1), row.getBytes(2));
+            page.put(
+                key,
+                ConflictStore.createMissingBase(
+                    key,
+                    transaction.getCatalog().getTable(key.tableId()).schemaVersion().id(),
+                    id,
+                    0));
+          }
+          if (page.size() == OMITTED_PAGE_SIZE) {
+            SlowPath.mergeRows(transaction, List.copyOf(page.values()), merger);
+            page.clear();
+          }
+        });
+    SlowPath.mergeRows(transaction, List.copyOf(page.values()), merger);
+  }
+}
