@@ -7,6 +7,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.FatalAgentException;
 import org.rowship.platform.task.TaskGroup;
 import org.slf4j.Logger;
@@ -47,23 +48,16 @@ public final class Agent {
       }
       // A database that is down is polled often. Any other cause that repeats is unlikely to pass.
       boolean isRepeated =
-          String.valueOf(failure.getMessage()).equals(lastFailure) && !isUnavailable(failure);
+          String.valueOf(failure.getMessage()).equals(lastFailure)
+              && !SqlStates.isServerUnavailable(failure);
       retryDelay =
           isRepeated && System.nanoTime() - startNanos < MAX_RETRY_DELAY.toNanos()
               ? Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY)
               : RETRY_DELAY;
       logFailure(failure);
-      operations
-          .getAdmin()
-          .setUnavailableCause("the agent has no database session: " + lastFailure);
+      operations.recordFailure(failure);
       Thread.sleep(retryDelay.toMillis());
     }
-  }
-
-  /** Returns whether the SQLSTATE is a connection exception or an operator intervention. */
-  private static boolean isUnavailable(Throwable failure) {
-    return failure instanceof SQLException sql
-        && String.valueOf(sql.getSQLState()).matches("(08|57).*");
   }
 
   private Throwable runSession(Operations operations) throws InterruptedException {

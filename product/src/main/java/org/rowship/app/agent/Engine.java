@@ -32,6 +32,7 @@ import org.rowship.replication.ship.Peers;
 import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.LogFlusher;
+import org.rowship.storage.log.TransactionProgress;
 
 /** Loads an office's durable state, and connects capture, log, links and apply. */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
@@ -90,8 +91,9 @@ final class Engine implements Replication {
                   connection, "UPDATE rowship.local_state SET started_origin = ?", office.origin));
     }
     apply.start();
-    links.complete(
-        tasks.register(new LinkManager(getLinkConfig(office.directory), office.topology, peers)));
+    LinkManager manager = new LinkManager(getLinkConfig(office.directory), office.topology, peers);
+    tasks.<AutoCloseable>register(() -> manager.closeAfterFailure(tasks.getCloseCause()));
+    links.complete(manager);
     LogWiring.start(office, peers);
     CaptureWiring.start(office, segmentWriter);
     snapshots.start();
@@ -240,6 +242,11 @@ final class Engine implements Replication {
   @Override
   public List<ChannelStatus> getBlockedChannels() {
     return Stream.concat(apply.getFailures(), snapshots.receiver.getFailures().stream()).toList();
+  }
+
+  @Override
+  public List<TransactionProgress> getLargeTransactions() {
+    return apply.applier.getLargeTransactions();
   }
 
   @Override

@@ -19,6 +19,7 @@ import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.progress.Replication;
 
@@ -34,7 +35,7 @@ final class Operations implements AutoCloseable {
     OfficeSettings settings = directory.getSettings();
     admin = new AdminServer(settings.adminListen(), directory.getPath());
     admin.setUnavailableCause(CONNECTING);
-    monitoring = new MonitoringEndpoints(admin);
+    monitoring = new MonitoringEndpoints(admin, settings.name());
     ConsoleSite.register(admin);
     ConflictEndpoints.register(admin, directory.getDatabase());
     TokenEndpoints.register(admin, directory.getDatabase());
@@ -44,6 +45,16 @@ final class Operations implements AutoCloseable {
 
   AdminServer getAdmin() {
     return admin;
+  }
+
+  /** Reports why there is no session, until the next one is attached. */
+  void recordFailure(Throwable failure) {
+    boolean isDatabaseDown = SqlStates.isServerUnavailable(failure);
+    monitoring.setDatabaseDown(isDatabaseDown);
+    admin.setUnavailableCause(
+        (isDatabaseDown ? "the database is down, so " : "")
+            + "the agent has no database session: "
+            + failure.getMessage());
   }
 
   /** Starts the services that end with {@code session}. */
@@ -64,7 +75,7 @@ final class Operations implements AutoCloseable {
             tokens::getWaitingCalls,
             releases::getReleases,
             antiEntropy::getStatus);
-    status.start(pool, tasks);
+    status.start(pool, session.getDirectory().getTlsDirectory(), tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
     tasks.register(monitoring.attachSession(status, replication));
@@ -78,7 +89,7 @@ final class Operations implements AutoCloseable {
             merger::requestDrain,
             () -> antiEntropy.expediteUrgentWork() || tokens.isRestoringEdits(),
             tasks);
-    tasks.start("loss-detector", () -> lossDetector.run(session.getContext().pool, probes));
+    tasks.start("loss-detector", tasks.isolateFailures(() -> lossDetector.run(pool, probes)));
     tasks.register(probes.registerEndpoint(admin));
     admin.setUnavailableCause(null);
     tasks.<AutoCloseable>register(() -> admin.setUnavailableCause(CONNECTING));

@@ -6,9 +6,9 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.rowship.app.agent.Agent;
+import org.rowship.operations.status.DelayText;
 import org.rowship.operations.status.NetworkStatus;
 import org.rowship.operations.status.OfficeStatus;
-import org.rowship.operations.status.ProblemFinder;
 import org.rowship.operations.status.StatusRequest;
 import org.rowship.operations.status.StatusService;
 import org.rowship.platform.admin.AdminClient;
@@ -80,7 +80,7 @@ final class FirstCopyProgress {
     }
     printLine(
         status.snapshotTransfers().isEmpty() ? 0 : getFraction(status.snapshotTransfers().get(0)),
-        ProblemFinder.describeDelay(status));
+        DelayText.describeDelay(status));
     return false;
   }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param conflictId a string, because many JSON readers round integers above 2^53
  * @param rowKey JSON text
+ * @param editedSince whether the winner was saved after this office detected the conflict
  */
 public record Conflict(
     String conflictId,
@@ -25,7 +26,11 @@ public record Conflict(
     @Nullable Instant losingEditedAt,
     @Nullable String winningChange,
     @Nullable String kept,
-    @Nullable String mergeError) {
+    @Nullable String mergeError,
+    boolean loserIsDelete,
+    boolean editedSince,
+    @Nullable Instant resolvedAt,
+    @Nullable String resolvedBy) {
   /** Adds the winner as a resolution found it, which {@link #COLUMNS} prefer to today's. */
   static final String SOURCE =
       """
@@ -35,7 +40,8 @@ public record Conflict(
 
   static final String COLUMNS =
       "conflict_id, table_name, row_key, kind, state, coalesce(rowship.get_office_name(resolved_winning_origin >> 48), winning_office) AS winning_office,"
-          + " coalesce(resolved_winning_edited_at, winning_edited_at) AS winning_edited_at, losing_office, losing_edited_at, winning_change, kept, merge_error";
+          + " coalesce(resolved_winning_edited_at, winning_edited_at) AS winning_edited_at, losing_office, losing_edited_at, winning_change, kept, merge_error,"
+          + " losing_row IS NULL AS loser_is_delete, detected_at, resolved_at, resolved_by";
 
   /** The state of a conflict, as in SQL. */
   public enum State {
@@ -44,8 +50,36 @@ public record Conflict(
     RESOLVED
   }
 
-  /** Selects conflicts. {@code table} is a name as in SQL, or null for all tables. */
-  public record Filter(State state, @Nullable String table) {}
+  /**
+   * Selects conflicts. A null component selects all.
+   *
+   * @param table a name as in SQL
+   * @param key a JSON object, or parts of the key's values, separated by commas
+   */
+  public record Filter(
+      State state,
+      @Nullable String table,
+      @Nullable String losingOffice,
+      @Nullable String kind,
+      @Nullable String key,
+      @Nullable Instant detectedUntil) {
+    public Filter(State state, @Nullable String table) {
+      this(state, table, null, null, null, null);
+    }
+  }
+
+  /** A sort order. The time and the office are the loser's. */
+  public enum Order {
+    NEWEST,
+    OLDEST,
+    KEY,
+    KEY_DESCENDING,
+    OFFICE,
+    KIND
+  }
+
+  /** A row that a resolution has deleted or changed. {@code values} is JSON text. */
+  public record ReplacedRow(String table, String values) {}
 
   /** Conflicts in the order of their IDs. {@code nextCursor} is null on the last page. */
   public record Page(List<Conflict> conflicts, @Nullable String nextCursor) {}
@@ -71,6 +105,7 @@ public record Conflict(
       boolean different) {}
 
   static Conflict read(ResultSet row) throws SQLException {
+    Instant winningEditedAt = readInstant(row, "winning_edited_at");
     return new Conflict(
         row.getString("conflict_id"),
         row.getString("table_name"),
@@ -78,12 +113,16 @@ public record Conflict(
         row.getString("kind"),
         row.getString("state"),
         row.getString("winning_office"),
-        readInstant(row, "winning_edited_at"),
+        winningEditedAt,
         row.getString("losing_office"),
         readInstant(row, "losing_edited_at"),
         row.getString("winning_change"),
         row.getString("kept"),
-        row.getString("merge_error"));
+        row.getString("merge_error"),
+        row.getBoolean("loser_is_delete"),
+        winningEditedAt != null && winningEditedAt.isAfter(readInstant(row, "detected_at")),
+        readInstant(row, "resolved_at"),
+        row.getString("resolved_by"));
   }
 
   private static @Nullable Instant readInstant(ResultSet row, String column) throws SQLException {

@@ -3,6 +3,7 @@ package org.rowship.operations.conflict;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -32,7 +33,7 @@ public final class ConflictCounter {
       """;
 
   private String countedWriteCounters = "";
-  private long openCount;
+  private Map<String, Long> countsByTable = Map.of();
   private long countedAtNanos = System.nanoTime();
   private long countDurationNanos;
 
@@ -44,11 +45,18 @@ public final class ConflictCounter {
     if (countDurationNanos < ALWAYS_COUNT_DURATION.toNanos()
         || (!writeCounters.equals(countedWriteCounters)
             && startNanos - countedAtNanos >= pauseNanos)) {
-      openCount = new ConflictReader(connection).countOpen();
+      countsByTable =
+          new ConflictReader(connection)
+              .countByTable(new Conflict.Filter(Conflict.State.OPEN, null));
       countedWriteCounters = writeCounters;
       countedAtNanos = System.nanoTime();
       countDurationNanos = countedAtNanos - startNanos;
     }
-    return openCount;
+    return countsByTable.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Returns the terms of the last result of {@link #countOpen}. */
+  public Map<String, Long> getCountsByTable() {
+    return countsByTable;
   }
 }

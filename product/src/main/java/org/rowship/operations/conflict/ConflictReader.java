@@ -1,24 +1,17 @@
 package org.rowship.operations.conflict;
 
+import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Sql;
-import org.rowship.storage.catalog.TableInstaller;
 
-/**
- * Reads the conflict log with the agent's role. The public view is a security barrier, which cannot
- * return rows in index order, so conflicts are selected and counted in its base table.
- */
+/** Reads the conflict log with the agent's role. */
 public final class ConflictReader {
   public static final int MAX_PAGE_SIZE = 10_000;
-
-  private static final long BEFORE_FIRST_ID = -1;
-  private static final String APPLICATION_TABLES =
-      """
-      rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation AND c.relnamespace <> 'rowship'::regnamespace
-      """;
 
   private final Connection connection;
 
@@ -26,18 +19,23 @@ public final class ConflictReader {
     this.connection = connection;
   }
 
-  public long countOpen() throws SQLException {
-    return Sql.queryOne(
+  /** Has an entry for each of the application's replicated tables. */
+  public Map<String, Long> countByTable(Conflict.Filter filter) throws SQLException {
+    Map<String, Long> counts = new TreeMap<>();
+    Sql.forEachRow(
         connection,
-        "SELECT count(*) "
-            + createFromClause(new Conflict.Filter(Conflict.State.OPEN, null), BEFORE_FIRST_ID),
-        row -> row.getLong(1));
+        "SELECT relation::text, n.count FROM %s LEFT JOIN (SELECT table_id, count(*) %s GROUP BY 1) n USING (table_id)"
+            .formatted(
+                ConflictQuery.APPLICATION_TABLES,
+                ConflictQuery.createFromClause(connection, filter, null)),
+        row -> counts.put(row.getString(1), row.getLong(2)));
+    return counts;
   }
 
   public List<String> listTables() throws SQLException {
     return Sql.query(
         connection,
-        "SELECT relation::text FROM " + APPLICATION_TABLES + " ORDER BY 1",
+        "SELECT relation::text FROM " + ConflictQuery.APPLICATION_TABLES + " ORDER BY 1",
         row -> row.getString(1));
   }
 
@@ -48,17 +46,35 @@ public final class ConflictReader {
           "the page size is " + size + ", expected 1 to " + MAX_PAGE_SIZE);
     }
     List<Long> ids = findIds(filter, afterId, size + 1);
-    List<Conflict> conflicts =
+    return ids.size() > size
+        ? new Conflict.Page(readConflicts(ids.subList(0, size)), ids.get(size - 1).toString())
+        : new Conflict.Page(readConflicts(ids), null);
+  }
+
+  /** Unlike {@link #readPage}, it reads all matching entries of the log. */
+  public List<Conflict> readSorted(
+      Conflict.Filter filter, Conflict.Order order, long offset, int limit) throws SQLException {
+    return readConflicts(
         Sql.query(
             connection,
-            "SELECT "
-                + Conflict.COLUMNS
-                + " FROM "
-                + Conflict.SOURCE
-                + " WHERE conflict_id = ANY (?) ORDER BY conflict_id",
-            Conflict::read,
-            (Object) ids.stream().limit(size).mapToLong(Long::longValue).toArray());
-    return new Conflict.Page(conflicts, ids.size() > size ? ids.get(size - 1).toString() : null);
+            "SELECT conflict_id %s %s OFFSET %s LIMIT %s"
+                .formatted(
+                    ConflictQuery.createFromClause(connection, filter, null),
+                    ConflictQuery.createOrderClause(filter, order),
+                    offset,
+                    limit),
+            row -> row.getLong(1)));
+  }
+
+  /**
+   * Returns the further colliders and cascades of a resolution, and what concurrent ones replaced.
+   */
+  public List<Conflict.ReplacedRow> readOtherReplacedRows(long conflictId) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT r ->> 'table', r -> 'row' FROM rowship.conflict, jsonb_array_elements(other_replaced_rows) r WHERE conflict_id = ? AND r -> 'row' <> 'null'",
+        row -> new Conflict.ReplacedRow(row.getString(1), row.getString(2)),
+        conflictId);
   }
 
   public Conflict.Comparison readComparison(long conflictId) throws SQLException {
@@ -115,39 +131,20 @@ public final class ConflictReader {
     return Sql.query(
         connection,
         "SELECT conflict_id "
-            + createFromClause(filter, afterId == null ? BEFORE_FIRST_ID : afterId)
+            + ConflictQuery.createFromClause(connection, filter, afterId)
             + " ORDER BY conflict_id LIMIT "
             + limit,
         row -> row.getLong(1));
   }
 
-  /** The IDs are literals, so that the planner can use their statistics. */
-  private String createFromClause(Conflict.Filter filter, long afterId) throws SQLException {
-    String tableName =
-        filter.table() == null ? null : TableInstaller.resolveName(connection, filter.table());
-    List<String> tableIds =
-        Sql.query(
-            connection,
-            "SELECT table_id FROM "
-                + APPLICATION_TABLES
-                + " WHERE relation = coalesce(?::regclass, relation)",
-            row -> row.getString(1),
-            tableName);
-    if (tableName != null && tableIds.isEmpty()) {
-      throw new IllegalArgumentException("table " + tableName + " is not replicated");
-    }
-    // Repeating the bound lets a merge join skip the resolutions before it.
-    String isResolved =
-        "EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id AND r.conflict_id > "
-            + afterId
-            + ")";
-    String stateCondition =
-        switch (filter.state()) {
-          case OPEN -> "is_head AND NOT " + isResolved;
-          case SUPERSEDED -> "NOT is_head AND NOT " + isResolved;
-          case RESOLVED -> isResolved;
-        };
-    return "FROM rowship.conflict_log e WHERE conflict_id > %s AND is_reported AND table_id = ANY ('{%s}') AND %s"
-        .formatted(afterId, String.join(",", tableIds), stateCondition);
+  private List<Conflict> readConflicts(List<Long> ids) throws SQLException {
+    long[] idArray = Longs.toArray(ids);
+    return Sql.query(
+        connection,
+        "SELECT %s FROM %s WHERE conflict_id = ANY (?) ORDER BY array_position(?, conflict_id)"
+            .formatted(Conflict.COLUMNS, Conflict.SOURCE),
+        Conflict::read,
+        idArray,
+        idArray);
   }
 }

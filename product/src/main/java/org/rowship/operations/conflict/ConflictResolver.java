@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -77,21 +78,54 @@ public final class ConflictResolver {
     }
   }
 
-  /** Fails if the conflict's winner is no longer {@code winningChange}. */
-  public void resolveUnchanged(long conflictId, Keep keep, String winningChange)
+  /** Resolves a conflict and rolls back, so the result includes cascades and triggers. */
+  public ResolutionPreview previewResolution(long conflictId, Keep keep) throws SQLException {
+    List<ResolutionPreview> previews = new ArrayList<>();
+    runAsOwners(
+        List.of(conflictId),
+        keep,
+        SINGLE_LOCK_TIMEOUT,
+        batch -> {
+          previews.add(resolveAndCompare(conflictId, keep, null));
+          connection.rollback();
+        });
+    return previews.get(0);
+  }
+
+  /**
+   * Fails if the winner is no longer {@code winningChange}, or if the resolution would replace
+   * other values than the preview with {@code digest}.
+   */
+  public void resolveAsPreviewed(
+      long conflictId, Keep keep, @Nullable String winningChange, String digest)
       throws SQLException {
     runAsOwners(
         List.of(conflictId),
         keep,
         SINGLE_LOCK_TIMEOUT,
-        batch ->
-            Sql.queryOne(
-                connection,
-                "SELECT rowship.resolve_conflict(?, ?, ?)",
-                row -> true,
-                conflictId,
-                keep.name().toLowerCase(Locale.ROOT),
-                winningChange));
+        batch -> {
+          if (!resolveAndCompare(conflictId, keep, winningChange).digest().equals(digest)) {
+            throw new SQLException(
+                "the rows that conflict "
+                    + conflictId
+                    + " replaces have changed since the preview; read it again");
+          }
+        });
+  }
+
+  private ResolutionPreview resolveAndCompare(
+      long conflictId, Keep keep, @Nullable String winningChange) throws SQLException {
+    Sql.forEachRow(
+        connection,
+        "SELECT rowship.resolve_conflict(?, ?, ?)",
+        row -> {},
+        conflictId,
+        keep.name().toLowerCase(Locale.ROOT),
+        winningChange);
+    Sql.execute(
+        connection,
+        "SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL ROLE NONE");
+    return ResolutionPreview.ofEffects(RowEffect.readEffects(connection, conflictId));
   }
 
   /**
@@ -169,10 +203,9 @@ public final class ConflictResolver {
         action.run(batch);
       }
       connection.commit();
-    } catch (SQLException e) {
-      connection.rollback();
-      throw e;
     } finally {
+      // Enabling auto-commit would commit what a failure has left.
+      connection.rollback();
       connection.setAutoCommit(true);
     }
   }

@@ -14,9 +14,9 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.VersionVector;
+import org.rowship.operations.status.DelayText;
 import org.rowship.operations.status.NetworkStatus;
 import org.rowship.operations.status.OfficeStatus;
-import org.rowship.operations.status.ProblemFinder;
 import org.rowship.operations.status.StatusRequest;
 import org.rowship.operations.status.StatusService;
 import org.rowship.platform.admin.AdminClient;
@@ -187,9 +187,12 @@ public final class Convergence {
     List<Delay> delays = new ArrayList<>();
     List<Delay> otherDelays = new ArrayList<>();
     for (OfficeStatus office : status.offices()) {
+      String mergeQueue = DelayText.describeMergeQueue(office);
       if (office.bottleneck() != OfficeStatus.Bottleneck.NONE
           || Boolean.FALSE.equals(office.hasRows())) {
-        delays.add(new Delay(office.name(), ProblemFinder.describeDelay(office)));
+        delays.add(new Delay(office.name(), DelayText.describeDelay(office)));
+      } else if (mergeQueue != null && pendingIds.contains(office.id())) {
+        delays.add(new Delay(office.name(), mergeQueue));
       } else if (repairingIds.contains(office.id())) {
         delays.add(
             new Delay(
@@ -197,7 +200,7 @@ public final class Convergence {
       } else if (pendingIds.contains(office.id())) {
         String cause =
             isCaptured()
-                ? ProblemFinder.describeDelay(office)
+                ? DelayText.describeDelay(office)
                 : "it has not responded, or has not sealed its committed transactions";
         otherDelays.add(new Delay(office.name(), cause));
       }

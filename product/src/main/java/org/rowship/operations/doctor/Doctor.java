@@ -13,9 +13,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import org.rowship.operations.status.DelayText;
 import org.rowship.operations.status.NetworkStatus;
 import org.rowship.operations.status.OfficeStatus;
-import org.rowship.operations.status.ProblemFinder;
 import org.rowship.operations.status.StatusRequest;
 import org.rowship.operations.status.StatusService;
 import org.rowship.operations.verify.Verifier;
@@ -136,22 +136,22 @@ public final class Doctor {
                 "link " + office.name() + " to " + office.parent(),
                 connected,
                 "connected",
-                connected ? "connected" : ProblemFinder.describeDelay(office),
+                connected ? "connected" : DelayText.describeDelay(office),
                 "check that both agents run, and that %s can reach the address of %s"
                     .formatted(office.name(), office.parent())));
       }
-      if (isOwn) {
-        office
-            .blockedChannels()
-            .forEach(
-                channel ->
-                    checks.add(
-                        Check.recommend(
-                            "changes of " + channel.origin(),
-                            false,
-                            "applied",
-                            channel.cause(),
-                            "remove the cause; the apply resumes by itself")));
+    }
+    // A link that is down is also a problem of its child.
+    Set<String> reportedValues = checks.stream().map(Check::actual).collect(Collectors.toSet());
+    for (NetworkStatus.Problem problem : status.problems()) {
+      if (problem.office().equals(status.office()) && !reportedValues.contains(problem.message())) {
+        checks.add(
+            Check.recommend(
+                "status",
+                false,
+                "no problem",
+                problem.message(),
+                "follow that advice; replication resumes by itself"));
       }
     }
     return checks;

@@ -12,19 +12,33 @@ import org.rowship.platform.database.Sql;
  * @param firstError the cause for one of those
  * @param suspended whether there is a merge function, and the office has not caught up since its
  *     database started
+ * @param unexaminedCount the conflicts that the merger has still to examine
+ * @param waitingSeconds the age of the oldest of those
  */
-public record MergeStatus(long failedCount, @Nullable String firstError, boolean suspended) {
-  private static final String FAILURES =
+public record MergeStatus(
+    long failedCount,
+    @Nullable String firstError,
+    boolean suspended,
+    long unexaminedCount,
+    long waitingSeconds) {
+  private static final String COUNTS =
       """
-      SELECT count(*), min(merge_error) FROM rowship.conflict_entry e WHERE is_head AND merge_error IS NOT NULL
-        AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)
+      SELECT * FROM
+        (SELECT count(*), left(min(merge_error), 500) FROM rowship.conflict_entry e WHERE is_head AND merge_error IS NOT NULL
+          AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)) failed,
+        (SELECT count(*), extract(epoch FROM now() - min(detected_at))::bigint FROM rowship.conflict_entry
+          WHERE is_head AND is_reported AND NOT is_examined) unexamined
       """;
 
   public static MergeStatus read(Connection connection) throws SQLException {
     boolean suspended =
         isSuspended(connection) && !MergeFunction.readFunctions(connection).isEmpty();
     return Sql.queryOne(
-        connection, FAILURES, row -> new MergeStatus(row.getLong(1), row.getString(2), suspended));
+        connection,
+        COUNTS,
+        row ->
+            new MergeStatus(
+                row.getLong(1), row.getString(2), suspended, row.getLong(3), row.getLong(4)));
   }
 
   static boolean isSuspended(Connection connection) throws SQLException {

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The recent lag and backlog of each office, for the console's plots. */
 public final class LagHistory {
@@ -13,8 +14,11 @@ public final class LagHistory {
 
   private final Deque<Point> points = new ArrayDeque<>();
 
-  /** The arrays are parallel. */
-  public record Point(long epochMillis, int[] officeIds, float[] lagSeconds, long[] backlogRows) {}
+  /** A value is null if it is unknown, and a lower bound if a part of it is. */
+  public record Sample(int officeId, @Nullable Double lag, @Nullable Long rows) {}
+
+  /** All offices at one time. */
+  public record Point(long epochMillis, List<Sample> samples) {}
 
   synchronized void addStatus(NetworkStatus status) {
     Instant time = status.generatedAt();
@@ -23,17 +27,18 @@ public final class LagHistory {
             < MIN_INTERVAL.toMillis()) {
       return;
     }
-    List<OfficeStatus> offices = status.offices();
-    float[] lagSeconds = new float[offices.size()];
-    for (int index = 0; index < lagSeconds.length; index++) {
-      lagSeconds[index] = (float) offices.get(index).lagSeconds();
-    }
-    points.addLast(
-        new Point(
-            time.toEpochMilli(),
-            offices.stream().mapToInt(OfficeStatus::id).toArray(),
-            lagSeconds,
-            offices.stream().mapToLong(OfficeStatus::countBacklogRows).toArray()));
+    List<Sample> samples =
+        status.offices().stream()
+            .map(
+                office ->
+                    new Sample(
+                        office.id(),
+                        office.lagSeconds(),
+                        office.hasKnownBacklog() || office.countKnownBacklogRows() > 0
+                            ? office.countKnownBacklogRows()
+                            : null))
+            .toList();
+    points.addLast(new Point(time.toEpochMilli(), samples));
     if (points.size() > MAX_POINT_COUNT) {
       points.removeFirst();
     }

@@ -12,8 +12,11 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Topology;
+import org.rowship.operations.merge.MergeStatus;
+import org.rowship.operations.status.OfficeStatus.DatabaseState;
 import org.rowship.operations.status.OfficeStatus.LinkState;
 import org.rowship.platform.admin.AdminResponse;
 import org.rowship.replication.ship.PeerStatus;
@@ -37,7 +40,24 @@ final class Metrics {
         "Estimated time to converge.",
         Labels.EMPTY,
         status.secondsToConverge());
+    status
+        .openConflictsByTable()
+        .forEach(
+            (table, count) ->
+                addGauge(
+                    "table_open_conflicts",
+                    "Open conflicts of the table at this office.",
+                    Labels.of("table", table),
+                    count));
     status.offices().forEach(this::addOffice);
+  }
+
+  void addDatabase(String officeName, boolean isUp) {
+    addGauge(
+        "office_database_up",
+        "0 if the office's database is down or does not respond.",
+        Labels.of("office", officeName),
+        isUp ? 1 : 0);
   }
 
   void addPeer(PeerStatus peer, Topology topology) {
@@ -78,21 +98,18 @@ final class Metrics {
         "Changes received but not applied.",
         labels,
         office.applyBacklogRows());
-    addGauge(
-        "office_tokens_suspended",
-        "1 if the office's tokens are suspended.",
-        labels,
-        office.tokensSuspendedBy().isEmpty() ? 0 : 1);
-    addGauge(
-        "office_blocked_seconds",
-        "Longest time for which a lane has been blocked.",
-        labels,
-        office.blockedChannels().stream()
-            .mapToDouble(OfficeStatus.BlockedChannel::blockedSeconds)
-            .max()
-            .orElse(0));
-    if (office.antiEntropy() != null) {
-      addAntiEntropy(labels, office.antiEntropy());
+    if (office.database() != DatabaseState.UNKNOWN) {
+      addDatabase(office.name(), office.database() == DatabaseState.UP);
+    }
+    if (office.release() != null) {
+      addGauge(
+          "office_release",
+          "1 for the office's last known release.",
+          labels.add("release", office.release()),
+          1);
+    }
+    if (office.current()) {
+      addReport(labels, office);
     }
     OfficeStatus.Link link = office.link();
     if (link != null) {
@@ -111,6 +128,98 @@ final class Metrics {
       addDirection(labels.add("direction", "from_parent"), link.fromParent());
       addDirection(labels.add("direction", "to_parent"), link.toParent());
     }
+  }
+
+  private void addReport(Labels labels, OfficeStatus office) {
+    addGauge(
+        "office_tokens_suspended",
+        "1 if the office's tokens are suspended.",
+        labels,
+        office.tokensSuspendedBy().isEmpty() ? 0 : 1);
+    addGauge(
+        "office_blocked_seconds",
+        "Longest time for which a channel has been blocked.",
+        labels,
+        office.blockedChannels().isEmpty() ? 0 : office.blockedChannels().get(0).blockedSeconds());
+    office
+        .snapshotTransfers()
+        .forEach(transfer -> addTransfer(labels.add("source", transfer.source()), transfer));
+    if (office.antiEntropy() != null) {
+      addAntiEntropy(labels, office.antiEntropy());
+    }
+    if (office.health() != null) {
+      addHealth(labels, office.health());
+    }
+  }
+
+  private void addHealth(Labels labels, OfficeHealth health) {
+    addGauge(
+        "office_retained_wal_bytes",
+        "WAL that the agent's slot retains.",
+        labels,
+        health.retainedWalBytes());
+    addCertificate(labels.add("certificate", "office"), health.certificateSecondsLeft());
+    addCertificate(labels.add("certificate", "authority"), health.authoritySecondsLeft());
+    addGauge(
+        "office_wait_seconds",
+        "Longest wait of a migration, or for a lock or a connection.",
+        labels,
+        health.waits().stream().mapToLong(OfficeHealth.Wait::seconds).max().orElse(0));
+    MergeStatus merge = health.merge();
+    if (merge != null) {
+      addGauge(
+          "merge_failed_conflicts",
+          "Conflicts that a merge function has left open.",
+          labels,
+          merge.failedCount());
+      addGauge(
+          "merge_unexamined_conflicts",
+          "Conflicts that wait for the merger.",
+          labels,
+          merge.unexaminedCount());
+      addGauge(
+          "merge_suspended", "1 while merging is suspended.", labels, merge.suspended() ? 1 : 0);
+    }
+  }
+
+  private void addCertificate(Labels labels, @Nullable Long secondsLeft) {
+    addGauge(
+        "office_certificate_expiry_seconds",
+        "Time until the certificate expires.",
+        labels,
+        secondsLeft);
+  }
+
+  private void addTransfer(Labels labels, OfficeStatus.SnapshotTransfer transfer) {
+    addGauge(
+        "state_transfer_phase",
+        "1 for the phase of the office's state transfer.",
+        labels.add("phase", Objects.requireNonNullElse(transfer.phase(), "unknown")),
+        1);
+    addGauge(
+        "state_transfer_in_place",
+        "1 if it is merged in place, which blocks writers.",
+        labels,
+        transfer.phase() == null || transfer.inPlaceReason() != null ? 1 : 0);
+    addGauge(
+        "state_transfer_waiting",
+        "1 while a transaction delays the table exchange.",
+        labels,
+        transfer.waitingFor() == null ? 0 : 1);
+    addGauge(
+        "state_transfer_size_bytes",
+        "Expected size.",
+        labels,
+        transfer.totalBytes() == 0 ? null : transfer.totalBytes());
+    addGauge("state_transfer_received_bytes", "Bytes received.", labels, transfer.receivedBytes());
+    addGauge(
+        "state_transfer_size_rows",
+        "Expected rows.",
+        labels,
+        transfer.totalBytes() == 0 ? null : transfer.totalRows());
+    addGauge("state_transfer_merged_rows", "Rows loaded or merged.", labels, transfer.mergedRows());
+    addGauge(
+        "state_transfer_remaining_seconds", "Estimated time left.", labels, transfer.secondsLeft());
   }
 
   private void addAntiEntropy(Labels labels, AntiEntropyStatus status) {

@@ -14,15 +14,18 @@ import org.rowship.replication.ship.PeerStatus;
 
 /** Serves the health checks and the metrics, also between database sessions. */
 public final class MonitoringEndpoints {
+  private final String officeName;
   private volatile @Nullable Source source;
+  private volatile boolean isDatabaseDown;
 
   private record Source(StatusService status, Replication replication) {
     boolean isReady() {
-      return replication.hasRows() && status.findDatabaseProblem() == null;
+      return replication.hasRows() && status.isDatabaseResponding();
     }
   }
 
-  public MonitoringEndpoints(AdminServer admin) {
+  public MonitoringEndpoints(AdminServer admin, String officeName) {
+    this.officeName = officeName;
     admin.registerGet("/health/live", Access.PUBLIC, () -> createHealthResponse(true));
     admin.registerGet("/health/ready", Access.PUBLIC, this::getReadiness);
     admin.registerGet("/metrics", Access.METRICS, this::getMetrics);
@@ -30,8 +33,14 @@ public final class MonitoringEndpoints {
 
   /** Reports on a session until the result is closed. */
   public AutoCloseable attachSession(StatusService status, Replication replication) {
+    isDatabaseDown = false;
     source = new Source(status, replication);
     return () -> source = null;
+  }
+
+  /** Records whether the last session has failed because the database is down. */
+  public void setDatabaseDown(boolean isDown) {
+    isDatabaseDown = isDown;
   }
 
   private AdminResponse getReadiness() {
@@ -51,6 +60,8 @@ public final class MonitoringEndpoints {
       for (PeerStatus peer : current.replication().getPeerStatuses()) {
         metrics.addPeer(peer, current.replication().getTopology());
       }
+    } else if (isDatabaseDown) {
+      metrics.addDatabase(officeName, false);
     }
     return metrics.createResponse();
   }

@@ -4,13 +4,15 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The whole tree, as {@code office} sees it.
  *
  * @param severity the highest of the problems
- * @param openConflicts at {@code office}; null until they are counted
+ * @param openConflicts at {@code office}; null if the count is unknown
+ * @param openConflictsByTable empty if the count is unknown
  * @param secondsToConverge the highest estimate of any office; null if one has none
  * @param offices the active offices, each before its descendants
  */
@@ -20,6 +22,7 @@ public record NetworkStatus(
     Severity severity,
     List<Problem> problems,
     @Nullable Long openConflicts,
+    Map<String, Long> openConflictsByTable,
     @Nullable Double secondsToConverge,
     List<OfficeStatus> offices) {
 

@@ -4,14 +4,16 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenCall;
+import org.rowship.storage.log.TransactionProgress;
 
 /**
  * What one office measured about itself. It holds durations and no points in time, so clocks need
- * not agree.
+ * not agree. An office of format version 1 omits the nullable components.
  *
  * @param suspendingIds the offices that this one must catch up with before it uses its tokens
- * @param tokenCalls the oldest waiting calls; null from an office of format version 1
+ * @param tokenCalls the oldest waiting calls
  * @param apply the changes that are received but not yet visible
+ * @param largeTransactions those that are being applied
  */
 record OfficeReport(
     int officeId,
@@ -21,15 +23,18 @@ record OfficeReport(
     Backlog apply,
     @JsonProperty("blocked_lanes") List<BlockedChannel> blockedChannels,
     List<Link> links,
-    @Nullable AntiEntropyStatus antiEntropy) {
+    @Nullable AntiEntropyStatus antiEntropy,
+    @Nullable List<TransactionProgress> largeTransactions,
+    @Nullable OfficeHealth health) {
 
   /**
    * @param bytes their stored size; 0 for the apply backlog
    * @param lagMillis the age of the oldest change
    * @param drainRate rows a second by which the backlog shrinks; negative if it grows
+   * @param doneRows the part of {@code rows} that unfinished large transactions have processed
    */
-  record Backlog(long rows, long bytes, long lagMillis, long drainRate) {
-    static final Backlog EMPTY = new Backlog(0, 0, 0, 0);
+  record Backlog(long rows, long bytes, long lagMillis, long drainRate, long doneRows) {
+    static final Backlog EMPTY = new Backlog(0, 0, 0, 0, 0);
   }
 
   record BlockedChannel(int officeId, long blockedMillis, String cause) {}
@@ -39,6 +44,8 @@ record OfficeReport(
    * @param rowRate rows sent a second
    * @param byteRate bytes sent a second
    * @param transfer the snapshot transfer from the peer
+   * @param largeTransactions those that are being sent
+   * @param unansweredMillis for how long the peer has not answered a request for reports
    */
   record Link(
       int peerId,
@@ -48,13 +55,23 @@ record OfficeReport(
       Backlog outgoing,
       long rowRate,
       long byteRate,
-      OfficeStatus.@Nullable SnapshotTransfer transfer) {}
+      OfficeStatus.@Nullable SnapshotTransfer transfer,
+      @Nullable List<TransactionProgress> largeTransactions,
+      long unansweredMillis) {
+    boolean hasOverdueResponse() {
+      return connected && unansweredMillis >= ReportSet.MAX_RESPONSE_TIME.toMillis();
+    }
+  }
 
   /** A report and the time since its office measured it. */
   record Aged(long ageMillis, OfficeReport report) {}
 
   /** The JSON root of several reports. */
   record Batch(List<Aged> reports) {}
+
+  boolean hasUnresponsiveDatabase() {
+    return health != null && health.queryWaitSeconds() >= OfficeHealth.UNRESPONSIVE_SECONDS;
+  }
 
   @Nullable Link findLink(int peerId) {
     return links.stream().filter(link -> link.peerId() == peerId).findFirst().orElse(null);

@@ -2,8 +2,11 @@ package org.rowship.operations.status;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenCall;
 
@@ -11,12 +14,15 @@ import org.rowship.coordination.token.TokenCall;
  * One office and the link to its parent.
  *
  * @param depth 0 for the head office
- * @param reachable whether each link from the reporting office to this one is connected; if not,
- *     the values that this office measures are the last known ones
- * @param reportAgeSeconds the age of those values; null if there are none
+ * @param reachable whether each link from the reporting office to this one is connected
+ * @param current whether it has a recent report. If not, what only this office can measure is null
+ *     or empty
+ * @param reportAgeSeconds the age of its last report; null if there is none
+ * @param hasRows by its last report
  * @param link null for the head office
  * @param applyBacklogRows changes that the office has received but not applied
- * @param lagSeconds the age of the oldest change that waits on the link or for the apply
+ * @param lagSeconds the age of the oldest change that waits on the link or for the apply. If a part
+ *     is unknown, it is a lower bound above 0, or null
  * @param secondsToConverge at the present rates; null if the backlog is not shrinking
  * @param tokensSuspendedBy the offices that this one has not caught up with since its database
  *     started
@@ -30,12 +36,14 @@ public record OfficeStatus(
     @Nullable String parent,
     int depth,
     boolean reachable,
+    boolean current,
+    DatabaseState database,
     @Nullable Double reportAgeSeconds,
     @Nullable Boolean hasRows,
     @Nullable Link link,
-    long applyBacklogRows,
-    double applyLagSeconds,
-    double lagSeconds,
+    @Nullable Long applyBacklogRows,
+    @Nullable Double applyLagSeconds,
+    @Nullable Double lagSeconds,
     Bottleneck bottleneck,
     @Nullable Double secondsToConverge,
     @JsonProperty("state_transfers") List<SnapshotTransfer> snapshotTransfers,
@@ -43,37 +51,48 @@ public record OfficeStatus(
     List<String> tokensSuspendedBy,
     List<TokenCall> tokenCalls,
     @Nullable String release,
-    @Nullable AntiEntropyStatus antiEntropy) {
+    @Nullable AntiEntropyStatus antiEntropy,
+    List<LargeTransaction> largeTransactions,
+    @Nullable OfficeHealth health) {
 
-  /** {@code UNKNOWN} if neither end of the link is reachable. */
-  public enum LinkState {
-    CONNECTED,
-    DISCONNECTED,
-    UNKNOWN;
+  /** An enum that JSON and text show in lower case. */
+  public interface LowerCaseName {
+    String name();
 
     @JsonValue
-    @Override
-    public String toString() {
+    default String getLabel() {
       return name().toLowerCase(Locale.ROOT);
     }
   }
 
+  /** {@code DOWN} if the office's agent has closed its links for that reason. */
+  public enum DatabaseState implements LowerCaseName {
+    UP,
+    UNRESPONSIVE,
+    DOWN,
+    UNKNOWN
+  }
+
+  /** {@code UNKNOWN} if neither end of the link is reachable. */
+  public enum LinkState implements LowerCaseName {
+    CONNECTED,
+    DISCONNECTED,
+    UNKNOWN
+  }
+
   /** What delays the office's changes. */
-  public enum Bottleneck {
+  public enum Bottleneck implements LowerCaseName {
     NONE,
     LINK_DOWN,
     NETWORK,
     APPLY,
-    BLOCKED;
-
-    @JsonValue
-    @Override
-    public String toString() {
-      return name().toLowerCase(Locale.ROOT);
-    }
+    BLOCKED,
+    DATABASE,
+    NO_RESPONSE,
+    UNKNOWN
   }
 
-  /** {@code lastContactSeconds} is null if there was none since the nearer agent started. */
+  /** {@code lastContactSeconds} is null if it is unknown. */
   public record Link(
       LinkState state,
       @Nullable Double lastContactSeconds,
@@ -83,17 +102,22 @@ public record OfficeStatus(
 
   /** The changes that one end of a link has and the other has not acknowledged. */
   public record Direction(
-      long backlogRows,
-      long backlogBytes,
-      double lagSeconds,
-      long rowsPerSecond,
-      long bytesPerSecond) {}
+      @Nullable Long backlogRows,
+      @Nullable Long backlogBytes,
+      @Nullable Double lagSeconds,
+      @Nullable Long rowsPerSecond,
+      @Nullable Long bytesPerSecond) {
+    static final Direction UNKNOWN = new Direction(null, null, null, null, null);
+  }
 
   /**
    * A snapshot transfer to this office.
    *
    * @param totalBytes 0 before the first part. The totals are estimates until the state is built
-   * @param secondsLeft until the state is merged
+   * @param secondsLeft until the snapshot is merged
+   * @param phase null if the office has format version 1
+   * @param inPlaceReason why the tables are not exchanged
+   * @param waitingFor what delays the table exchange
    */
   public record SnapshotTransfer(
       String source,
@@ -101,14 +125,34 @@ public record OfficeStatus(
       long receivedBytes,
       long totalRows,
       long mergedRows,
-      @Nullable Double secondsLeft) {}
+      @Nullable Double secondsLeft,
+      @Nullable String phase,
+      @Nullable String inPlaceReason,
+      @Nullable String waitingFor) {}
+
+  /**
+   * {@code phase} is {@code receiving} from the parent, {@code sending} to it, or {@code applying}.
+   */
+  public record LargeTransaction(String origin, String phase, long totalRows, long doneRows) {}
 
   /** Why the changes of {@code origin} cannot be applied at this office. */
   public record BlockedChannel(String origin, double blockedSeconds, String cause) {}
 
-  /** Returns the rows that wait on the link, in either direction, or for the apply. */
-  public long countBacklogRows() {
-    return applyBacklogRows
-        + (link == null ? 0 : link.fromParent().backlogRows() + link.toParent().backlogRows());
+  /** Returns whether the backlogs of the apply and of both directions of the link are known. */
+  boolean hasKnownBacklog() {
+    return streamBacklogRows().allMatch(Objects::nonNull);
+  }
+
+  long countKnownBacklogRows() {
+    return streamBacklogRows().mapToLong(rows -> rows == null ? 0 : rows).sum();
+  }
+
+  private Stream<@Nullable Long> streamBacklogRows() {
+    return Arrays.stream(
+        link == null
+            ? new @Nullable Long[] {applyBacklogRows}
+            : new @Nullable Long[] {
+              applyBacklogRows, link.fromParent().backlogRows(), link.toParent().backlogRows()
+            });
   }
 }

@@ -1,124 +1,144 @@
 package org.rowship.operations.status;
 
-import static org.rowship.platform.text.Units.formatCount;
-import static org.rowship.platform.text.Units.formatSeconds;
-
+import com.google.common.collect.Multimaps;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.upgrade.SuperuserUpgrade;
 import org.rowship.core.topology.OfficeRelease;
+import org.rowship.operations.merge.MergeStatus;
 import org.rowship.operations.status.NetworkStatus.Problem;
 import org.rowship.operations.status.NetworkStatus.Severity;
 import org.rowship.operations.status.OfficeStatus.Bottleneck;
 import org.rowship.operations.status.OfficeStatus.LinkState;
+import org.rowship.platform.text.Units;
 
-/** Decides what needs attention at an office, and says why. */
-public final class ProblemFinder {
+/** Decides what needs attention at one office. */
+final class ProblemFinder {
   private static final int STUCK_TOKEN_CALL_SECONDS = 5;
+  private static final int REPORTED_WAIT_SECONDS = 20;
+  private static final Duration MIN_CERTIFICATE_VALIDITY = Duration.ofDays(14);
 
-  private ProblemFinder() {}
+  private final OfficeStatus office;
+  private final List<Problem> problems = new ArrayList<>();
 
-  /** What is only last known of an unreachable office is no problem of its own. */
+  private ProblemFinder(OfficeStatus office) {
+    this.office = office;
+  }
+
+  /** An office behind another one that is unreachable has no problem of its own. */
   static List<Problem> findProblems(OfficeStatus office, StatusRequest thresholds) {
-    List<Problem> problems = new ArrayList<>();
-    OfficeStatus.Link link = office.link();
-    boolean linkIsKnown = link == null || link.state() != LinkState.UNKNOWN;
-    boolean needsAttention =
-        office.bottleneck() == Bottleneck.LINK_DOWN
-            || office.bottleneck() == Bottleneck.BLOCKED
-            || Boolean.FALSE.equals(office.hasRows())
-            || office.lagSeconds() >= thresholds.warningLag().toMillis() / 1000.0;
-    boolean critical = office.lagSeconds() >= thresholds.criticalLag().toMillis() / 1000.0;
-    if (linkIsKnown && (needsAttention || critical)) {
-      problems.add(
-          new Problem(
-              critical ? Severity.CRITICAL : Severity.WARNING,
-              office.name(),
-              describeDelay(office)));
+    ProblemFinder finder = new ProblemFinder(office);
+    finder.checkDelay(thresholds);
+    finder.checkTokens();
+    if (office.health() != null) {
+      finder.checkHealth(office.health());
     }
-    if (office.reachable() && !office.tokensSuspendedBy().isEmpty()) {
-      problems.add(new Problem(Severity.WARNING, office.name(), describeSuspension(office)));
+    if (office.antiEntropy() != null) {
+      office
+          .antiEntropy()
+          .neighbors()
+          .forEach(neighbor -> neighbor.differences().forEach(finder::addWarning));
+    }
+    return finder.problems;
+  }
+
+  static List<Problem> findIncompleteUpgrade(OfficeStatus office, @Nullable OfficeRelease release) {
+    ProblemFinder finder = new ProblemFinder(office);
+    if (release != null && !release.missingFeatures().isEmpty()) {
+      finder.addWarning(
+          "its upgrade needs a superuser: run '%s' there; until then, %s"
+              .formatted(SuperuserUpgrade.COMMAND, String.join("; ", release.missingFeatures())));
+    }
+    return finder.problems;
+  }
+
+  private void checkDelay(StatusRequest thresholds) {
+    double lagMillis = Objects.requireNonNullElse(office.lagSeconds(), -1.0) * 1000;
+    boolean hasDatabaseFault = DelayText.describeDatabaseFault(office) != null;
+    Severity severity =
+        hasDatabaseFault || lagMillis >= thresholds.criticalLag().toMillis()
+            ? Severity.CRITICAL
+            : Severity.WARNING;
+    if (office.bottleneck() != Bottleneck.BLOCKED
+        && (severity == Severity.CRITICAL
+            || lagMillis >= thresholds.warningLag().toMillis()
+            || (office.link() != null && office.link().state() == LinkState.DISCONNECTED)
+            || office.bottleneck() == Bottleneck.NO_RESPONSE
+            || (office.current() && Boolean.FALSE.equals(office.hasRows()))
+            || office.snapshotTransfers().stream()
+                .anyMatch(transfer -> transfer.waitingFor() != null))) {
+      problems.add(new Problem(severity, office.name(), DelayText.describeDelay(office)));
+    }
+    Multimaps.asMap(Multimaps.index(office.blockedChannels(), OfficeStatus.BlockedChannel::cause))
+        .values()
+        .stream()
+        .filter(
+            channels -> channels.get(0).blockedSeconds() >= TreeAnalyzer.SIGNIFICANT_LAG_SECONDS)
+        .forEach(
+            channels ->
+                problems.add(
+                    new Problem(
+                        severity, office.name(), DelayText.describeBlockedChannels(channels))));
+  }
+
+  private void checkTokens() {
+    if (!office.tokensSuspendedBy().isEmpty()) {
+      addWarning(DelayText.describeSuspension("its tokens are", office));
     }
     office.tokenCalls().stream()
-        .filter(call -> office.reachable() && call.seconds() >= STUCK_TOKEN_CALL_SECONDS)
+        .filter(call -> call.seconds() >= STUCK_TOKEN_CALL_SECONDS)
         .findFirst()
         .ifPresent(
             call ->
-                problems.add(new Problem(Severity.WARNING, office.name(), call.describeWait())));
-    AntiEntropyStatus antiEntropy = office.antiEntropy();
-    if (office.reachable() && antiEntropy != null) {
-      antiEntropy.neighbors().stream()
-          .flatMap(neighbor -> neighbor.differences().stream())
-          .forEach(
-              difference -> problems.add(new Problem(Severity.WARNING, office.name(), difference)));
-    }
-    return problems;
+                addWarning(
+                    "%s, or end the call with SELECT pg_cancel_backend(%s)"
+                        .formatted(call.describeWait(), call.pid())));
   }
 
-  static List<Problem> findIncompleteUpgrades(
-      List<OfficeStatus> offices, Map<Integer, OfficeRelease> releases) {
-    List<Problem> problems = new ArrayList<>();
-    for (OfficeStatus office : offices) {
-      OfficeRelease release = releases.get(office.id());
-      if (release != null && !release.missingFeatures().isEmpty()) {
-        String message =
-            "its upgrade needs a superuser: run '%s' there; until then, %s"
-                .formatted(SuperuserUpgrade.COMMAND, String.join("; ", release.missingFeatures()));
-        problems.add(new Problem(Severity.WARNING, office.name(), message));
-      }
+  private void checkHealth(OfficeHealth health) {
+    health.waits().stream()
+        .filter(wait -> wait.seconds() >= REPORTED_WAIT_SECONDS)
+        .filter(
+            wait ->
+                office.blockedChannels().stream()
+                    .noneMatch(channel -> channel.cause().contains(wait.cause())))
+        .forEach(
+            wait ->
+                addWarning("for " + DelayText.describeWait((double) wait.seconds(), wait.cause())));
+    checkCertificate("its certificate", health.certificateSecondsLeft());
+    checkCertificate("its authority's certificate", health.authoritySecondsLeft());
+    MergeStatus merge = health.merge();
+    if (merge != null && merge.suspended()) {
+      addWarning(DelayText.describeSuspension("merging conflicts is", office));
+    } else if (merge != null && merge.waitingSeconds() >= DelayText.LONG_WAIT_SECONDS) {
+      addWarning(
+          "%s for up to %s; each waits for its row's lock or earlier changes, or until you run 'rowship conflict merge'"
+              .formatted(
+                  DelayText.describeMergeQueue(office),
+                  Units.formatSeconds((double) merge.waitingSeconds())));
     }
-    return problems;
+    if (merge != null && merge.failedCount() > 0) {
+      addWarning(
+          "merge functions have left %s conflicts open (%s); correct the function, or run 'rowship conflict merge' or 'rowship conflict resolve'"
+              .formatted(Units.formatCount(merge.failedCount()), merge.firstError()));
+    }
   }
 
-  /** Returns why the office does not have all changes, or why others lack its changes. */
-  public static String describeDelay(OfficeStatus office) {
-    OfficeStatus.Link link = office.link();
-    if (link != null && link.state() == LinkState.DISCONNECTED) {
-      return describeOutage(office, link);
-    } else if (!office.reachable()) {
-      return "unreachable, because a link on the path to it is down";
-    } else if (!office.blockedChannels().isEmpty()) {
-      OfficeStatus.BlockedChannel channel = office.blockedChannels().get(0);
-      int otherCount = office.blockedChannels().size() - 1;
-      return "the changes of %s%s have been blocked for %s: %s"
-          .formatted(
-              channel.origin(),
-              otherCount == 0 ? "" : " and " + otherCount + " more",
-              formatSeconds(channel.blockedSeconds()),
-              channel.cause());
-    } else if (!office.snapshotTransfers().isEmpty()) {
-      return StatusText.describeTransfer(office.snapshotTransfers().get(0));
-    } else if (Boolean.FALSE.equals(office.hasRows())) {
-      return "it does not have its first copy of the rows";
-    } else if (office.bottleneck() == Bottleneck.NONE) {
-      return "it has no backlog of its own, and waits for changes that are in transit";
+  private void checkCertificate(String name, @Nullable Long secondsLeft) {
+    if (secondsLeft != null && secondsLeft < MIN_CERTIFICATE_VALIDITY.toSeconds()) {
+      addWarning(
+          name
+              + (secondsLeft > 0
+                  ? " expires in " + Units.formatSeconds(secondsLeft.doubleValue())
+                  : " has expired")
+              + "; run 'rowship doctor' there");
     }
-    return "%s rows have waited up to %s; the %s is the bottleneck"
-        .formatted(
-            formatCount(office.countBacklogRows()),
-            formatSeconds(office.lagSeconds()),
-            office.bottleneck());
   }
 
-  private static String describeOutage(OfficeStatus office, OfficeStatus.Link link) {
-    StringBuilder text = new StringBuilder("the link to " + office.parent() + " is down");
-    if (link.lastContactSeconds() != null) {
-      text.append(", last contact ")
-          .append(formatSeconds(link.lastContactSeconds()))
-          .append(" ago");
-    } else if (office.reportAgeSeconds() == null) {
-      text.append(
-          ", and it has sent no status; if it was only invited, run 'rowship join' there or 'rowship office retire' at the head office");
-    }
-    if (link.lastError() != null) {
-      text.append(" (").append(link.lastError()).append(')');
-    }
-    return text.toString();
-  }
-
-  private static String describeSuspension(OfficeStatus office) {
-    return "its tokens are suspended until it has caught up with "
-        + String.join(", ", office.tokensSuspendedBy());
+  private void addWarning(String message) {
+    problems.add(new Problem(Severity.WARNING, office.name(), message));
   }
 }

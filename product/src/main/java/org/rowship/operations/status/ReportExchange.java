@@ -5,10 +5,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.operations.status.OfficeReport.Aged;
@@ -27,17 +27,27 @@ final class ReportExchange {
       new Endpoint<>("status/pull", PullRequest.class, Batch.class);
   private static final Duration RPC_TIMEOUT = Duration.ofSeconds(30);
   private static final long MIN_BACKGROUND_INTERVAL_MILLIS = 10_000;
+  private static final int MAX_PATH_LENGTH = 8;
 
   /** The background traffic of a link is one report in this time, whatever the tree's size. */
   private static final long BACKGROUND_MILLIS_PER_REPORT = 1000;
 
   private final Replication replication;
   private final Rpc rpc;
-  private final Supplier<OfficeReport> localReport;
+  private final LocalReporter localReporter;
   private final LongSupplier monotonicMillis;
   private final Map<Integer, Entry> entriesByOffice = new HashMap<>();
   private final Map<Integer, Refresh> refreshesByNeighbor = new HashMap<>();
   private final Map<Integer, Long> nextPullMillisByNeighbor = new HashMap<>();
+  private final Map<Integer, Long> firstUnansweredMillisByNeighbor = new ConcurrentHashMap<>();
+
+  /** Measures this office. */
+  interface LocalReporter {
+    OfficeReport createReport(Map<Integer, Long> unansweredMillisByNeighbor);
+
+    /** Repeats the measurements that are otherwise periodic. It blocks only briefly. */
+    default void refreshMeasurements() throws InterruptedException {}
+  }
 
   /** With {@code timeoutMillis} 0, the neighbor answers from its cache. */
   record PullRequest(long maxAgeMillis, long timeoutMillis) {}
@@ -47,13 +57,10 @@ final class ReportExchange {
   private record Refresh(long startedAtMillis, CountDownLatch done) {}
 
   ReportExchange(
-      Replication replication,
-      Rpc rpc,
-      Supplier<OfficeReport> localReport,
-      LongSupplier monotonicMillis) {
+      Replication replication, Rpc rpc, LocalReporter localReporter, LongSupplier monotonicMillis) {
     this.replication = replication;
     this.rpc = rpc;
-    this.localReport = localReport;
+    this.localReporter = localReporter;
     this.monotonicMillis = monotonicMillis;
     rpc.register(PULL, this::handlePull);
   }
@@ -65,6 +72,7 @@ final class ReportExchange {
       if (!peer.connected()) {
         refreshesByNeighbor.remove(peer.peerId());
         nextPullMillisByNeighbor.remove(peer.peerId());
+        firstUnansweredMillisByNeighbor.remove(peer.peerId());
       } else if (now >= nextPullMillisByNeighbor.getOrDefault(peer.peerId(), now)) {
         startPull(peer.peerId(), new PullRequest(0, 0));
       }
@@ -76,9 +84,20 @@ final class ReportExchange {
     refreshExcept(Office.NONE, new PullRequest(maxAge.toMillis(), timeout.toMillis()));
   }
 
+  /**
+   * Returns the age that a report can reach on a path of several links when nobody refreshes it.
+   */
+  Duration getMaxBackgroundAge() {
+    return Duration.ofMillis(
+        MAX_PATH_LENGTH * getBackgroundIntervalMillis(replication.getTopology().offices().size()));
+  }
+
   /** Returns the last report of each active office, with a current one of this office. */
   List<Aged> getReports() {
-    List<Aged> reports = new ArrayList<>(List.of(new Aged(0, localReport.get())));
+    Map<Integer, Long> unansweredMillis = new HashMap<>(firstUnansweredMillisByNeighbor);
+    unansweredMillis.replaceAll((neighborId, millis) -> monotonicMillis.getAsLong() - millis);
+    List<Aged> reports =
+        new ArrayList<>(List.of(new Aged(0, localReporter.createReport(unansweredMillis))));
     synchronized (this) {
       long now = monotonicMillis.getAsLong();
       for (Office office : replication.getTopology().getActiveOffices()) {
@@ -113,7 +132,9 @@ final class ReportExchange {
   }
 
   private void refreshExcept(int senderId, PullRequest request) throws InterruptedException {
-    for (Refresh refresh : startRefreshes(senderId, request)) {
+    List<Refresh> refreshes = startRefreshes(senderId, request);
+    localReporter.refreshMeasurements();
+    for (Refresh refresh : refreshes) {
       long deadline = refresh.startedAtMillis() + request.timeoutMillis();
       // After the deadline, the cached report is used, and a late response still replaces it.
       boolean unused =
@@ -149,15 +170,22 @@ final class ReportExchange {
             .filter(office -> isBehind(neighborId, office.id()))
             .count();
     nextPullMillisByNeighbor.put(
-        neighborId,
-        monotonicMillis.getAsLong()
-            + Math.max(MIN_BACKGROUND_INTERVAL_MILLIS, reportCount * BACKGROUND_MILLIS_PER_REPORT));
+        neighborId, monotonicMillis.getAsLong() + getBackgroundIntervalMillis(reportCount));
+    firstUnansweredMillisByNeighbor.putIfAbsent(neighborId, monotonicMillis.getAsLong());
     CountDownLatch done = new CountDownLatch(1);
     var unused =
         rpc.callAsync(neighborId, PULL, request, RPC_TIMEOUT)
-            .thenAcceptAsync(batch -> mergeReports(batch.reports()))
+            .thenAcceptAsync(
+                batch -> {
+                  mergeReports(batch.reports());
+                  firstUnansweredMillisByNeighbor.remove(neighborId);
+                })
             .whenComplete((result, failure) -> done.countDown());
     return done;
+  }
+
+  private static long getBackgroundIntervalMillis(long reportCount) {
+    return Math.max(MIN_BACKGROUND_INTERVAL_MILLIS, reportCount * BACKGROUND_MILLIS_PER_REPORT);
   }
 
   /** Returns whether the path from this office to {@code officeId} starts at the neighbor. */

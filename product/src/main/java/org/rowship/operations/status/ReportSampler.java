@@ -1,6 +1,6 @@
 package org.rowship.operations.status;
 
-import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +18,14 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.operations.status.OfficeReport.Backlog;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.PeerStatus;
+import org.rowship.storage.log.TransactionProgress;
 
 /** Derives this office's rates and apply lag from periodic samples of its progress. */
 final class ReportSampler {
   static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final int RATE_SAMPLE_COUNT = 4;
   private static final int MAX_UNAPPLIED_SAMPLES = 64;
-  private static final int MAX_ERROR_LENGTH = 500;
+  private static final int MAX_TEXT_LENGTH = 700;
 
   private final Replication replication;
   private final Supplier<List<Integer>> suspendingIds;
@@ -35,7 +37,15 @@ final class ReportSampler {
   private final Deque<Sample> unappliedSamples = new ArrayDeque<>();
 
   private record Sample(
-      long millis, VersionVector logged, long applyRows, List<PeerStatus> peers) {}
+      long millis,
+      VersionVector logged,
+      long applyRows,
+      List<TransactionProgress> largeTransactions,
+      List<PeerStatus> peers) {
+    long countUnappliedRows() {
+      return applyRows - sumDoneRows(largeTransactions);
+    }
+  }
 
   ReportSampler(
       Replication replication,
@@ -62,35 +72,51 @@ final class ReportSampler {
     }
   }
 
-  synchronized OfficeReport createReport(@Nullable AntiEntropyStatus antiEntropy) {
+  synchronized OfficeReport createReport(
+      @Nullable AntiEntropyStatus antiEntropy,
+      @Nullable OfficeHealth health,
+      Map<Integer, Long> unansweredMillisByPeer) {
     Sample current = takeSample();
     Sample earlier = recentSamples.isEmpty() ? current : recentSamples.getFirst();
     long elapsedMillis = Math.max(INTERVAL.toMillis(), current.millis() - earlier.millis());
     long applyLagMillis =
         unappliedSamples.isEmpty() ? 0 : current.millis() - unappliedSamples.getFirst().millis();
-    long applyDrainRate = computeRate(earlier.applyRows() - current.applyRows(), elapsedMillis);
+    long applyDrainRate =
+        computeRate(earlier.countUnappliedRows() - current.countUnappliedRows(), elapsedMillis);
     List<OfficeReport.Link> links = new ArrayList<>();
     for (PeerStatus peer : current.peers()) {
       PeerStatus earlierPeer =
           earlier.peers().stream().filter(p -> p.peerId() == peer.peerId()).findAny().orElse(peer);
-      links.add(createLink(peer, earlierPeer, elapsedMillis));
+      links.add(
+          createLink(
+              peer,
+              earlierPeer,
+              elapsedMillis,
+              unansweredMillisByPeer.getOrDefault(peer.peerId(), 0L)));
     }
     return new OfficeReport(
         replication.getOfficeId(),
         replication.hasRows(),
         suspendingIds.get(),
         tokenCalls.get(),
-        new Backlog(current.applyRows(), 0, applyLagMillis, applyDrainRate),
+        new Backlog(
+            current.applyRows(),
+            0,
+            applyLagMillis,
+            applyDrainRate,
+            sumDoneRows(current.largeTransactions())),
         replication.getBlockedChannels().stream()
             .map(
                 channel ->
                     new OfficeReport.BlockedChannel(
                         channel.officeId(),
                         getAgeMillis(channel.blockedAt()),
-                        truncateError(channel.cause())))
+                        shortenText(channel.cause())))
             .toList(),
         links,
-        antiEntropy);
+        antiEntropy,
+        current.largeTransactions(),
+        health);
   }
 
   private Sample takeSample() {
@@ -104,6 +130,7 @@ final class ReportSampler {
         monotonicMillis.getAsLong(),
         logged,
         logged.subtract(applied).getCount(),
+        replication.getLargeTransactions(),
         replication.getPeerStatuses());
   }
 
@@ -118,21 +145,38 @@ final class ReportSampler {
     }
   }
 
-  private OfficeReport.Link createLink(PeerStatus peer, PeerStatus earlier, long elapsedMillis) {
+  private OfficeReport.Link createLink(
+      PeerStatus peer, PeerStatus earlier, long elapsedMillis, long unansweredMillis) {
+    long doneRows = sumDoneRows(peer.largeTransactions());
+    long drainedRows =
+        earlier.backlogRows()
+            - sumDoneRows(earlier.largeTransactions())
+            - peer.backlogRows()
+            + doneRows;
     Instant oldest = peer.oldestUnshippedAt();
     return new OfficeReport.Link(
         peer.peerId(),
         peer.connected(),
         peer.lastContact() == null ? null : getAgeMillis(peer.lastContact()),
-        peer.connected() || peer.lastError() == null ? null : truncateError(peer.lastError()),
+        peer.connected() || peer.lastError() == null ? null : shortenText(peer.lastError()),
         new Backlog(
             peer.backlogRows(),
             peer.backlogBytes(),
             oldest == null || peer.backlogRows() == 0 ? 0 : getAgeMillis(oldest),
-            computeRate(earlier.backlogRows() - peer.backlogRows(), elapsedMillis)),
-        computeRate(peer.sentRows() - earlier.sentRows(), elapsedMillis),
+            computeRate(drainedRows, elapsedMillis),
+            doneRows),
+        computeRate(
+            Math.max(
+                0,
+                peer.sentRows()
+                    + doneRows
+                    - earlier.sentRows()
+                    - sumDoneRows(earlier.largeTransactions())),
+            elapsedMillis),
         computeRate(peer.sentBytes() - earlier.sentBytes(), elapsedMillis),
-        createTransfer(peer, earlier.snapshotTransfer(), elapsedMillis));
+        createTransfer(peer, earlier.snapshotTransfer(), elapsedMillis),
+        peer.largeTransactions(),
+        unansweredMillis);
   }
 
   private OfficeStatus.@Nullable SnapshotTransfer createTransfer(
@@ -147,7 +191,10 @@ final class ReportSampler {
         now.receivedBytes(),
         now.totalRows(),
         now.mergedRows(),
-        earlier == null ? null : now.estimateSecondsLeft(earlier, elapsedMillis / 1000.0));
+        earlier == null ? null : now.estimateSecondsLeft(earlier, elapsedMillis / 1000.0),
+        now.phase().getLabel(),
+        now.inPlaceReason(),
+        now.waitingFor());
   }
 
   private static long computeRate(long delta, long elapsedMillis) {
@@ -158,7 +205,20 @@ final class ReportSampler {
     return Math.max(0, Duration.between(instant, Instant.now()).toMillis());
   }
 
-  private static String truncateError(String error) {
-    return Ascii.truncate(error, MAX_ERROR_LENGTH, "...");
+  private static long sumDoneRows(List<TransactionProgress> transactions) {
+    return transactions.stream().mapToLong(TransactionProgress::doneRows).sum();
+  }
+
+  /**
+   * Returns one line that keeps the cause at the start of {@code text} and the command at its end.
+   */
+  static String shortenText(String text) {
+    int[] codePoints = CharMatcher.whitespace().collapseFrom(text, ' ').codePoints().toArray();
+    int halfLength = MAX_TEXT_LENGTH / 2;
+    return codePoints.length <= MAX_TEXT_LENGTH
+        ? new String(codePoints, 0, codePoints.length)
+        : new String(codePoints, 0, halfLength)
+            + " ... "
+            + new String(codePoints, codePoints.length - halfLength, halfLength);
   }
 }

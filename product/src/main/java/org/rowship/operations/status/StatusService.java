@@ -1,5 +1,6 @@
 package org.rowship.operations.status;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -19,7 +20,6 @@ import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
-import org.rowship.platform.text.Units;
 import org.rowship.replication.progress.Replication;
 
 /** The status of the whole tree, at one office. */
@@ -28,14 +28,14 @@ public final class StatusService {
       new Endpoint<>("status/get", StatusRequest.class, NetworkStatus.class);
 
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration DATABASE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration CERTIFICATE_INTERVAL = Duration.ofMinutes(1);
 
   /** Bounds the traffic of a console or a watch to 40 reports a second. */
   private static final Duration CONTINUOUS_AGE_PER_OFFICE = Duration.ofMillis(25);
 
   private final Replication replication;
   private final Supplier<Map<Integer, OfficeRelease>> releases;
+  private final HealthMonitor health;
   private final ReportSampler sampler;
   private final ReportExchange exchange;
   private final StatusStore store = new StatusStore();
@@ -50,18 +50,27 @@ public final class StatusService {
       Supplier<@Nullable AntiEntropyStatus> antiEntropy) {
     this.releases = releases;
     this.replication = replication;
+    health = new HealthMonitor(replication);
     sampler =
         new ReportSampler(
             replication, suspendingIds, tokenCalls, StatusService::getMonotonicMillis);
-    exchange =
-        new ReportExchange(
-            replication,
-            rpc,
-            () -> sampler.createReport(antiEntropy.get()),
-            StatusService::getMonotonicMillis);
+    ReportExchange.LocalReporter reporter =
+        new ReportExchange.LocalReporter() {
+          @Override
+          public OfficeReport createReport(Map<Integer, Long> unansweredMillisByNeighbor) {
+            return sampler.createReport(
+                antiEntropy.get(), health.getHealth(), unansweredMillisByNeighbor);
+          }
+
+          @Override
+          public void refreshMeasurements() throws InterruptedException {
+            health.requestUpdate();
+          }
+        };
+    exchange = new ReportExchange(replication, rpc, reporter, StatusService::getMonotonicMillis);
   }
 
-  public void start(ConnectionPool pool, TaskGroup tasks) {
+  public void start(ConnectionPool pool, Path tlsDirectory, TaskGroup tasks) {
     tasks.startPeriodic(
         "status-sampler",
         ReportSampler.INTERVAL,
@@ -73,45 +82,52 @@ public final class StatusService {
     tasks.start(
         "status-store",
         tasks.isolateFailures(
-            () -> store.run(pool, exchange, () -> createStatus(StatusRequest.ONCE))));
+            () ->
+                store.run(
+                    pool,
+                    exchange,
+                    () -> createStatus(StatusRequest.ONCE, exchange.getMaxBackgroundAge()))));
+    tasks.start("status-health", tasks.isolateFailures(() -> health.run(pool)));
+    tasks.startPeriodic(
+        "status-certificates",
+        CERTIFICATE_INTERVAL,
+        tasks.isolateFailures(() -> health.readCertificates(tlsDirectory)));
   }
 
   /** Asks the reachable offices for current reports. Blocks for a few seconds at most. */
   public NetworkStatus getStatus(StatusRequest request) throws InterruptedException {
     int officeCount = replication.getTopology().offices().size();
-    exchange.refreshReports(
-        request.continuous() ? CONTINUOUS_AGE_PER_OFFICE.multipliedBy(officeCount) : Duration.ZERO,
-        REFRESH_TIMEOUT);
-    store.requestUpdate(STORE_TIMEOUT);
-    return createStatus(request);
+    Duration maxAge =
+        request.continuous() ? CONTINUOUS_AGE_PER_OFFICE.multipliedBy(officeCount) : Duration.ZERO;
+    exchange.refreshReports(maxAge, REFRESH_TIMEOUT);
+    store.requestUpdate();
+    return createStatus(request, maxAge);
   }
 
   public LagHistory getHistory() {
     return history;
   }
 
-  /** Returns why this office's database counts as down although the session runs, or null. */
-  public @Nullable String findDatabaseProblem() {
-    Duration overdue = store.getOverdueTime();
-    return overdue.compareTo(DATABASE_TIMEOUT) < 0
-        ? null
-        : "the database has not answered a query for "
-            + Units.formatSeconds((double) overdue.toSeconds());
+  boolean isDatabaseResponding() {
+    return health.getHealth().queryWaitSeconds() < OfficeHealth.UNRESPONSIVE_SECONDS;
   }
 
-  private NetworkStatus createStatus(StatusRequest request) {
+  private NetworkStatus createStatus(StatusRequest request, Duration maxReportAge) {
     Topology topology = replication.getTopology();
     String ownName = topology.getName(replication.getOfficeId());
-    List<OfficeStatus> offices =
-        TreeAnalyzer.analyzeOffices(
-            topology, replication.getOfficeId(), exchange.getReports(), releases.get());
+    ReportSet reports =
+        new ReportSet(
+            replication.getOfficeId(),
+            exchange.getReports(),
+            maxReportAge.plus(ReportSet.MAX_RESPONSE_TIME));
+    List<OfficeStatus> offices = TreeAnalyzer.analyzeOffices(topology, reports, releases.get());
     List<Problem> problems = new ArrayList<>();
-    String databaseProblem = findDatabaseProblem();
-    if (databaseProblem != null) {
-      problems.add(new Problem(Severity.CRITICAL, ownName, databaseProblem));
+    for (OfficeStatus office : offices) {
+      problems.addAll(ProblemFinder.findProblems(office, request));
+      problems.addAll(ProblemFinder.findIncompleteUpgrade(office, releases.get().get(office.id())));
     }
-    offices.forEach(office -> problems.addAll(ProblemFinder.findProblems(office, request)));
-    problems.addAll(ProblemFinder.findIncompleteUpgrades(offices, releases.get()));
+    StatusStore.ConflictCounts conflicts =
+        isDatabaseResponding() ? store.getConflictCounts() : null;
     problems.sort(Comparator.comparing(Problem::severity).reversed());
     NetworkStatus status =
         new NetworkStatus(
@@ -119,7 +135,8 @@ public final class StatusService {
             Instant.now(),
             problems.isEmpty() ? Severity.OK : problems.get(0).severity(),
             problems,
-            store.getOpenConflictCount(),
+            conflicts == null ? null : conflicts.total(),
+            conflicts == null ? Map.of() : conflicts.byTable(),
             estimateSeconds(offices),
             offices);
     history.addStatus(status);

@@ -1,13 +1,12 @@
 package org.rowship.operations.status;
 
+import com.google.common.base.Stopwatch;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.operations.conflict.ConflictCounter;
@@ -17,62 +16,41 @@ import org.rowship.platform.config.Json;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 
-/**
- * Counts the open conflicts and writes the snapshot behind the SQL views. It runs in its own
- * thread, so that a database that does not respond delays no status request.
- */
+/** Counts the open conflicts and writes the snapshot behind the SQL views. */
 final class StatusStore {
   private static final Duration WRITE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_COUNT_AGE = Duration.ofSeconds(30);
 
-  private final Semaphore requests = new Semaphore(0);
-  private volatile CountDownLatch nextPass = new CountDownLatch(1);
-  private volatile @Nullable Long openConflictCount;
-  private volatile long lastPassNanos = System.nanoTime();
+  private final UpdateLoop loop = new UpdateLoop();
   private final ConflictCounter conflictCounter = new ConflictCounter();
+  private volatile @Nullable ConflictCounts conflictCounts;
+
+  record ConflictCounts(long total, Map<String, Long> byTable, Stopwatch age) {}
 
   /** Runs until it is interrupted or the connection fails. */
   void run(ConnectionPool pool, ReportExchange exchange, Supplier<NetworkStatus> status)
       throws SQLException, InterruptedException {
     exchange.mergeReports(pool.call(StatusStore::readReports));
-    boolean requested = true;
-    while (true) {
-      CountDownLatch pass = nextPass;
-      nextPass = new CountDownLatch(1);
-      update(pool, exchange, status, requested);
-      lastPassNanos = System.nanoTime();
-      pass.countDown();
-      requested = requests.tryAcquire(WRITE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-      requests.drainPermits();
-    }
-  }
-
-  private void update(
-      ConnectionPool pool,
-      ReportExchange exchange,
-      Supplier<NetworkStatus> status,
-      boolean requested)
-      throws SQLException {
-    pool.run(
-        connection -> {
-          openConflictCount = conflictCounter.countOpen(connection, requested);
-          writeSnapshot(connection, status.get(), exchange.getReports());
+    loop.run(
+        WRITE_INTERVAL,
+        isRequested -> {
+          long total = pool.call(connection -> conflictCounter.countOpen(connection, isRequested));
+          conflictCounts =
+              new ConflictCounts(
+                  total, conflictCounter.getCountsByTable(), Stopwatch.createStarted());
+          pool.run(connection -> writeSnapshot(connection, status.get(), exchange.getReports()));
         });
   }
 
-  /** Updates the count and the views, and returns false if that takes longer than the timeout. */
-  boolean requestUpdate(Duration timeout) throws InterruptedException {
-    CountDownLatch pass = nextPass;
-    requests.release();
-    return pass.await(timeout.toMillis(), TimeUnit.MILLISECONDS);
+  void requestUpdate() throws InterruptedException {
+    loop.requestUpdate(REQUEST_TIMEOUT);
   }
 
-  @Nullable Long getOpenConflictCount() {
-    return openConflictCount;
-  }
-
-  /** Returns for how long an update has been overdue; negative if none is. */
-  Duration getOverdueTime() {
-    return Duration.ofNanos(System.nanoTime() - lastPassNanos).minus(WRITE_INTERVAL);
+  /** Returns null if there is no recent count. */
+  @Nullable ConflictCounts getConflictCounts() {
+    ConflictCounts counts = conflictCounts;
+    return counts == null || counts.age().elapsed().compareTo(MAX_COUNT_AGE) > 0 ? null : counts;
   }
 
   private static List<Aged> readReports(Connection connection) throws SQLException {

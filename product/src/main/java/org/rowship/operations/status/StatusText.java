@@ -4,6 +4,8 @@ import static org.rowship.platform.text.Units.formatBytes;
 import static org.rowship.platform.text.Units.formatCount;
 import static org.rowship.platform.text.Units.formatSeconds;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,8 @@ import org.rowship.platform.text.TextTable;
 /** Formats a status for a terminal. The first line is a summary for monitoring systems. */
 public final class StatusText {
   private static final String NONE = "-";
+  private static final String UNKNOWN = "unknown";
+  private static final int NOTED_REPORT_AGE_SECONDS = 3;
 
   private StatusText() {}
 
@@ -42,23 +46,6 @@ public final class StatusText {
     return text.toString();
   }
 
-  static String describeTransfer(OfficeStatus.SnapshotTransfer transfer) {
-    String prefix = "state transfer from " + transfer.source() + ": ";
-    if (transfer.totalBytes() == 0) {
-      return prefix + "the sender is reading its snapshot";
-    }
-    String received =
-        "received %s of %s"
-            .formatted(formatBytes(transfer.receivedBytes()), formatBytes(transfer.totalBytes()));
-    String merged =
-        "merged %s of %s rows"
-            .formatted(formatCount(transfer.mergedRows()), formatCount(transfer.totalRows()));
-    if (transfer.receivedBytes() >= transfer.totalBytes()) {
-      return prefix + merged;
-    }
-    return prefix + received + (transfer.mergedRows() > 0 ? ", " + merged : "");
-  }
-
   private static String formatSummary(NetworkStatus status) {
     Double seconds = status.secondsToConverge();
     String convergence = "time to converge unknown";
@@ -72,9 +59,7 @@ public final class StatusText {
             status.offices().size(),
             status.office(),
             convergence,
-            status.openConflicts() == null
-                ? "not counted yet"
-                : formatCount(status.openConflicts()));
+            status.openConflicts() == null ? UNKNOWN : formatCount(status.openConflicts()));
   }
 
   private static void addOffice(TextTable table, OfficeStatus office) {
@@ -82,27 +67,36 @@ public final class StatusText {
     Double contact = link == null ? null : link.lastContactSeconds();
     table.addRow(
         "  ".repeat(office.depth()) + office.name(),
-        link == null ? NONE : link.state().toString(),
+        link == null ? NONE : link.state().getLabel(),
         contact == null ? NONE : formatSeconds(contact) + " ago",
         link == null ? NONE : formatBacklog(link.fromParent()),
         link == null ? NONE : formatBacklog(link.toParent()),
-        formatCount(office.applyBacklogRows()),
-        formatSeconds(office.lagSeconds()),
-        office.bottleneck() == Bottleneck.NONE ? NONE : office.bottleneck().toString(),
+        office.applyBacklogRows() == null ? UNKNOWN : formatCount(office.applyBacklogRows()),
+        formatLag(office),
+        office.bottleneck() == Bottleneck.NONE ? NONE : office.bottleneck().getLabel(),
         formatEstimate(office.secondsToConverge()),
-        Objects.requireNonNullElse(office.release(), "unknown"),
+        Objects.requireNonNullElse(office.release(), UNKNOWN),
         formatNote(office));
   }
 
   private static String formatBacklog(OfficeStatus.Direction direction) {
+    if (direction.backlogRows() == null || direction.backlogBytes() == null) {
+      return UNKNOWN;
+    }
     return direction.backlogRows() == 0
         ? "0"
         : formatCount(direction.backlogRows()) + " (" + formatBytes(direction.backlogBytes()) + ")";
   }
 
+  private static String formatLag(OfficeStatus office) {
+    return office.lagSeconds() == null
+        ? UNKNOWN
+        : (office.hasKnownBacklog() ? "" : ">= ") + formatSeconds(office.lagSeconds());
+  }
+
   private static String formatEstimate(@Nullable Double seconds) {
     if (seconds == null) {
-      return "unknown";
+      return UNKNOWN;
     }
     return seconds == 0 ? NONE : "in " + formatSeconds(seconds);
   }
@@ -110,11 +104,15 @@ public final class StatusText {
   private static String formatNote(OfficeStatus office) {
     if (office.reportAgeSeconds() == null) {
       return "no report yet";
-    } else if (!office.reachable()) {
-      return "last known, " + formatSeconds(office.reportAgeSeconds()) + " ago";
     }
-    return office.snapshotTransfers().isEmpty()
-        ? ""
-        : describeTransfer(office.snapshotTransfers().get(0));
+    List<String> notes = new ArrayList<>();
+    if (!office.current() || office.reportAgeSeconds() >= NOTED_REPORT_AGE_SECONDS) {
+      notes.add("last report " + formatSeconds(office.reportAgeSeconds()) + " ago");
+    }
+    office.snapshotTransfers().forEach(transfer -> notes.add(DelayText.describeTransfer(transfer)));
+    office.largeTransactions().stream()
+        .limit(1)
+        .forEach(transaction -> notes.add(DelayText.describeTransaction(transaction)));
+    return String.join("; ", notes);
   }
 }

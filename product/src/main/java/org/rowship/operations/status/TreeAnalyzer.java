@@ -1,8 +1,9 @@
 package org.rowship.operations.status;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,53 +18,51 @@ import org.rowship.core.topology.Topology;
 import org.rowship.operations.status.OfficeReport.Aged;
 import org.rowship.operations.status.OfficeReport.Backlog;
 import org.rowship.operations.status.OfficeStatus.Bottleneck;
-import org.rowship.operations.status.OfficeStatus.Direction;
+import org.rowship.operations.status.OfficeStatus.DatabaseState;
+import org.rowship.operations.status.OfficeStatus.LargeTransaction;
 import org.rowship.operations.status.OfficeStatus.LinkState;
+import org.rowship.platform.link.StopReason;
+import org.rowship.storage.log.TransactionProgress;
 
-/** Combines the reports of both ends of each link into the status of each office. */
+/** Derives the status of each office from its own report and its neighbors'. */
 final class TreeAnalyzer {
   /** Live traffic stays below both this lag and this backlog. */
-  private static final double SIGNIFICANT_LAG_SECONDS = 2;
+  static final double SIGNIFICANT_LAG_SECONDS = 2;
 
   private static final long SIGNIFICANT_BACKLOG_ROWS = 50_000;
-
-  private static final Direction NO_TRAFFIC = new Direction(0, 0, 0, 0, 0);
+  private static final OfficeReport EMPTY_REPORT =
+      new OfficeReport(
+          Office.NONE,
+          false,
+          List.of(),
+          null,
+          Backlog.EMPTY,
+          List.of(),
+          List.of(),
+          null,
+          null,
+          null);
 
   private final Topology topology;
+  private final ReportSet reports;
   private final Map<Integer, OfficeRelease> releases;
-  private final Map<Integer, Aged> reports = new HashMap<>();
-
-  /** For each reachable office, the number of links between it and the reporting office. */
-  private final Map<Integer, Integer> distances = new HashMap<>();
-
   private final Set<Integer> visitedIds = new HashSet<>();
 
-  private TreeAnalyzer(
-      Topology topology, List<Aged> agedReports, Map<Integer, OfficeRelease> releases) {
-    this.releases = releases;
+  private TreeAnalyzer(Topology topology, ReportSet reports, Map<Integer, OfficeRelease> releases) {
     this.topology = topology;
-    agedReports.forEach(aged -> reports.put(aged.report().officeId(), aged));
+    this.reports = reports;
+    this.releases = releases;
   }
 
   /** Returns the active offices, each before its descendants. */
   static List<OfficeStatus> analyzeOffices(
-      Topology topology, int ownId, List<Aged> reports, Map<Integer, OfficeRelease> releases) {
+      Topology topology, ReportSet reports, Map<Integer, OfficeRelease> releases) {
     TreeAnalyzer analyzer = new TreeAnalyzer(topology, reports, releases);
-    analyzer.markReachable(ownId, 0);
     List<OfficeStatus> offices = new ArrayList<>();
     analyzer.addSubtree(topology.getHead(), 0, offices);
     // An office whose parent is retired is still a member.
     topology.getActiveOffices().forEach(office -> analyzer.addSubtree(office, 1, offices));
     return offices;
-  }
-
-  private void markReachable(int officeId, int distance) {
-    Aged aged = reports.get(officeId);
-    if (distances.putIfAbsent(officeId, distance) == null && aged != null) {
-      aged.report().links().stream()
-          .filter(OfficeReport.Link::connected)
-          .forEach(link -> markReachable(link.peerId(), distance + 1));
-    }
   }
 
   private void addSubtree(Office office, int depth, List<OfficeStatus> offices) {
@@ -77,107 +76,118 @@ final class TreeAnalyzer {
   }
 
   private OfficeStatus analyzeOffice(Office office, int depth) {
-    Aged aged = reports.get(office.id());
-    OfficeReport report =
-        aged != null
-            ? aged.report()
-            : new OfficeReport(
-                office.id(),
-                false,
-                List.of(),
-                List.of(),
-                Backlog.EMPTY,
-                List.of(),
-                List.of(),
-                null);
-    OfficeStatus.Link link = office.parentId() == Office.NONE ? null : analyzeLink(office);
-    double linkLag =
-        link == null ? 0 : Math.max(link.fromParent().lagSeconds(), link.toParent().lagSeconds());
-    double applyLag = report.apply().lagMillis() / 1000.0;
+    Aged last = reports.findLastReport(office.id());
+    OfficeReport current = reports.findCurrentReport(office.id());
+    OfficeReport report = Objects.requireNonNullElse(current, EMPTY_REPORT);
+    OfficeStatus.Link link =
+        office.parentId() == Office.NONE ? null : LinkAnalyzer.analyzeLink(reports, office);
+    Double applyLag = current == null ? null : current.apply().lagMillis() / 1000.0;
     List<OfficeStatus.SnapshotTransfer> transfers =
         report.links().stream().map(OfficeReport.Link::transfer).filter(Objects::nonNull).toList();
-    List<OfficeStatus.BlockedChannel> blockedChannels =
-        report.blockedChannels().stream()
-            .map(
-                channel ->
-                    new OfficeStatus.BlockedChannel(
-                        topology.getName(channel.officeId()),
-                        channel.blockedMillis() / 1000.0,
-                        channel.cause()))
-            .toList();
-    Bottleneck bottleneck = findBottleneck(link, report.apply(), transfers, blockedChannels);
+    Bottleneck bottleneck = findBottleneck(office, link, current, transfers);
     OfficeRelease release = releases.get(office.id());
     return new OfficeStatus(
         office.id(),
         office.name(),
         link == null ? null : topology.getName(office.parentId()),
         depth,
-        distances.containsKey(office.id()),
-        aged == null ? null : aged.ageMillis() / 1000.0,
-        aged == null ? null : report.hasRows(),
+        reports.isReachable(office.id()),
+        current != null,
+        findDatabaseState(office, report),
+        last == null ? null : last.ageMillis() / 1000.0,
+        last == null ? null : last.report().hasRows(),
         link,
-        report.apply().rows(),
+        current == null ? null : current.apply().rows(),
         applyLag,
-        Math.max(linkLag, applyLag),
+        link == null
+            ? applyLag
+            : findMaxLag(applyLag, link.fromParent().lagSeconds(), link.toParent().lagSeconds()),
         bottleneck,
-        aged == null ? null : estimateSeconds(office, report, bottleneck, transfers),
+        estimateSeconds(office, report, bottleneck, transfers),
         transfers,
-        blockedChannels,
+        listBlockedChannels(report),
         report.suspendingIds().stream().map(topology::getName).toList(),
         Objects.requireNonNullElse(report.tokenCalls(), List.of()),
         release == null ? null : release.release(),
-        report.antiEntropy());
+        report.antiEntropy(),
+        listLargeTransactions(office, report),
+        report.health());
   }
 
-  private OfficeStatus.Link analyzeLink(Office office) {
-    boolean parentIsNearer = getDistance(office.parentId()) <= getDistance(office.id());
-    int nearId = parentIsNearer ? office.parentId() : office.id();
-    OfficeReport.Link near = findLink(nearId, parentIsNearer ? office.id() : office.parentId());
-    LinkState state = LinkState.UNKNOWN;
-    if (near != null && distances.containsKey(nearId)) {
-      state = near.connected() ? LinkState.CONNECTED : LinkState.DISCONNECTED;
+  private static @Nullable Double findMaxLag(@Nullable Double... lags) {
+    double maxLag = 0;
+    for (Double lag : lags) {
+      maxLag = lag == null ? maxLag : Math.max(maxLag, lag);
     }
-    Double lastContact = null;
-    if (near != null && near.idleMillis() != null) {
-      long ageMillis = state == LinkState.CONNECTED ? 0 : getAgeMillis(nearId);
-      lastContact = (near.idleMillis() + ageMillis) / 1000.0;
-    }
-    return new OfficeStatus.Link(
-        state,
-        lastContact,
-        near == null ? null : near.lastError(),
-        analyzeDirection(office.parentId(), office.id(), state),
-        analyzeDirection(office.id(), office.parentId(), state));
+    return maxLag == 0 && Arrays.asList(lags).contains(null) ? null : maxLag;
   }
 
-  private Direction analyzeDirection(int senderId, int receiverId, LinkState state) {
-    OfficeReport.Link link = findLink(senderId, receiverId);
-    if (link == null) {
-      return NO_TRAFFIC;
+  private DatabaseState findDatabaseState(Office office, OfficeReport report) {
+    if (report.health() != null) {
+      return report.hasUnresponsiveDatabase() ? DatabaseState.UNRESPONSIVE : DatabaseState.UP;
     }
-    Backlog backlog = link.outgoing();
-    boolean connected = state == LinkState.CONNECTED;
-    // A backlog behind a link that is down has kept waiting since the report.
-    long ageMillis =
-        state == LinkState.DISCONNECTED && backlog.rows() > 0 ? getAgeMillis(senderId) : 0;
-    return new Direction(
-        backlog.rows(),
-        backlog.bytes(),
-        (backlog.lagMillis() + ageMillis) / 1000.0,
-        connected ? link.rowRate() : 0,
-        connected ? link.byteRate() : 0);
+    OfficeReport.Link inbound = reports.findInboundLink(office.id());
+    return inbound != null && StopReason.isDatabaseDown(inbound.lastError())
+        ? DatabaseState.DOWN
+        : DatabaseState.UNKNOWN;
+  }
+
+  /** The longest blocked channel is first. */
+  private List<OfficeStatus.BlockedChannel> listBlockedChannels(OfficeReport report) {
+    return report.blockedChannels().stream()
+        .sorted(Comparator.comparingLong(OfficeReport.BlockedChannel::blockedMillis).reversed())
+        .map(
+            channel ->
+                new OfficeStatus.BlockedChannel(
+                    topology.getName(channel.officeId()),
+                    channel.blockedMillis() / 1000.0,
+                    channel.cause()))
+        .toList();
+  }
+
+  private List<LargeTransaction> listLargeTransactions(Office office, OfficeReport report) {
+    OfficeReport.Link fromParent = reports.findCurrentLink(office.parentId(), office.id());
+    OfficeReport.Link toParent = report.findLink(office.parentId());
+    return Streams.concat(
+            convertProgress("applying", report.largeTransactions()),
+            convertProgress(
+                "receiving", fromParent == null ? null : fromParent.largeTransactions()),
+            convertProgress("sending", toParent == null ? null : toParent.largeTransactions()))
+        .toList();
+  }
+
+  private Stream<LargeTransaction> convertProgress(
+      String phase, @Nullable List<TransactionProgress> transactions) {
+    return transactions == null
+        ? Stream.empty()
+        : transactions.stream()
+            .map(
+                progress ->
+                    new LargeTransaction(
+                        topology.getName(progress.originId()),
+                        phase,
+                        progress.totalRows(),
+                        progress.doneRows()));
   }
 
   /** Changes wait for the apply only if the network delivers them faster than they are applied. */
-  private static Bottleneck findBottleneck(
+  private Bottleneck findBottleneck(
+      Office office,
       OfficeStatus.@Nullable Link link,
-      Backlog apply,
-      List<OfficeStatus.SnapshotTransfer> transfers,
-      List<OfficeStatus.BlockedChannel> blockedChannels) {
-    if (link != null && link.state() != LinkState.CONNECTED) {
+      @Nullable OfficeReport report,
+      List<OfficeStatus.SnapshotTransfer> transfers) {
+    if (report != null && report.hasUnresponsiveDatabase()) {
+      return Bottleneck.DATABASE;
+    } else if (!reports.isReachable(office.id())
+        || (link != null && link.state() == LinkState.DISCONNECTED)) {
       return Bottleneck.LINK_DOWN;
-    } else if (blockedChannels.stream()
-        .anyMatch(channel -> channel.blockedSeconds() >= SIGNIFICANT_LAG_SECONDS)) {
+    } else if (report == null) {
+      OfficeReport.Link inbound = reports.findInboundLink(office.id());
+      return inbound != null && inbound.hasOverdueResponse()
+          ? Bottleneck.NO_RESPONSE
+          : Bottleneck.UNKNOWN;
+    } else if (report.blockedChannels().stream()
+        .anyMatch(channel -> channel.blockedMillis() / 1000.0 >= SIGNIFICANT_LAG_SECONDS)) {
       return Bottleneck.BLOCKED;
     } else if (!transfers.isEmpty()) {
       OfficeStatus.SnapshotTransfer transfer = transfers.get(0);
@@ -185,19 +195,18 @@ final class TreeAnalyzer {
           transfer.mergedRows() > 0
               || (transfer.totalBytes() > 0 && transfer.receivedBytes() >= transfer.totalBytes());
       return merging ? Bottleneck.APPLY : Bottleneck.NETWORK;
-    } else if (isSignificant(apply.rows(), apply.lagMillis() / 1000.0)) {
+    } else if (isSignificant(report.apply())) {
       return Bottleneck.APPLY;
     }
-    boolean waitsForLink =
-        link != null
-            && Stream.of(link.fromParent(), link.toParent())
-                .anyMatch(
-                    direction -> isSignificant(direction.backlogRows(), direction.lagSeconds()));
-    return waitsForLink ? Bottleneck.NETWORK : Bottleneck.NONE;
+    return isSignificant(getBacklog(office.parentId(), office.id()))
+            || isSignificant(getBacklog(office.id(), office.parentId()))
+        ? Bottleneck.NETWORK
+        : Bottleneck.NONE;
   }
 
-  private static boolean isSignificant(long backlogRows, double lagSeconds) {
-    return backlogRows >= SIGNIFICANT_BACKLOG_ROWS || lagSeconds >= SIGNIFICANT_LAG_SECONDS;
+  private static boolean isSignificant(Backlog backlog) {
+    return backlog.rows() >= SIGNIFICANT_BACKLOG_ROWS
+        || backlog.lagMillis() / 1000.0 >= SIGNIFICANT_LAG_SECONDS;
   }
 
   private @Nullable Double estimateSeconds(
@@ -205,7 +214,7 @@ final class TreeAnalyzer {
       OfficeReport report,
       Bottleneck bottleneck,
       List<OfficeStatus.SnapshotTransfer> transfers) {
-    if (bottleneck == Bottleneck.LINK_DOWN || bottleneck == Bottleneck.BLOCKED) {
+    if (!Set.of(Bottleneck.NONE, Bottleneck.NETWORK, Bottleneck.APPLY).contains(bottleneck)) {
       return null;
     } else if (!transfers.isEmpty()) {
       return transfers.get(0).secondsLeft();
@@ -217,7 +226,11 @@ final class TreeAnalyzer {
     // Each row that leaves the link enters the apply backlog.
     Backlog total =
         new Backlog(
-            down.rows() + apply.rows(), 0, apply.lagMillis(), down.drainRate() + apply.drainRate());
+            down.rows() + apply.rows(),
+            0,
+            apply.lagMillis(),
+            down.drainRate() + apply.drainRate(),
+            down.doneRows() + apply.doneRows());
     double seconds =
         DoubleStream.of(
                 getDrainSeconds(down),
@@ -229,29 +242,17 @@ final class TreeAnalyzer {
   }
 
   private static double getDrainSeconds(Backlog backlog) {
-    if (!isSignificant(backlog.rows(), backlog.lagMillis() / 1000.0)) {
+    if (!isSignificant(backlog)) {
       return 0;
     }
     return backlog.drainRate() > 0
-        ? Math.ceil((double) backlog.rows() / backlog.drainRate())
+        ? Math.max(
+            1, Math.ceil((double) (backlog.rows() - backlog.doneRows()) / backlog.drainRate()))
         : Double.POSITIVE_INFINITY;
   }
 
   private Backlog getBacklog(int senderId, int receiverId) {
-    OfficeReport.Link link = findLink(senderId, receiverId);
+    OfficeReport.Link link = reports.findCurrentLink(senderId, receiverId);
     return link == null ? Backlog.EMPTY : link.outgoing();
-  }
-
-  private OfficeReport.@Nullable Link findLink(int officeId, int peerId) {
-    Aged aged = reports.get(officeId);
-    return aged == null ? null : aged.report().findLink(peerId);
-  }
-
-  private long getAgeMillis(int officeId) {
-    return Objects.requireNonNull(reports.get(officeId)).ageMillis();
-  }
-
-  private int getDistance(int officeId) {
-    return distances.getOrDefault(officeId, Integer.MAX_VALUE);
   }
 }

@@ -1,5 +1,6 @@
 package org.rowship.platform.database;
 
+import com.google.common.base.Throwables;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,19 @@ public final class SqlStates {
     return hasState(failure, INSUFFICIENT_PRIVILEGE);
   }
 
-  private static boolean hasState(@Nullable Throwable failure, String state) {
-    return failure instanceof SQLException sql && state.equals(sql.getSQLState());
+  /** Returns whether {@code failure} or a cause is a connection exception or a server shutdown. */
+  public static boolean isServerUnavailable(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(cause -> hasState(cause, "(08|57P).*"));
+  }
+
+  /** Returns whether a type, a constraint, a size limit or a function has refused a row. */
+  public static boolean isRowRejection(@Nullable Throwable failure) {
+    return hasState(failure, "(22|23|27|2F|38|39|44|54|P0).*");
+  }
+
+  private static boolean hasState(@Nullable Throwable failure, String statePattern) {
+    return failure instanceof SQLException sql
+        && String.valueOf(sql.getSQLState()).matches(statePattern);
   }
 }

@@ -31,6 +31,7 @@ import org.rowship.platform.pki.Certificates;
  * methods of {@link Link} runs on the event loop.
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements Link {
+  static final String CLOSED_BY_PEER = "closed by the peer: ";
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(750);
   static final Duration STALL_THRESHOLD = Duration.ofSeconds(3);
   static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(15);
@@ -205,7 +206,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     }
     byte type = frame.isReadable() ? frame.readByte() : 0;
     if (type == Frames.CLOSE) {
-      finishClose("closed by the peer: " + Frames.decodeClose(frame));
+      finishClose(CLOSED_BY_PEER + Frames.decodeClose(frame));
       closeChannel();
     } else if (listener == null && type == Frames.HELLO) {
       openLink(Frames.decodeHello(frame));

@@ -139,16 +139,24 @@ public final class LinkManager implements AutoCloseable {
   /** Closes all links and the listener. Must not be called from a {@link LinkListener}. */
   @Override
   public void close() {
+    closeAfterFailure(null);
+  }
+
+  /** Like {@link #close}, and tells the peers the {@link StopReason}. */
+  public void closeAfterFailure(@Nullable Throwable failure) {
     if (isClosed.compareAndSet(false, true)) {
-      var unused = eventLoop.submit(this::closeConnections).awaitUninterruptibly();
+      var unused =
+          eventLoop
+              .submit(() -> closeConnections(StopReason.describeFailure(failure)))
+              .awaitUninterruptibly();
       stopEventLoop();
     }
   }
 
-  private void closeConnections() {
+  private void closeConnections(String reason) {
     periodicCheck.cancel(false);
     dialer.close();
-    registry.getConnections().forEach(connection -> connection.closeNow("the agent is stopping"));
+    registry.getConnections().forEach(connection -> connection.closeNow(reason));
   }
 
   private void stopEventLoop() {

@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,7 @@ public final class TaskGroup implements AutoCloseable {
   private final Deque<Resource> resources = new ArrayDeque<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile boolean closed;
+  private volatile @Nullable Throwable closeCause;
 
   /** Work that ends when it returns, throws or is interrupted. */
   @FunctionalInterface
@@ -104,6 +106,11 @@ public final class TaskGroup implements AutoCloseable {
     failure.complete(cause);
   }
 
+  /** Returns the failure that preceded {@link #close}, which causes further ones, or null. */
+  public @Nullable Throwable getCloseCause() {
+    return closeCause;
+  }
+
   /** Blocks until a task fails, and returns the first failure. */
   public Throwable awaitFailure() throws InterruptedException {
     try {
@@ -121,6 +128,7 @@ public final class TaskGroup implements AutoCloseable {
         return;
       }
       closed = true;
+      closeCause = failure.getNow(null);
     }
     timer.shutdownNow();
     workers.shutdownNow();

@@ -4,9 +4,9 @@ import com.google.common.primitives.Ints;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
@@ -28,6 +28,7 @@ import org.rowship.storage.log.ChannelCursor;
 import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.Marks;
 import org.rowship.storage.log.SegmentLog;
+import org.rowship.storage.log.TransactionProgress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +61,7 @@ public final class Applier {
   private final Map<ApplyJob, LockEscalation> escalationsByJob = new WeakHashMap<>();
 
   /** In starting order. */
-  private final List<SegmentBatch> running = new ArrayList<>();
+  private final List<SegmentBatch> running = new CopyOnWriteArrayList<>();
 
   private volatile boolean isCatchingUp;
   private volatile Map<Integer, ChannelStatus> blockedChannels = Map.of();
@@ -107,6 +108,10 @@ public final class Applier {
   /** Returns whether backlogs occupy all of their connections. */
   public boolean isCatchingUp() {
     return isCatchingUp;
+  }
+
+  public List<TransactionProgress> getLargeTransactions() {
+    return running.stream().map(SegmentBatch::getProgress).filter(Objects::nonNull).toList();
   }
 
   public List<ChannelStatus> getBlockedChannels() {

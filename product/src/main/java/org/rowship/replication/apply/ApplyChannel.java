@@ -137,7 +137,7 @@ final class ApplyChannel {
         escalation = new LockEscalation(policy.isQueued() ? policy.firstAttemptNanos() : nowNanos);
       }
       escalation.recordFailure(policy, failure);
-      failureWait = extendWait(failureWait, String.valueOf(failure.cause().getMessage()), nowNanos);
+      failureWait = extendWait(failureWait, failure.describeCause(), nowNanos);
     }
     endBatch();
   }

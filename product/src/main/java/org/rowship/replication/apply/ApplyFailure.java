@@ -1,6 +1,7 @@
 package org.rowship.replication.apply;
 
 import java.util.Set;
+import org.rowship.platform.database.SqlStates;
 
 /**
  * Why an apply transaction rolled back.
@@ -13,5 +14,13 @@ public record ApplyFailure(Kind kind, Exception cause, Set<Integer> tableIds) {
     LOCK_TIMEOUT,
     DEADLOCK,
     OTHER
+  }
+
+  /** Returns the cause, and the command that ends it if the database has rejected a row. */
+  String describeCause() {
+    return cause.getMessage()
+        + (SqlStates.isRowRejection(cause)
+            ? "; correct what rejects the row, or run 'rowship conflict set-aside' there"
+            : "");
   }
 }

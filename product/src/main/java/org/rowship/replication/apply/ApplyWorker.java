@@ -100,7 +100,7 @@ final class ApplyWorker implements AutoCloseable {
     } catch (SQLException | MalformedDataException e) {
       context.constraints().recordFailure(job.getVersionVector(), e);
       rollBack();
-      return describeFailure(e, watch.getCancellation(), Set.copyOf(tableIds));
+      return describeFailure(e, watch, Set.copyOf(tableIds));
     }
   }
 
@@ -110,7 +110,8 @@ final class ApplyWorker implements AutoCloseable {
   }
 
   private static ApplyFailure describeFailure(
-      Exception cause, ApplyFailure.@Nullable Kind cancellation, Set<Integer> tableIds) {
+      Exception cause, LockMonitor.Watch watch, Set<Integer> tableIds) {
+    ApplyFailure.Kind cancellation = watch.getCancellation();
     if (cancellation != null && SqlStates.isCancellation(cause)) {
       // The server's first line would blame a user request. The rest names the row.
       String message =
@@ -120,7 +121,10 @@ final class ApplyWorker implements AutoCloseable {
                   cancellation == ApplyFailure.Kind.DEADLOCK
                       ? "ERROR: deadlock detected"
                       : "ERROR: canceling statement due to lock timeout");
-      return new ApplyFailure(cancellation, SqlStates.createLockTimeout(message), tableIds);
+      return new ApplyFailure(
+          cancellation,
+          SqlStates.createLockTimeout(message + "; it waits for " + watch.getBlockerDescription()),
+          tableIds);
     } else if (SqlStates.isLockNotAvailable(cause)) {
       return new ApplyFailure(ApplyFailure.Kind.LOCK_TIMEOUT, cause, tableIds);
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.rowship.platform.database.Blockers;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.Signal;
@@ -23,14 +24,18 @@ final class LockMonitor {
   private static final Duration MIN_WAIT = Duration.ofSeconds(1);
   private static final Duration MAX_WAIT = Duration.ofMinutes(1);
 
-  /** Returns no row unless the backend waits: whether for itself, and for which transactions. */
+  /**
+   * Returns no row unless the backend waits: whether for itself, for which transactions, and for
+   * which processes.
+   */
   private static final String BLOCKERS =
       """
       WITH RECURSIVE waiter (pid) AS (SELECT ?::int),
         direct (pid) AS (SELECT unnest(pg_blocking_pids(pid)) FROM waiter),
         blocker (pid) AS (TABLE direct UNION SELECT unnest(pg_blocking_pids(pid)) FROM blocker)
       SELECT pid IN (TABLE blocker), ARRAY(
-        SELECT virtualxid FROM pg_locks JOIN direct USING (pid) WHERE virtualxid = virtualtransaction ORDER BY 1)::text
+        SELECT virtualxid FROM pg_locks JOIN direct USING (pid) WHERE virtualxid = virtualtransaction ORDER BY 1)::text,
+        ARRAY(TABLE direct)
       FROM waiter WHERE EXISTS (TABLE direct)
       """;
 
@@ -46,6 +51,7 @@ final class LockMonitor {
     private final int backendPid;
     private final LockPolicy policy;
     private ApplyFailure.@Nullable Kind cancellation;
+    private String blockerDescription = "";
 
     private Watch(int backendPid, LockPolicy policy) {
       this.backendPid = backendPid;
@@ -54,6 +60,10 @@ final class LockMonitor {
 
     synchronized ApplyFailure.@Nullable Kind getCancellation() {
       return cancellation;
+    }
+
+    synchronized String getBlockerDescription() {
+      return blockerDescription;
     }
 
     @Override
@@ -72,6 +82,7 @@ final class LockMonitor {
             if (row.getBoolean(1) || isOverdue(row.getString(2), System.nanoTime())) {
               cancellation =
                   row.getBoolean(1) ? ApplyFailure.Kind.DEADLOCK : ApplyFailure.Kind.LOCK_TIMEOUT;
+              blockerDescription = Blockers.describeProcesses(row.getArray(3));
               Sql.queryBoolean(connection, "SELECT pg_cancel_backend(?)", backendPid);
             }
           },

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.CounterSet;
@@ -15,6 +16,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentStore;
+import org.rowship.storage.log.TransactionProgress;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.CommitLock;
 
@@ -33,6 +35,7 @@ final class SegmentBatch implements ApplyJob {
 
   private final VersionVector versionVector;
   private final Map<Integer, Arrival> arrivals = new HashMap<>();
+  private volatile @Nullable TransactionProgress progress;
 
   SegmentBatch(
       SegmentStore store,
@@ -56,6 +59,11 @@ final class SegmentBatch implements ApplyJob {
 
   boolean isStreamed() {
     return scheduled.isStreamed();
+  }
+
+  /** Returns null unless a streamed segment is being applied. */
+  @Nullable TransactionProgress getProgress() {
+    return progress;
   }
 
   void releaseSuccessors(boolean hasCommitted) {
@@ -118,12 +126,15 @@ final class SegmentBatch implements ApplyJob {
   private void applyStream(ApplyTransaction transaction, Segment segment)
       throws SQLException, InterruptedException {
     ChunkReader reader = new ChunkReader(store, requireNonNull(segment.chunkedPayload()));
+    long rowCount = 0;
     try (ChunkPipeline pipeline = new ChunkPipeline(transaction)) {
       while (reader.hasNextBlock()) {
+        progress = new TransactionProgress(segment.getChannel(), segment.rowCount(), rowCount);
         List<Change> chunk = new ArrayList<>();
         long byteCount = 0;
         while (byteCount < ChunkPipeline.CHUNK_BYTES && reader.hasNextBlock()) {
           for (Change change : reader.readBlock()) {
+            rowCount++;
             if (!alreadyKnown.contains(change.id())) {
               chunk.add(change);
               byteCount += change.getByteCount();

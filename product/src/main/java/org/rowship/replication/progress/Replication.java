@@ -7,6 +7,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.replication.ship.PeerStatus;
 import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.log.ChannelStatus;
+import org.rowship.storage.log.TransactionProgress;
 
 /** The progress of one office's replication. All methods are thread-safe and do not block. */
 public interface Replication {
@@ -54,6 +55,11 @@ public interface Replication {
 
   /** Returns one entry for each channel that cannot be applied at present. */
   List<ChannelStatus> getBlockedChannels();
+
+  /** Returns the large transactions that are being applied. */
+  default List<TransactionProgress> getLargeTransactions() {
+    return List.of();
+  }
 
   /** Calls {@code listener}, which must not block, after each commit of received changes. */
   void addApplyListener(Runnable listener);

@@ -2,10 +2,13 @@ package org.rowship.replication.ship;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.version.VersionVector;
+import org.rowship.storage.log.TransactionProgress;
 
 /** What is known about one neighbor across its links. */
 final class Peer {
@@ -27,6 +30,9 @@ final class Peer {
 
   /** What the peer has acknowledged since the agent started. It runs ahead of the mark. */
   volatile @Nullable Mark acknowledged;
+
+  /** The large transaction that each channel is sending on the current link. */
+  final Map<Integer, TransactionProgress> largeTransactions = new ConcurrentHashMap<>();
 
   boolean isConnected() {
     PeerSession current = session;

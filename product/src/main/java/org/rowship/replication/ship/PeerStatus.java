@@ -2,8 +2,10 @@ package org.rowship.replication.ship;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.shipping.TransferProgress;
+import org.rowship.storage.log.TransactionProgress;
 
 /**
  * The link to one neighbor, as this office sees it.
@@ -15,6 +17,7 @@ import org.rowship.core.shipping.TransferProgress;
  * @param oldestUnshippedAt when the oldest of them entered this office's log
  * @param sentRows changes sent since the agent connected to its database
  * @param snapshotTransfer the snapshot transfer from this peer, if one is running
+ * @param largeTransactions those that are being sent to the peer
  */
 public record PeerStatus(
     int peerId,
@@ -28,4 +31,5 @@ public record PeerStatus(
     long sentBytes,
     long receivedRows,
     long receivedBytes,
-    @JsonProperty("state_transfer") @Nullable TransferProgress snapshotTransfer) {}
+    @JsonProperty("state_transfer") @Nullable TransferProgress snapshotTransfer,
+    List<TransactionProgress> largeTransactions) {}

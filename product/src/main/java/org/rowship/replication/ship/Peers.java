@@ -25,6 +25,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.link.Link;
 import org.rowship.platform.link.LinkAcceptor;
 import org.rowship.platform.link.LinkListener;
+import org.rowship.platform.link.StopReason;
 import org.rowship.platform.routing.TreeRouter;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.storage.catalog.TokenSql;
@@ -135,7 +136,10 @@ public final class Peers implements LinkAcceptor {
               peerId,
               peer.isConnected(),
               peer.lastContact,
-              linkError != null ? linkError : peer.lastError,
+              // A refused dial is only the effect of a database that is down.
+              linkError == null || StopReason.isDatabaseDown(peer.lastError)
+                  ? peer.lastError
+                  : linkError,
               backlog.rowTotal(),
               backlog.byteTotal(),
               backlog.rowTotal() == 0 ? null : Instant.now().minus(peer.backlogAge),
@@ -143,7 +147,8 @@ public final class Peers implements LinkAcceptor {
               peer.sentBytes.sum(),
               peer.receivedRows.sum(),
               peer.receivedBytes.sum(),
-              local.snapshotReceiver().getProgress(peerId)));
+              local.snapshotReceiver().getProgress(peerId),
+              peer.isConnected() ? List.copyOf(peer.largeTransactions.values()) : List.of()));
     }
     return statuses;
   }

@@ -20,6 +20,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.ChannelCursor;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentLog;
+import org.rowship.storage.log.TransactionProgress;
 
 /**
  * Sends one peer the segments that it lacks. A channel that is nearly current goes first and may
@@ -72,6 +73,7 @@ final class Shipper {
     this.resumePoint = resumePoint;
     peerVersionVector = new PeerVersionVector(resumePoint.versionVector());
     sentChunkCounts = new HashMap<>(chunkCounts);
+    peer.largeTransactions.clear();
   }
 
   void recordReceived(Segment segment) {
@@ -193,6 +195,7 @@ final class Shipper {
         return entry.segment();
       }
       cursor.advance();
+      peer.largeTransactions.remove(cursor.getChannel());
       if (checkDeadline()) {
         break;
       }
@@ -212,12 +215,23 @@ final class Shipper {
 
   private void sendNext(ChannelCursor cursor) throws SQLException {
     Segment first = peekUnsent(cursor);
-    if (first == null
-        || (first.chunkedPayload() != null && sendNextChunk(first.chunkedPayload()))) {
+    if (first == null) {
       return;
     }
-    if (first.chunkedPayload() != null) {
-      sentChunkCounts.remove(first.chunkedPayload().id());
+    ChunkedPayload payload = first.chunkedPayload();
+    if (payload != null) {
+      long sentRows =
+          first.rowCount()
+              * sentChunkCounts.getOrDefault(payload.id(), 0)
+              / Math.max(1, payload.chunkCount());
+      if (sendNextChunk(payload)) {
+        peer.largeTransactions.put(
+            cursor.getChannel(),
+            new TransactionProgress(cursor.getChannel(), first.rowCount(), sentRows));
+        return;
+      }
+      sentChunkCounts.remove(payload.id());
+      peer.largeTransactions.remove(cursor.getChannel());
     }
     // Encoding again costs each relay CPU, which only a channel that waits for the link repays.
     if (isLive(cursor)) {

@@ -24,6 +24,7 @@ public final class FakeReplication implements Replication {
   public volatile VersionVector applied = VersionVector.EMPTY;
   public volatile Supplier<MigrationProgress> versionSupplier = () -> new MigrationProgress(0, 0);
   public volatile CompletableFuture<Void> flush = CompletableFuture.completedFuture(null);
+  public volatile Instant lastContact = Instant.now();
   public volatile boolean hasRows = true;
   public volatile List<Integer> unmergedNeighborIds = List.of();
   public volatile List<ChannelStatus> blockedChannels = List.of();
@@ -124,7 +125,7 @@ public final class FakeReplication implements Replication {
           new PeerStatus(
               peerId,
               connected,
-              now,
+              lastContact,
               "timeout",
               rows,
               rows * 40,
@@ -133,7 +134,8 @@ public final class FakeReplication implements Replication {
               0,
               0,
               0,
-              null));
+              null,
+              List.of()));
     }
     return peers;
   }

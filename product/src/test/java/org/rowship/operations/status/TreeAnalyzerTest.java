@@ -8,11 +8,13 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
+import org.rowship.operations.merge.MergeStatus;
 import org.rowship.operations.status.NetworkStatus.Severity;
 import org.rowship.operations.status.OfficeStatus.Bottleneck;
 import org.rowship.operations.status.OfficeStatus.LinkState;
@@ -35,6 +37,7 @@ class TreeAnalyzerTest {
   private final Map<Integer, FakeReplication> offices = new HashMap<>();
   private final Map<Integer, ReportSampler> samplers = new HashMap<>();
   private final Map<Integer, ReportExchange> exchanges = new HashMap<>();
+  private final Map<Integer, OfficeHealth> healthByOffice = new ConcurrentHashMap<>();
 
   TreeAnalyzerTest() {
     for (Office office : topology.offices()) {
@@ -53,7 +56,10 @@ class TreeAnalyzerTest {
       exchanges.put(
           id,
           new ReportExchange(
-              replication, rpc, () -> sampler.createReport(null), () -> millis.get() + offset));
+              replication,
+              rpc,
+              unanswered -> sampler.createReport(null, healthByOffice.get(id), unanswered),
+              () -> millis.get() + offset));
     }
   }
 
@@ -73,24 +79,31 @@ class TreeAnalyzerTest {
   }
 
   @Test
-  void keepsLastKnownStateBehindDisconnectedLink() throws InterruptedException {
+  void showsNothingBehindDisconnectedLinkAsCurrent() throws InterruptedException {
     offices.get(HUB_2).backlogRowsByPeer.put(1, 70L);
+    offices.get(1).backlogRowsByPeer.put(HUB_2, 30L);
+    offices.get(HUB_2).unmergedNeighborIds = List.of(1);
     analyzeOffices();
     network.setReachable(HUB_2, false);
     advanceSeconds(4000);
 
     OfficeStatus hub = analyzeOffice(HUB_2);
     assertThat(hub.link().state()).isEqualTo(LinkState.DISCONNECTED);
-    assertThat(hub.link().toParent().backlogRows()).isEqualTo(70);
-    assertThat(hub.lagSeconds()).isBetween(4100.0, 4110.0);
+    assertThat(hub.link().toParent().backlogRows()).isNull();
+    assertThat(hub.link().fromParent().backlogRows()).isEqualTo(30);
+    assertThat(hub.applyBacklogRows()).isNull();
+    assertThat(hub.lagSeconds()).isBetween(100.0, 110.0);
     assertThat(hub.secondsToConverge()).isNull();
-    assertThat(ProblemFinder.findProblems(hub, StatusRequest.ONCE))
+    assertThat(
+            ProblemFinder.findProblems(
+                hub, new StatusRequest(false, Duration.ofSeconds(1), Duration.ofSeconds(99))))
         .singleElement()
         .matches(problem -> problem.severity() == Severity.CRITICAL);
 
     OfficeStatus depot = analyzeOffice(DEPOT_2);
     assertThat(depot.reachable()).isFalse();
     assertThat(depot.link().state()).isEqualTo(LinkState.UNKNOWN);
+    assertThat(depot.lagSeconds()).isNull();
     assertThat(depot.reportAgeSeconds()).isEqualTo(4000);
     assertThat(ProblemFinder.findProblems(depot, StatusRequest.ONCE)).isEmpty();
   }
@@ -133,6 +146,79 @@ class TreeAnalyzerTest {
         .contains("row lock", "suspended until it has caught up with hub-2");
   }
 
+  @Test
+  void neverSuggestsRetiringOfficeWithoutKnownLongOutage() throws InterruptedException {
+    offices.get(1).lastContact = null;
+    network.setReachable(HUB_2, false);
+    assertThat(listProblems(HUB_2))
+        .singleElement()
+        .asString()
+        .contains("last contact unknown")
+        .doesNotContain("retire");
+    offices.get(1).lastContact = Instant.now();
+    assertThat(listProblems(HUB_2)).singleElement().asString().endsWith("it reconnects by itself");
+    offices.get(1).lastContact = Instant.now().minus(Duration.ofDays(3));
+    assertThat(listProblems(HUB_2))
+        .singleElement()
+        .asString()
+        .endsWith("run 'rowship doctor' at hub-2");
+    offices.get(1).lastContact = Instant.now().minus(Duration.ofDays(8));
+    assertThat(listProblems(HUB_2))
+        .singleElement()
+        .asString()
+        .contains("only if it will never return");
+
+    network.setReachable(DEPOT_1, false);
+    offices.get(DEPOT_1).lastContact = offices.get(1).lastContact;
+    assertThat(listProblems(DEPOT_1))
+        .singleElement()
+        .asString()
+        .endsWith("run 'rowship doctor' at hub-1");
+  }
+
+  @Test
+  void reportsUnresponsiveDatabaseOfAnotherOffice() throws InterruptedException {
+    setHealth(DEPOT_2, 7, null);
+    assertThat(listProblems(DEPOT_2))
+        .singleElement()
+        .asString()
+        .startsWith("critical: its database has not answered");
+    assertThat(analyzeOffice(DEPOT_2).link().toParent().backlogRows()).isNull();
+  }
+
+  @Test
+  void reportsEachLongWaitWithCommand() throws InterruptedException {
+    Instant start = Instant.now().minusSeconds(61);
+    offices.get(1).unmergedNeighborIds = List.of(HUB_2);
+    offices.get(1).blockedChannels =
+        List.of(
+            new ChannelStatus(
+                HUB_1,
+                start,
+                "a long error".repeat(500) + "; run 'rowship conflict set-aside' there"),
+            new ChannelStatus(HUB_2, start.plusSeconds(1), "a token transfer waits"));
+    setHealth(
+        1,
+        0,
+        new MergeStatus(3, "division by zero", true, 5, 61),
+        new OfficeHealth.Wait(61, "migration 2 waits"),
+        new OfficeHealth.Wait(1, "a brief wait"));
+    assertThat(listProblems(1))
+        .satisfiesExactly(
+            problem ->
+                assertThat(problem)
+                    .contains("hub-1", "a long error")
+                    .endsWith("set-aside' there")
+                    .hasSizeLessThan(1000),
+            problem ->
+                assertThat(problem).contains("a token transfer waits", "run 'rowship doctor'"),
+            problem ->
+                assertThat(problem).contains("tokens are suspended", "run 'rowship office vouch'"),
+            problem -> assertThat(problem).contains("migration 2 waits", "run 'rowship doctor'"),
+            problem -> assertThat(problem).contains("merging conflicts is suspended"),
+            problem -> assertThat(problem).contains("3 conflicts", "division by zero"));
+  }
+
   private void advanceSeconds(int seconds) {
     samplers.values().forEach(ReportSampler::recordSample);
     millis.addAndGet(seconds * 1000L);
@@ -141,7 +227,21 @@ class TreeAnalyzerTest {
   private List<OfficeStatus> analyzeOffices() throws InterruptedException {
     exchanges.get(DEPOT_1).refreshReports(Duration.ZERO, Duration.ofSeconds(60));
     return TreeAnalyzer.analyzeOffices(
-        topology, DEPOT_1, exchanges.get(DEPOT_1).getReports(), Map.of());
+        topology,
+        new ReportSet(DEPOT_1, exchanges.get(DEPOT_1).getReports(), ReportSet.MAX_RESPONSE_TIME),
+        Map.of());
+  }
+
+  private List<String> listProblems(int officeId) throws InterruptedException {
+    return ProblemFinder.findProblems(analyzeOffice(officeId), StatusRequest.ONCE).stream()
+        .map(problem -> problem.severity() + ": " + problem.message())
+        .toList();
+  }
+
+  private void setHealth(
+      int officeId, long queryWaitSeconds, MergeStatus merge, OfficeHealth.Wait... waits) {
+    healthByOffice.put(
+        officeId, new OfficeHealth(100, queryWaitSeconds, 0L, null, null, merge, List.of(waits)));
   }
 
   private OfficeStatus analyzeOffice(int officeId) throws InterruptedException {

@@ -1,0 +1,64 @@
+package org.rowship.operations.status;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.rowship.coordination.migration.MigrationStore;
+import org.rowship.platform.database.Blockers;
+import org.rowship.platform.database.Sql;
+
+/** The queries behind {@link OfficeHealth}. */
+public final class DatabaseProbes {
+  private static final String LOCK_WAITS =
+      """
+      SELECT DISTINCT coalesce('on ' || l.relation::regclass, 'of type ' || l.locktype), pg_blocking_pids(pid)
+      FROM pg_stat_activity a, LATERAL (SELECT relation, locktype FROM pg_locks WHERE pid = a.pid AND NOT granted OFFSET 0) l
+      WHERE datname = current_database() AND application_name LIKE 'rowship%' AND wait_event_type = 'Lock'
+        AND query_start < now() - interval '1 s'
+      """;
+  private static final String LACKS_CONNECTIONS =
+      """
+      SELECT count(*) >= current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
+      FROM pg_stat_activity WHERE backend_type = 'client backend'
+      """;
+
+  private DatabaseProbes() {}
+
+  /** The result is empty if the agent has no valid replication slot. */
+  public static Optional<Long> readRetainedWalBytes(Connection connection) throws SQLException {
+    return Sql.query(
+            connection,
+            """
+            SELECT (pg_current_wal_lsn() - restart_lsn)::bigint
+            FROM pg_replication_slots r JOIN rowship.local_state s ON s.slot_name = r.slot_name WHERE restart_lsn IS NOT NULL
+            """,
+            row -> row.getLong(1))
+        .stream()
+        .findAny();
+  }
+
+  /** Returns the causes of waits for the server. Its queries lock no table. */
+  static List<String> findServerWaits(Connection connection) throws SQLException {
+    List<String> causes = new ArrayList<>();
+    Sql.forEachRow(
+        connection,
+        LOCK_WAITS,
+        row ->
+            causes.add(
+                "the agent or a command needs a lock %s, and waits for %s"
+                    .formatted(row.getString(1), Blockers.describeProcesses(row.getArray(2)))));
+    if (Sql.queryBoolean(connection, LACKS_CONNECTIONS)) {
+      causes.add(
+          "max_connections is used up, so migrations, snapshots and commands cannot connect; raise it, or"
+              + " run SELECT pg_terminate_backend(pid) for idle sessions in pg_stat_activity");
+    }
+    return causes;
+  }
+
+  static List<String> findMigrationWaits(Connection connection) throws SQLException {
+    String cause = MigrationStore.readFailure(connection);
+    return cause == null ? List.of() : List.of(cause);
+  }
+}

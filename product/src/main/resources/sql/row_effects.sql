@@ -1,0 +1,24 @@
+-- Compares each row that keeping a loser has replaced, and the loser's own key, with the table. Returns JSON.
+WITH conflict AS MATERIALIZED (
+  SELECT table_name, row_key, replaced_row, other_replaced_rows FROM rowship.conflict
+  WHERE conflict_id = ? AND kept = 'loser' AND kind <> 'foreign_key_violation'),
+replaced AS (
+  SELECT r.*, (SELECT jsonb_object_agg(name, old_row -> name) FROM unnest(rowship.get_key_columns(table_name::regclass)) name) AS row_key
+  FROM (
+    SELECT 1, table_name, replaced_row FROM conflict WHERE replaced_row IS NOT NULL
+    UNION ALL
+    SELECT 1 + o.row_index, o.entry ->> 'table', o.entry -> 'row'
+    FROM conflict, jsonb_array_elements(other_replaced_rows) WITH ORDINALITY o (entry, row_index)) r (row_index, table_name, old_row)),
+compared AS MATERIALIZED (
+  SELECT r.*, rowship.get_stamped_row(table_name::regclass, row_key) AS new_row
+  FROM (
+    TABLE replaced
+    UNION ALL
+    SELECT NULL, table_name, NULL, row_key FROM conflict c
+    WHERE NOT EXISTS (SELECT FROM replaced r WHERE (r.table_name, r.row_key) = (c.table_name, c.row_key))) r)
+SELECT jsonb_build_object('table', table_name, 'row_key', row_key::text, 'columns', d.columns,
+  'action', CASE WHEN old_row IS NULL THEN 'insert' WHEN new_row IS NULL THEN 'delete' ELSE 'update' END)::text
+FROM compared, LATERAL (
+  SELECT jsonb_agg(jsonb_build_object('name', name, 'before', old_row ->> name, 'after', new_row ->> name)) AS columns
+  FROM rowship.get_columns(table_name::regclass) WHERE (old_row -> name)::text IS DISTINCT FROM (new_row -> name)::text) d
+WHERE d.columns IS NOT NULL ORDER BY row_index
