@@ -5,16 +5,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.stream.IntStream;
 
 /** An immutable set of positive counters, stored as sorted ranges. */
 public final class CounterSet {
-  public static final CounterSet EMPTY = new CounterSet(new long[0]);
+  public static final CounterSet EMPTY = ofBounds(new long[0]);
 
   /** Strictly increasing: an inclusive start, then an exclusive end, for each range. */
-  private final long[] bounds;
+  private final BoundList bounds;
 
-  private CounterSet(long[] bounds) {
+  private CounterSet(BoundList bounds) {
     this.bounds = bounds;
   }
 
@@ -26,12 +26,14 @@ public final class CounterSet {
   /** Takes ownership of {@code bounds}: an inclusive start and an exclusive end for each range. */
   public static CounterSet ofBounds(long[] bounds) {
     checkArgument(bounds.length % 2 == 0, "bound count %s is odd", bounds.length);
+    BoundList.Builder list = new BoundList.Builder();
     long previous = 0;
     for (long bound : bounds) {
       checkArgument(bound > previous, "bound %s does not exceed %s", bound, previous);
+      list.add(bound);
       previous = bound;
     }
-    return new CounterSet(bounds);
+    return new CounterSet(list.build());
   }
 
   /** Returns the set of {@code counters}, which it sorts in place. */
@@ -50,26 +52,26 @@ public final class CounterSet {
   }
 
   public int getBoundCount() {
-    return bounds.length;
+    return bounds.size();
   }
 
   public long getBound(int index) {
-    return bounds[index];
+    return bounds.get(index);
   }
 
   public boolean isEmpty() {
-    return bounds.length == 0;
+    return bounds.size() == 0;
   }
 
   /** Returns the highest counter, or 0 if there is none. */
   public long getMax() {
-    return isEmpty() ? 0 : bounds[bounds.length - 1] - 1;
+    return isEmpty() ? 0 : bounds.get(bounds.size() - 1) - 1;
   }
 
   public long getCount() {
     long count = 0;
-    for (int index = 0; index < bounds.length; index += 2) {
-      count += bounds[index + 1] - bounds[index];
+    for (int index = 0; index < bounds.size(); index += 2) {
+      count += bounds.get(index + 1) - bounds.get(index);
     }
     return count;
   }
@@ -80,13 +82,14 @@ public final class CounterSet {
   }
 
   public boolean contains(long counter) {
-    return countBoundsUpTo(counter) % 2 == 1;
+    return bounds.countUpTo(counter) % 2 == 1;
   }
 
   public boolean containsAll(CounterSet other) {
-    for (int index = 0; index < other.bounds.length; index += 2) {
-      int count = countBoundsUpTo(other.bounds[index]);
-      if (count % 2 == 0 || bounds[count] < other.bounds[index + 1]) {
+    // New counters are usually the highest, so the search starts there.
+    for (int index = other.bounds.size() - 2; index >= 0; index -= 2) {
+      int count = bounds.countUpTo(other.bounds.get(index));
+      if (count % 2 == 0 || bounds.get(count) < other.bounds.get(index + 1)) {
         return false;
       }
     }
@@ -110,77 +113,80 @@ public final class CounterSet {
   /** Returns nonempty parts with at most {@code maxRangeCount} ranges each. */
   public List<CounterSet> split(int maxRangeCount) {
     List<CounterSet> parts = new ArrayList<>();
-    for (int start = 0; start < bounds.length; start += 2 * maxRangeCount) {
-      int end = Math.min(bounds.length, start + 2 * maxRangeCount);
-      parts.add(new CounterSet(Arrays.copyOfRange(bounds, start, end)));
+    for (int start = 0; start < bounds.size(); start += 2 * maxRangeCount) {
+      int end = Math.min(bounds.size(), start + 2 * maxRangeCount);
+      parts.add(ofBounds(IntStream.range(start, end).mapToLong(bounds::get).toArray()));
     }
     return parts;
   }
 
-  private int countBoundsUpTo(long counter) {
-    int index = Arrays.binarySearch(bounds, counter);
-    return index >= 0 ? index + 1 : -index - 1;
-  }
-
-  /** Sweeps both bound arrays, starting at the first bound that {@code other} can affect. */
+  /** Sweeps both lists of bounds, starting at the first bound that {@code other} can affect. */
   private CounterSet combine(CounterSet other, boolean isUnion) {
-    long[] result = Arrays.copyOf(bounds, bounds.length + other.bounds.length);
-    int left = countBoundsUpTo(other.bounds[0] - 1);
+    int left = bounds.countUpTo(other.bounds.get(0) - 1);
     int right = 0;
-    int size = left;
-    while (left < bounds.length || right < other.bounds.length) {
-      long leftBound = left < bounds.length ? bounds[left] : Long.MAX_VALUE;
-      long rightBound = right < other.bounds.length ? other.bounds[right] : Long.MAX_VALUE;
+    BoundList.Builder result = bounds.toBuilder(left);
+    while (left < bounds.size() || right < other.bounds.size()) {
+      long leftBound = left < bounds.size() ? bounds.get(left) : Long.MAX_VALUE;
+      long rightBound = right < other.bounds.size() ? other.bounds.get(right) : Long.MAX_VALUE;
       long bound = Math.min(leftBound, rightBound);
-      left += left < bounds.length && leftBound == bound ? 1 : 0;
-      right += right < other.bounds.length && rightBound == bound ? 1 : 0;
+      left += left < bounds.size() && leftBound == bound ? 1 : 0;
+      right += right < other.bounds.size() && rightBound == bound ? 1 : 0;
       boolean inLeft = left % 2 == 1;
       boolean inRight = right % 2 == 1;
       boolean inResult = isUnion ? inLeft || inRight : inLeft && !inRight;
-      if (inResult != (size % 2 == 1)) {
-        result[size++] = bound;
+      if (inResult != (result.size() % 2 == 1)) {
+        result.add(bound);
       }
     }
-    return new CounterSet(Arrays.copyOf(result, size));
+    return new CounterSet(result.build());
   }
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof CounterSet set && Arrays.equals(bounds, set.bounds);
+    return other instanceof CounterSet set && bounds.size() == set.bounds.size()
+        && IntStream.range(0, bounds.size()).allMatch(index -> bounds.get(index) == set.bounds.get(index));
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(bounds);
+    return Long.hashCode(31 * getMax() + getCount());
   }
 
   /** Returns the set as a PostgreSQL {@code int8multirange} literal. */
   @Override
   public String toString() {
-    StringJoiner ranges = new StringJoiner(",", "{", "}");
-    for (int index = 0; index < bounds.length; index += 2) {
-      ranges.add("[" + bounds[index] + "," + bounds[index + 1] + ")");
+    StringBuilder text = new StringBuilder("{");
+    for (int index = 0; index < bounds.size(); index += 2) {
+      text.append(index == 0 ? "[" : ",[").append(bounds.get(index));
+      text.append(',').append(bounds.get(index + 1)).append(')');
     }
-    return ranges.toString();
+    return text.append('}').toString();
   }
 
   /** Collects ranges that are added in the order of their first counters. They may overlap. */
   public static final class Builder {
-    private long[] bounds = new long[2];
-    private int size;
+    private final BoundList.Builder bounds = new BoundList.Builder();
+
+    /** The exclusive end of the last range, or 0. */
+    private long end;
 
     public Builder addRange(long first, long last) {
-      if (size == 0 || first > bounds[size - 1]) {
-        bounds = size < bounds.length ? bounds : Arrays.copyOf(bounds, size * 2);
-        bounds[size] = first;
-        size += 2;
+      if (end == 0) {
+        bounds.add(first);
+      } else if (first > end) {
+        bounds.add(end);
+        bounds.add(first);
       }
-      bounds[size - 1] = Math.max(bounds[size - 1], last + 1);
+      end = Math.max(end, last + 1);
       return this;
     }
 
+    /** The builder is not usable afterwards. */
     public CounterSet build() {
-      return ofBounds(Arrays.copyOf(bounds, size));
+      if (end > 0) {
+        bounds.add(end);
+      }
+      return new CounterSet(bounds.build());
     }
   }
 }

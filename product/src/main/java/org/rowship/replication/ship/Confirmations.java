@@ -1,5 +1,6 @@
 package org.rowship.replication.ship;
 
+import java.util.HashMap;
 import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -15,6 +16,8 @@ import org.rowship.platform.database.Sql;
  * this office has applied all of it, so a competing claim to the same number is known here first.
  */
 public final class Confirmations {
+  private static final int MAX_RANGE_COUNT = 100_000;
+
   private final int officeId;
   private VersionVector pending = VersionVector.EMPTY;
   private @Nullable VersionVector stored;
@@ -36,10 +39,12 @@ public final class Confirmations {
       stored = readConfirmed(connection);
     }
     int parentId = topology.getParentId(officeId);
-    VersionVector addition =
+    VersionVector unstored =
         pending
             .filterOffices(id -> id == officeId || topology.getNextHopId(officeId, id) != parentId)
             .subtract(stored);
+    // A fragmented origin is confirmed once its gaps are closed.
+    VersionVector addition = unstored.filterOrigins(origin -> unstored.getCounters(origin).getBoundCount() <= 2 * MAX_RANGE_COUNT);
     if (!addition.isEmpty()) {
       insertConfirmed(connection, addition);
     }
@@ -47,12 +52,16 @@ public final class Confirmations {
     pending = parentApplied;
   }
 
+  /** Omitted ranges are merely stored again. */
   private static VersionVector readConfirmed(Connection connection) throws SQLException {
-    VersionVector.Builder confirmed = new VersionVector.Builder();
+    Map<Long, CounterSet.Builder> counters = new HashMap<>();
     Sql.forEachRow(
         connection,
-        "SELECT origin, lower(r), upper(r) - 1 FROM rowship.confirmed_change, unnest(counters) r",
-        row -> confirmed.add(row.getLong(1), CounterSet.ofRange(row.getLong(2), row.getLong(3))));
+        "SELECT origin, lower(r), upper(r) - 1 FROM rowship.confirmed_change, LATERAL (SELECT unnest(counters) r LIMIT ?) ranges",
+        row -> counters.computeIfAbsent(row.getLong(1), origin -> new CounterSet.Builder()).addRange(row.getLong(2), row.getLong(3)),
+        MAX_RANGE_COUNT);
+    VersionVector.Builder confirmed = new VersionVector.Builder();
+    counters.forEach((origin, builder) -> confirmed.add(origin, builder.build()));
     return confirmed.build();
   }
 

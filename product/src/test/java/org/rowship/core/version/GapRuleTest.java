@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.core.version.CounterBlocks.FIRST_COUNTER;
 import static org.rowship.core.version.CounterBlocks.SIZE;
 
+import java.util.BitSet;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +41,23 @@ final class GapRuleTest {
     unused.removeAll(CounterSet.of(10, 13, 15, 18));
     assertThat(unused.fillGaps(CounterSet.of(10, 13, 18, 40)))
         .hasToString("{[10,14),[16,19),[40,41)}");
+  }
+
+  @Test
+  void largeSetsAgreeWithBitSets() {
+    Random random = new Random(1);
+    CounterSet actual = CounterSet.EMPTY;
+    BitSet expected = new BitSet();
+    for (int round = 0; round < 200; round++) {
+      int first = 1 + random.nextInt(20_000);
+      long[] counters = random.longs(500, first, first + 1 + random.nextInt(10_000)).toArray();
+      boolean isUnion = random.nextInt(3) > 0;
+      LongStream.of(counters).forEach(counter -> expected.set((int) counter, isUnion));
+      actual = isUnion ? actual.union(CounterSet.of(counters)) : actual.subtract(CounterSet.of(counters));
+      assertThat(actual.getCount()).isEqualTo(expected.cardinality());
+      assertThat(expected.stream().allMatch(actual::contains)).isTrue();
+    }
+    assertThat(actual.split(100).stream().reduce(CounterSet::union)).contains(actual);
   }
 
   private static CounterSet createEvenCounters(int count) {
