@@ -27,12 +27,14 @@ final class CaptureSql {
   private final Table table;
   private final SchemaVersion schemaVersion;
   private final TombstoneTable tombstones;
+  private final boolean isRowLevel;
   private final String newRows;
   private final String oldRows;
 
   /** With {@code isRowLevel}, the function serves a row trigger, which has no transition tables. */
   CaptureSql(Table table, boolean isRowLevel) {
     this.table = table;
+    this.isRowLevel = isRowLevel;
     schemaVersion = table.schemaVersion();
     tombstones = new TombstoneTable(schemaVersion);
     newRows = isRowLevel ? "(SELECT NEW.*)" : "new_rows";
@@ -103,6 +105,8 @@ final class CaptureSql {
   }
 
   private String captureDeletes(String rows) {
+    String isUnstored = isRowLevel ? "WHERE NOT EXISTS (TABLE stored)"
+        : "FULL JOIN stored s USING (counter) WHERE s.counter IS NULL AND (SELECT count(*) FROM stored) < (SELECT count(*) FROM n)";
     return render(
         "deletes",
         Map.of(
@@ -111,9 +115,8 @@ final class CaptureSql {
                 stampDeletes(rows) + " ON CONFLICT DO NOTHING RETURNING counter), appended AS (",
                 selectDeletes(),
                 """
-                ) SELECT array_agg(ROW(%s, n.compact_key)::%s) FILTER (WHERE s.counter IS NULL) INTO unstored
-                FROM n FULL JOIN stored s USING (counter) WHERE (SELECT count(*) FROM stored) < (SELECT count(*) FROM n)"""
-                    .formatted(STAMP, tombstones.getName())),
+                ) SELECT array_agg(ROW(%s, n.compact_key)::%s) INTO unstored FROM n %s"""
+                    .formatted(STAMP, tombstones.getName(), isUnstored)),
             "append_link",
             appendLinks("(SELECT deleted.*) t, (SELECT earlier.*) d")));
   }

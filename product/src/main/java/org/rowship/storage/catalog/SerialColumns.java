@@ -25,6 +25,17 @@ public final class SerialColumns {
       SELECT format('ALTER SEQUENCE %s NO MINVALUE NO MAXVALUE START 1 RESTART', seqrelid::regclass)
       FROM pg_sequence s WHERE seqrelid = pg_get_serial_sequence(?, ?)::regclass AND rowship.has_office_range(s)
       """;
+
+  /** Without a sequence, {@code currval(pg_get_serial_sequence(...))} would be null, not an error. */
+  private static final String IDENTITY_REPLACEMENT =
+      """
+      SELECT format('ALTER TABLE %1$s ALTER %2$I DROP IDENTITY; CREATE SEQUENCE %3$s; ALTER SEQUENCE %3$s OWNER TO %4$s;'
+        ' ALTER SEQUENCE %3$s OWNED BY %1$s.%2$I', table_name, column_name, pg_get_serial_sequence(table_name, column_name), relowner::regrole)
+      FROM (VALUES (?::text, ?::text)) target (table_name, column_name) JOIN pg_class ON oid = table_name::regclass
+      """;
+
+  private static final String SEQUENCE_REMOVAL =
+      "SELECT 'DROP SEQUENCE ' || name FROM pg_get_serial_sequence(?, ?) name WHERE name IS NOT NULL";
   private static final String SET_ALWAYS = "SET GENERATED ALWAYS";
 
   private SerialColumns() {}
@@ -50,7 +61,7 @@ public final class SerialColumns {
   public static void adaptColumns(Connection connection, String table) throws SQLException {
     for (Map.Entry<String, String> column : readActions(connection, UNIQUE_COLUMNS, table)) {
       if (column.getValue().startsWith("ADD")) {
-        alterColumn(connection, table, column.getKey(), "DROP IDENTITY");
+        runStatements(connection, IDENTITY_REPLACEMENT, table, column.getKey());
       }
       alterColumn(connection, table, column.getKey(), "SET DEFAULT rowship.next_key()");
       recordAction(connection, table, column.getKey(), column.getValue());
@@ -76,11 +87,11 @@ public final class SerialColumns {
       if (!column.getValue().equals(SET_ALWAYS)) {
         alterColumn(connection, table, column.getKey(), "DROP DEFAULT");
       }
-      alterColumn(connection, table, column.getKey(), column.getValue());
-      for (String statement :
-          Sql.query(connection, RANGE_REMOVAL, row -> row.getString(1), table, column.getKey())) {
-        Sql.execute(connection, statement);
+      if (column.getValue().startsWith("ADD")) {
+        runStatements(connection, SEQUENCE_REMOVAL, table, column.getKey());
       }
+      alterColumn(connection, table, column.getKey(), column.getValue());
+      runStatements(connection, RANGE_REMOVAL, table, column.getKey());
       Sql.query(
           connection,
           "SELECT setval(pg_get_serial_sequence(?, ?), max(%1$s)) FROM %2$s WHERE %1$s BETWEEN 1 AND (1::int8 << 51) - 1"
@@ -95,6 +106,13 @@ public final class SerialColumns {
       Connection connection, String query, String table) throws SQLException {
     return Sql.query(
         connection, query, row -> Map.entry(row.getString(1), row.getString(2)), table);
+  }
+
+  /** Runs the statements that {@code query} returns for a column. */
+  private static void runStatements(Connection connection, String query, String table, String column) throws SQLException {
+    for (String statement : Sql.query(connection, query, row -> row.getString(1), table, column)) {
+      Sql.execute(connection, statement);
+    }
   }
 
   private static void alterColumn(Connection connection, String table, String column, String action)
