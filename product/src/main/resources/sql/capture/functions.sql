@@ -92,6 +92,13 @@ BEGIN
   IF NOT rowship.is_stamp_final(${relations}) THEN
     RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s changed or skipped the stamp of a row', TG_RELID::regclass);
   END IF;
+  -- A WAL sender whose memory fills up within an upsert evicts one subtransaction, and before PostgreSQL 17 it scans all
+  -- for that. If they have equal sizes, this repeats for each. An occasional marker makes one larger, so it streams them all.
+  IF rowship.has_counter_block() THEN
+    IF date_part('microseconds', clock_timestamp())::int % 61 = 0 THEN
+      ${append_marker}
+    END IF;
+  END IF;
   IF TG_OP = 'UPDATE' THEN
     ${token_write_guard}
     -- One changed row needs no pairing, and this statement starts much faster.

@@ -76,6 +76,14 @@ final class CounterGapIT {
     waitUntilCompact(readOrigin(), 3);
   }
 
+  /** Each insert into event writes a placeholder, which is an upsert. */
+  @Test
+  void manyEqualSubtransactionsAreDecoded() throws Exception {
+    cluster.execute("depot", "DO $$ BEGIN FOR n IN 1..20000 LOOP BEGIN INSERT INTO event VALUES (n); EXCEPTION WHEN unique_violation THEN END; END LOOP; END $$");
+    cluster.waitUntilValue("head", "SELECT count(*) FROM event", 20_000);
+    assertThat(cluster.queryLong("depot", "SELECT spill_count FROM pg_stat_replication_slots")).isLessThan(1000);
+  }
+
   @Test
   void concurrentLargeStatementsDoNotFragmentEachOther() throws Exception {
     try (Connection first = cluster.connect("depot")) {

@@ -63,6 +63,7 @@ final class CaptureSql {
             selectNumberedRows(newRows)
                 + " n WHERE n.local_counter = n.counter"
                 + " AND (n.counter, n.origin) <> (base_counters[n.row_index], base_origins[n.row_index])"));
+    variables.put("append_marker", append("", "VALUES (0, 0, 0, now(), 0, 0, 0, 0, 0, 0, '')", ""));
     variables.put("capture_old_keys", captureDeletes(oldKeys));
     variables.put("capture_new_keys", captureInserts(selectKeyChanges(newRows)));
     variables.put("restamp_old_keys", restampRows(oldKeys));
