@@ -101,6 +101,16 @@ final class KeyLockIT {
   }
 
   @Test
+  void publicationWaitsForAnInsertWithoutAPlaceholder() throws Exception {
+    String publish = "SET lock_timeout = '1s'; CREATE PUBLICATION feed FOR TABLE item; DROP PUBLICATION feed";
+    try (Connection open = beginTransaction(cluster, "head", "INSERT INTO item (id) VALUES (50)")) {
+      assertThatThrownBy(() -> cluster.executeAsAdmin("head", publish)).hasMessageContaining("lock timeout");
+      open.commit();
+    }
+    cluster.executeAsAdmin("head", publish.replace("1s", "0"));
+  }
+
+  @Test
   void serializableWritesOfDifferentKeysCommit() throws SQLException {
     String insert =
         "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO item (id) VALUES (%s)";
