@@ -22,6 +22,7 @@ BEGIN
     UNION
     SELECT dependent.* FROM object, LATERAL (
       SELECT 'pg_type'::regclass::oid, reltype FROM pg_class WHERE class_id = tableoid AND oid = object_id AND reltype <> 0
+      UNION ALL SELECT 'pg_class'::regclass, tgrelid FROM pg_trigger WHERE class_id = tableoid AND oid = object_id AND NOT tgisinternal
       UNION ALL SELECT classid, objid FROM pg_depend WHERE refclassid = class_id AND refobjid = object_id
         AND classid::regclass::text IN ('pg_class', 'pg_type', 'pg_trigger') OFFSET 0) dependent)
   SELECT array_agg(object_id) INTO relations FROM object WHERE class_id = 'pg_class'::regclass;

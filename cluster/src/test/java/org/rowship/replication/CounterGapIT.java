@@ -79,9 +79,12 @@ final class CounterGapIT {
   /** Each insert into event writes a placeholder, which is an upsert. */
   @Test
   void manyEqualSubtransactionsAreDecoded() throws Exception {
-    cluster.execute("depot", "DO $$ BEGIN FOR n IN 1..20000 LOOP BEGIN INSERT INTO event VALUES (n); EXCEPTION WHEN unique_violation THEN END; END LOOP; END $$");
+    cluster.execute(
+        "depot",
+        "DO $$ BEGIN FOR n IN 1..20000 LOOP BEGIN INSERT INTO event VALUES (n); EXCEPTION WHEN unique_violation THEN END; END LOOP; END $$");
     cluster.waitUntilValue("head", "SELECT count(*) FROM event", 20_000);
-    assertThat(cluster.queryLong("depot", "SELECT spill_count FROM pg_stat_replication_slots")).isLessThan(1000);
+    assertThat(cluster.queryLong("depot", "SELECT spill_count FROM pg_stat_replication_slots"))
+        .isLessThan(1000);
   }
 
   @Test

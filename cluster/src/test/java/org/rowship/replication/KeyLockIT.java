@@ -102,9 +102,11 @@ final class KeyLockIT {
 
   @Test
   void publicationWaitsForAnInsertWithoutAPlaceholder() throws Exception {
-    String publish = "SET lock_timeout = '1s'; CREATE PUBLICATION feed FOR TABLE item; DROP PUBLICATION feed";
+    String publish =
+        "SET lock_timeout = '1s'; CREATE PUBLICATION feed FOR TABLE item; DROP PUBLICATION feed";
     try (Connection open = beginTransaction(cluster, "head", "INSERT INTO item (id) VALUES (50)")) {
-      assertThatThrownBy(() -> cluster.executeAsAdmin("head", publish)).hasMessageContaining("lock timeout");
+      assertThatThrownBy(() -> cluster.executeAsAdmin("head", publish))
+          .hasMessageContaining("lock timeout");
       open.commit();
     }
     cluster.executeAsAdmin("head", publish.replace("1s", "0"));

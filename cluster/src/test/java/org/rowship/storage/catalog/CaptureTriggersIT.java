@@ -158,7 +158,11 @@ final class CaptureTriggersIT {
       Sql.execute(admin, "UPDATE ticket SET price = 2 WHERE id = " + key);
       assertThat(Sql.queryBoolean(admin, "SELECT lastval() = ?", key)).isTrue();
     }
-    assertThatThrownBy(() -> cluster.execute("head", insert + "; SELECT currval(pg_get_serial_sequence('ticket', 'id'))")).hasMessageContaining("not yet defined");
+    assertThatThrownBy(
+            () ->
+                cluster.execute(
+                    "head", insert + "; SELECT currval(pg_get_serial_sequence('ticket', 'id'))"))
+        .hasMessageContaining("not yet defined");
     assertThatThrownBy(() -> cluster.execute("head", insert + "; SELECT lastval()"))
         .hasMessageContaining("permission denied");
   }

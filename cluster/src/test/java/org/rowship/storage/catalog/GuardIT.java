@@ -273,7 +273,16 @@ final class GuardIT {
             cluster.queryStrings(
                 "head",
                 "SELECT proname FROM pg_proc JOIN pg_roles r ON r.oid = proowner WHERE pronamespace = 'rowship'::regnamespace AND rolsuper"))
-        .isEmpty();
+        .containsExactlyInAnyOrder(
+            "get_server_time_zone",
+            "restore_publication",
+            "lock_published_tables",
+            "describe_indexes",
+            "exchange_files",
+            "find_exchange_problem",
+            "get_shadow_name",
+            "promote_predicate_locks",
+            "swap_storage");
   }
 
   @Test

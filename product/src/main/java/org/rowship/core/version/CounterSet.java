@@ -143,8 +143,10 @@ public final class CounterSet {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof CounterSet set && bounds.size() == set.bounds.size()
-        && IntStream.range(0, bounds.size()).allMatch(index -> bounds.get(index) == set.bounds.get(index));
+    return other instanceof CounterSet set
+        && bounds.size() == set.bounds.size()
+        && IntStream.range(0, bounds.size())
+            .allMatch(index -> bounds.get(index) == set.bounds.get(index));
   }
 
   @Override

@@ -1,9 +1,9 @@
 package org.rowship.replication.ship;
 
-import java.util.HashMap;
 import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Topology;
@@ -44,7 +44,9 @@ public final class Confirmations {
             .filterOffices(id -> id == officeId || topology.getNextHopId(officeId, id) != parentId)
             .subtract(stored);
     // A fragmented origin is confirmed once its gaps are closed.
-    VersionVector addition = unstored.filterOrigins(origin -> unstored.getCounters(origin).getBoundCount() <= 2 * MAX_RANGE_COUNT);
+    VersionVector addition =
+        unstored.filterOrigins(
+            origin -> unstored.getCounters(origin).getBoundCount() <= 2 * MAX_RANGE_COUNT);
     if (!addition.isEmpty()) {
       insertConfirmed(connection, addition);
     }
@@ -58,7 +60,10 @@ public final class Confirmations {
     Sql.forEachRow(
         connection,
         "SELECT origin, lower(r), upper(r) - 1 FROM rowship.confirmed_change, LATERAL (SELECT unnest(counters) r LIMIT ?) ranges",
-        row -> counters.computeIfAbsent(row.getLong(1), origin -> new CounterSet.Builder()).addRange(row.getLong(2), row.getLong(3)),
+        row ->
+            counters
+                .computeIfAbsent(row.getLong(1), origin -> new CounterSet.Builder())
+                .addRange(row.getLong(2), row.getLong(3)),
         MAX_RANGE_COUNT);
     VersionVector.Builder confirmed = new VersionVector.Builder();
     counters.forEach((origin, builder) -> confirmed.add(origin, builder.build()));

@@ -106,8 +106,10 @@ final class CaptureSql {
   }
 
   private String captureDeletes(String rows) {
-    String isUnstored = isRowLevel ? "WHERE NOT EXISTS (TABLE stored)"
-        : "FULL JOIN stored s USING (counter) WHERE s.counter IS NULL AND (SELECT count(*) FROM stored) < (SELECT count(*) FROM n)";
+    String isUnstored =
+        isRowLevel
+            ? "WHERE NOT EXISTS (TABLE stored)"
+            : "FULL JOIN stored s USING (counter) WHERE s.counter IS NULL AND (SELECT count(*) FROM stored) < (SELECT count(*) FROM n)";
     return render(
         "deletes",
         Map.of(

@@ -26,7 +26,9 @@ public final class SerialColumns {
       FROM pg_sequence s WHERE seqrelid = pg_get_serial_sequence(?, ?)::regclass AND rowship.has_office_range(s)
       """;
 
-  /** Without a sequence, {@code currval(pg_get_serial_sequence(...))} would be null, not an error. */
+  /**
+   * Without a sequence, {@code currval(pg_get_serial_sequence(...))} would be null, not an error.
+   */
   private static final String IDENTITY_REPLACEMENT =
       """
       SELECT format('ALTER TABLE %1$s ALTER %2$I DROP IDENTITY; CREATE SEQUENCE %3$s; ALTER SEQUENCE %3$s OWNER TO %4$s;'
@@ -109,7 +111,8 @@ public final class SerialColumns {
   }
 
   /** Runs the statements that {@code query} returns for a column. */
-  private static void runStatements(Connection connection, String query, String table, String column) throws SQLException {
+  private static void runStatements(
+      Connection connection, String query, String table, String column) throws SQLException {
     for (String statement : Sql.query(connection, query, row -> row.getString(1), table, column)) {
       Sql.execute(connection, statement);
     }

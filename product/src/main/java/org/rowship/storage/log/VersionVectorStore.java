@@ -37,12 +37,16 @@ public enum VersionVectorStore {
 
   /**
    * Replaces the rows by their union, inside the caller's transaction. Large rows, which hold the
-   * closed incarnations, are merged only with each other, and so rarely unless they hold closed gaps.
+   * closed incarnations, are merged only with each other, and so rarely unless they hold closed
+   * gaps.
    */
   public void compact(Connection connection) throws SQLException {
     for (String size : List.of("< 8192", ">= 8192")) {
       String rows = "FROM rowship.knowledge WHERE kind = ? AND length(encoded) " + size;
-      if (Sql.queryBoolean(connection, "SELECT count(*) > 16 OR count(*) > 1 AND sum(length(encoded)) > 1e6 " + rows, kind)) {
+      if (Sql.queryBoolean(
+          connection,
+          "SELECT count(*) > 16 OR count(*) > 1 AND sum(length(encoded)) > 1e6 " + rows,
+          kind)) {
         append(connection, readUnion(connection, "DELETE " + rows + " RETURNING encoded"));
       }
     }

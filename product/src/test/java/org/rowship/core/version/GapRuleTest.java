@@ -53,7 +53,10 @@ final class GapRuleTest {
       long[] counters = random.longs(500, first, first + 1 + random.nextInt(10_000)).toArray();
       boolean isUnion = random.nextInt(3) > 0;
       LongStream.of(counters).forEach(counter -> expected.set((int) counter, isUnion));
-      actual = isUnion ? actual.union(CounterSet.of(counters)) : actual.subtract(CounterSet.of(counters));
+      actual =
+          isUnion
+              ? actual.union(CounterSet.of(counters))
+              : actual.subtract(CounterSet.of(counters));
       assertThat(actual.getCount()).isEqualTo(expected.cardinality());
       assertThat(expected.stream().allMatch(actual::contains)).isTrue();
     }
