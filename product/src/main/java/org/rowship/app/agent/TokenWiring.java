@@ -39,8 +39,7 @@ final class TokenWiring {
     return new TokenService(
         new TokenContext(
             office.database,
-            office.pool,
-            office.catalogs::get,
+            office.pool, office.catalogs,
             engine,
             engine.getRouter(),
             rpc,

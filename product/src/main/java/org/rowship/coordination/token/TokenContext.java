@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import org.rowship.storage.catalog.CatalogCache;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.function.BooleanSupplier;
@@ -23,7 +24,7 @@ import org.rowship.storage.catalog.Catalog;
 public record TokenContext(
     Database database,
     ConnectionPool pool,
-    Supplier<Catalog> catalogs,
+    CatalogCache catalogs,
     Replication replication,
     Router router,
     Rpc rpc,

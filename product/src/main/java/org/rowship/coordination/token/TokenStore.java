@@ -116,6 +116,7 @@ final class TokenStore implements AutoCloseable {
   private <T> List<T> commit(Catalog catalog, Table table, TableWork<T> work) throws SQLException {
     connection.setAutoCommit(false);
     try {
+      context.catalogs().getApplicationSettings().applyToTransaction(connection);
       List<T> result = work.run(new TokenTable(connection, table.schemaVersion()));
       if (CatalogReader.readVersion(connection) == catalog.getVersion()) {
         connection.commit();

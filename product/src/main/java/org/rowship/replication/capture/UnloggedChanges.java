@@ -41,6 +41,13 @@ public final class UnloggedChanges {
       GROUP BY origin, run ORDER BY 1, 2
       """;
 
+  /** Without this, a replaced change that a neighbor sends back would become a conflict. */
+  private static final String INSERT_MISSING_BASES =
+      """
+      INSERT INTO rowship.missing_base SELECT base_origin, base_counter, version - 1, table_id, key
+      FROM rowship.outbox o WHERE NOT %s ON CONFLICT DO NOTHING
+      """;
+
   private static final Logger LOG = LoggerFactory.getLogger(UnloggedChanges.class);
 
   private final long origin;
@@ -113,6 +120,7 @@ public final class UnloggedChanges {
           "{} of this office's changes are in the tables but in no log; neighbors that lack them will get a snapshot transfer",
           found.getCount());
       pending = pending.union(found);
+      Sql.execute(connection, INSERT_MISSING_BASES.formatted(StoredChanges.getUnknownCondition(found, "o.base_origin", "o.base_counter")));
       // No neighbor sends changes of the current origin, and its gaps would be closed meanwhile.
       addToLogStart(connection, pending.filterOrigin(origin));
     }
@@ -128,6 +136,7 @@ public final class UnloggedChanges {
       pending = pending.subtract(applied.get());
     }
     connection.setAutoCommit(false);
+    Sql.execute(connection, "DELETE FROM rowship.missing_base m WHERE NOT " + StoredChanges.getUnknownCondition(addition, "m.origin", "m.counter"));
     VersionVectorStore.APPLIED.append(connection, addition);
     VersionVectorStore.LOG_START.append(connection, addition);
     Sql.update(

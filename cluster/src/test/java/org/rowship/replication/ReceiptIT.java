@@ -1,0 +1,83 @@
+package org.rowship.replication;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import org.rowship.cluster.ProcessKind;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.platform.database.Sql;
+import org.junit.jupiter.api.Test;
+import org.rowship.testing.TestCluster;
+import org.junit.jupiter.api.Timeout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.rowship.replication.Fixtures.beginTransaction;
+import static org.rowship.replication.Fixtures.startScript;
+import static org.rowship.replication.Fixtures.waitUntilAppliedInOrder;
+import java.sql.Connection;
+
+/** An application learns whether its transactions have reached the parent or the head office. */
+@Timeout(300)
+class ReceiptIT {
+  @RegisterExtension static final TestCluster cluster = Fixtures.createCluster(TestCluster.CHAIN, "");
+
+  private static final String WAIT = "SELECT rowship.wait_until_reached(?, ?::interval, ?)";
+
+  @Test
+  void receiptIsConfirmedHopByHop() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.cutLink("hub-1");
+    cluster.cutLink("depot-1");
+    try (Connection connection = cluster.connect("depot-1")) {
+      Sql.execute(connection, "INSERT INTO item VALUES (1, 7)");
+      String receipt = Sql.queryOne(connection, "SELECT rowship.create_receipt()", row -> row.getString(1));
+      assertThat(Sql.queryBoolean(connection, WAIT, "parent", "1 s", receipt)).isFalse();
+      cluster.kill("depot-1", ProcessKind.AGENT);
+      cluster.healLink("depot-1");
+      cluster.start("depot-1", ProcessKind.AGENT);
+      assertThat(Sql.queryBoolean(connection, WAIT, "parent", "2 min", receipt)).isTrue();
+      assertThat(cluster.queryLong("hub-1", Fixtures.selectAmount(1))).isEqualTo(7);
+      assertThat(Sql.queryBoolean(connection, WAIT, "head", "1 s", receipt)).isFalse();
+      cluster.healLink("hub-1");
+      assertThat(Sql.queryBoolean(connection, WAIT, "head", "2 min", receipt)).isTrue();
+      assertThat(cluster.queryLong("head", Fixtures.selectAmount(1))).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void waitNeedsNoReceiptAtAnyLevel() throws Exception {
+    for (String office : cluster.getOfficeNames()) {
+      int id = 10 + cluster.getOffice(office).getId();
+      try (Connection connection = cluster.connect(office)) {
+        Sql.update(connection, "INSERT INTO item VALUES (?, 1)", id);
+        assertThat(Sql.queryBoolean(connection, "SELECT rowship.wait_until_reached('head', '2 min')")).isTrue();
+      }
+      assertThat(cluster.queryLong("head", Fixtures.selectAmount(id))).isOne();
+    }
+  }
+
+  @Test
+  void receiptOfATransactionThatARestoreLostIsNeverConfirmed() throws Exception {
+    Path backup = cluster.copyDisk("depot-1");
+    cluster.start("depot-1", ProcessKind.DATABASE);
+    cluster.execute("depot-1", "INSERT INTO item VALUES (20)");
+    String receipt = cluster.queryString("depot-1", "SELECT rowship.create_receipt()");
+    cluster.restoreDisk("depot-1", backup);
+    cluster.start("depot-1", ProcessKind.BOTH);
+    assertThat(cluster.queryString("depot-1", "SELECT rowship.wait_until_reached('parent', '2 min')")).isEqualTo("t");
+    assertThat(cluster.queryString("depot-1", "SELECT rowship.has_reached('parent', ?)", receipt)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock =
+          """
+          BEGIN; INSERT INTO item VALUES (30); SELECT rowship.wait_until_reached('head') | uncommitted changes
+          BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT rowship.wait_until_reached('head') | READ COMMITTED
+          SELECT rowship.wait_until_reached('hub-1') | expected 'parent' or 'head'
+          SELECT rowship.wait_until_reached('head', NULL) | timeout is NULL
+          SELECT rowship.has_reached('head', '1/1') | at this office
+          """)
+  void misuseIsRefused(String script, String expectedError) {
+    assertThatThrownBy(() -> cluster.execute("depot-1", script)).hasMessageContaining(expectedError);
+  }
+}
