@@ -14,6 +14,14 @@ public final class RateLimiter {
   /** During a catch-up, the backlog needs the CPU and live changes may take longer. */
   static final long CATCH_UP_INTERVAL_NANOS = 24_000_000;
 
+  /** Most of a small transaction's cost is fixed, so heavier traffic is collected for longer. */
+  static final long MAX_LOADED_INTERVAL_NANOS = 20_000_000;
+
+  /** The row rate at which the interval has grown to its maximum. */
+  static final int FULL_LOAD_ROWS_PER_SECOND = 2_500;
+
+  private static final long LOAD_SAMPLE_NANOS = 500_000_000;
+
   static final int BURST_COUNT = 4;
 
   private final BooleanSupplier isCatchingUp;
@@ -21,9 +29,26 @@ public final class RateLimiter {
   /** When the last transaction started, less the intervals that went unused before it. */
   private long scheduledAtNanos;
 
+  private long sampleStartNanos;
+  private long sampleRowCount;
+  private long loadedIntervalNanos = INTERVAL_NANOS;
+
   public RateLimiter(BooleanSupplier isCatchingUp, long nowNanos) {
     this.isCatchingUp = isCatchingUp;
+    sampleStartNanos = nowNanos;
     scheduledAtNanos = nowNanos - BURST_COUNT * CATCH_UP_INTERVAL_NANOS;
+  }
+
+  /** Adapts the interval to the recent row rate. */
+  public void recordRows(long rowCount, long nowNanos) {
+    sampleRowCount += rowCount;
+    long sampleNanos = nowNanos - sampleStartNanos;
+    if (sampleNanos >= LOAD_SAMPLE_NANOS) {
+      double load = Math.min(1, 1e9 * sampleRowCount / sampleNanos / FULL_LOAD_ROWS_PER_SECOND);
+      loadedIntervalNanos = Math.max(INTERVAL_NANOS, (long) (load * MAX_LOADED_INTERVAL_NANOS));
+      sampleStartNanos = nowNanos;
+      sampleRowCount = 0;
+    }
   }
 
   public void recordStart(long nowNanos) {
@@ -42,6 +67,6 @@ public final class RateLimiter {
   }
 
   private long getIntervalNanos() {
-    return isCatchingUp.getAsBoolean() ? CATCH_UP_INTERVAL_NANOS : INTERVAL_NANOS;
+    return isCatchingUp.getAsBoolean() ? CATCH_UP_INTERVAL_NANOS : loadedIntervalNanos;
   }
 }

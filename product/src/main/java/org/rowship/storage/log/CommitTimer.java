@@ -47,7 +47,8 @@ public final class CommitTimer {
     queuedBytes.addAndGet(-byteCount);
   }
 
-  void recordCommit() {
+  void recordCommit(long rowCount) {
+    rateLimiter.recordRows(rowCount, System.nanoTime());
     rateLimiter.recordStart(System.nanoTime());
   }
 

@@ -221,7 +221,7 @@ public final class LogWriter {
       }
     }
     if (!entries.isEmpty()) {
-      timer.recordCommit();
+      timer.recordCommit(entries.stream().mapToLong(entry -> entry.segment().rowCount()).sum());
       insertEntries(connection, entries, captured.build());
 
       if (needsFlush) {

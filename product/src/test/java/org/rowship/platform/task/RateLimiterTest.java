@@ -34,6 +34,16 @@ class RateLimiterTest {
     assertThat(rateLimiter.getRemainingNanos(1, nowNanos)).isEqualTo(RateLimiter.INTERVAL_NANOS);
   }
 
+  @Test
+  void intervalFollowsTheRowRate() {
+    rateLimiter.recordRows(RateLimiter.FULL_LOAD_ROWS_PER_SECOND, nowNanos + SECOND);
+    runTransactions(2 * SECOND);
+    assertThat(runTransactions(100 * RateLimiter.MAX_LOADED_INTERVAL_NANOS)).isEqualTo(100);
+    rateLimiter.recordRows(100, nowNanos);
+    runTransactions(SECOND);
+    assertThat(runTransactions(100 * RateLimiter.INTERVAL_NANOS)).isEqualTo(100);
+  }
+
   /** Starts transactions as early as allowed, and returns their number. */
   private int runTransactions(long durationNanos) {
     nowNanos += Math.max(0, rateLimiter.getRemainingNanos(1, nowNanos));
