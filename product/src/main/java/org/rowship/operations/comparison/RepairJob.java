@@ -129,7 +129,7 @@ final class RepairJob implements ApplyJob {
       ComparisonRequests.recordRepair(connection, sourceId, repairedKeys.size());
     }
     // The log cannot replay this transaction, so its commit is flushed.
-    Sql.execute(connection, "SET LOCAL synchronous_commit = on");
+    Sql.execute(connection, "SET LOCAL synchronous_commit = local");
   }
 
   private void repairKeys(ApplyTransaction transaction, List<Change> candidates)
