@@ -62,10 +62,11 @@ class OrdinaryServerIT {
     cluster.runCommand("verify").assertSuccess();
   }
 
+  /** The agent holds 7 connections, and 3 for the tokens. */
   @Test
   void hubReplicatesWithItsIdleConnectionsWhenNoOtherIsFree() throws Exception {
     cluster.waitUntilConverged();
-    cluster.waitUntilValue(HUB, "SELECT count(*) <= 8 FROM pg_stat_activity WHERE application_name LIKE 'rowship%'", "t");
+    cluster.waitUntilValue(HUB, "SELECT count(*) <= 10 FROM pg_stat_activity WHERE application_name LIKE 'rowship%'", "t");
     String earlierLog = cluster.readAgentLog(HUB);
     cluster.executeAsAdmin(HUB, limitConnections(0));
     try {
