@@ -1,30 +1,31 @@
 package org.rowship.replication;
 
-import org.rowship.core.codec.Decoder;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
-import org.rowship.cluster.ProcessKind;
-import org.junit.jupiter.api.extension.RegisterExtension;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.core.codec.Decoder;
 import org.rowship.core.segment.Segment;
 import org.rowship.platform.database.Sql;
-import org.junit.jupiter.api.Test;
 import org.rowship.testing.TestCluster;
-import org.junit.jupiter.api.Timeout;
 import org.rowship.testing.Waits;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.rowship.replication.Fixtures.beginTransaction;
-import static org.rowship.replication.Fixtures.startScript;
-import static org.rowship.replication.Fixtures.waitUntilAppliedInOrder;
-import java.sql.Connection;
 
 /** Follows the runbook that erases one customer's data at all offices. */
 @Timeout(300)
 class ErasureIT {
   @RegisterExtension
-  static final TestCluster cluster = new TestCluster(TestCluster.CHAIN, "customer: {}", "CREATE TABLE customer (id int PRIMARY KEY, address text)")
-      .withSeed("INSERT INTO customer VALUES (1, 'Trubarjeva 1'), (2, 'other')");
+  static final TestCluster cluster =
+      new TestCluster(
+              TestCluster.CHAIN,
+              "customer: {}",
+              "CREATE TABLE customer (id int PRIMARY KEY, address text)")
+          .withSeed("INSERT INTO customer VALUES (1, 'Trubarjeva 1'), (2, 'other')");
 
   private static final String STREET = "Trubarjeva";
 
@@ -39,27 +40,37 @@ class ErasureIT {
     Path backup = cluster.copyDisk("depot-1");
     cluster.start("depot-1", ProcessKind.DATABASE);
     for (String office : List.of("head", "depot-1")) {
-      cluster.execute(office, "UPDATE customer SET address = 'Trubarjeva at " + office + "' WHERE id = 1");
+      cluster.execute(
+          office, "UPDATE customer SET address = 'Trubarjeva at " + office + "' WHERE id = 1");
     }
     cluster.start("depot-1", ProcessKind.AGENT);
     cluster.waitUntilConverged();
     assertThat(findTables("depot-1")).contains("rowship.segment", "rowship.conflict_entry");
 
-    cluster.executeAsAdmin("head", "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE state = 'open' AND row_key = '{\"id\": 1}'");
+    cluster.executeAsAdmin(
+        "head",
+        "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE state = 'open' AND row_key = '{\"id\": 1}'");
     cluster.execute("head", "DELETE FROM customer WHERE id = 1");
     cluster.waitUntilConverged();
     for (String office : cluster.getOfficeNames()) {
-      cluster.executeAsAdmin(office, "UPDATE rowship.retention SET recent_log_age = '0', resolved_conflict_age = '0'");
+      cluster.executeAsAdmin(
+          office, "UPDATE rowship.retention SET recent_log_age = '0', resolved_conflict_age = '0'");
     }
     for (String office : cluster.getOfficeNames()) {
-      Waits.waitUntilAsserted(() -> {
-        assertThat(findTables(office)).as(office).isEmpty();
-        // A search cannot see into a compressed segment.
-        try (Connection connection = cluster.connectAsAdmin(office)) {
-          assertThat(Sql.query(connection, "SELECT encoded FROM rowship.segment", row -> Segment.decode(new Decoder(row.getBytes(1))).rowCount())).containsOnly(0L);
-        }
-        assertThat(cluster.queryLong(office, "SELECT count(*) FROM rowship.part")).isZero();
-      });
+      Waits.waitUntilAsserted(
+          () -> {
+            assertThat(findTables(office)).as(office).isEmpty();
+            // A search cannot see into a compressed segment.
+            try (Connection connection = cluster.connectAsAdmin(office)) {
+              assertThat(
+                      Sql.query(
+                          connection,
+                          "SELECT encoded FROM rowship.segment",
+                          row -> Segment.decode(new Decoder(row.getBytes(1))).rowCount()))
+                  .containsOnly(0L);
+            }
+            assertThat(cluster.queryLong(office, "SELECT count(*) FROM rowship.part")).isZero();
+          });
     }
 
     cluster.restoreDisk("depot-1", backup);
@@ -67,7 +78,8 @@ class ErasureIT {
     cluster.getCluster().startAll();
     cluster.execute("head", "INSERT INTO customer VALUES (3, 'new')");
     cluster.waitUntilConverged();
-    assertThat(cluster.queryStrings("depot-1", "SELECT address FROM customer ORDER BY id")).containsExactly("other", "new");
+    assertThat(cluster.queryStrings("depot-1", "SELECT address FROM customer ORDER BY id"))
+        .containsExactly("other", "new");
   }
 
   private static List<String> findTables(String office) throws SQLException {

@@ -1,26 +1,23 @@
 package org.rowship.replication;
 
-import java.nio.ByteBuffer;
-import org.rowship.platform.database.Database;
-import java.io.IOException;
-import java.net.InetAddress;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import java.net.ServerSocket;
-import java.net.Socket;
-import org.rowship.platform.database.Sql;
-import org.rowship.platform.task.TaskGroup;
-import org.junit.jupiter.api.Test;
-import org.rowship.testing.TestCluster;
-import org.junit.jupiter.api.Timeout;
-import java.net.URI;
-import org.rowship.testing.Waits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.rowship.replication.Fixtures.beginTransaction;
-import static org.rowship.replication.Fixtures.startScript;
-import static org.rowship.replication.Fixtures.waitUntilAppliedInOrder;
-import java.sql.Connection;
+
 import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** The agent on a server whose applications have settings, functions and pools of their own. */
 @Timeout(300)
@@ -41,32 +38,63 @@ class OrdinaryServerIT {
       """;
 
   @RegisterExtension
-  static final TestCluster cluster = new TestCluster(TestCluster.CHAIN, "delivery: {token: true}\ndriver: {}", SCHEMA)
-      .withPostgresSetting("timezone", "Europe/Ljubljana").withPostgresSetting("max_connections", "30")
-      .withAgentJavaOption("-Duser.language=ar").withAgentJavaOption("-Duser.country=EG").withAgentJavaOption("-Djava.io.tmpdir=/dev/null/unusable");
+  static final TestCluster cluster =
+      new TestCluster(TestCluster.CHAIN, "delivery: {token: true}\ndriver: {}", SCHEMA)
+          .withPostgresSetting("timezone", "Europe/Ljubljana")
+          .withPostgresSetting("max_connections", "30")
+          .withAgentJavaOption("-Duser.language=ar")
+          .withAgentJavaOption("-Duser.country=EG")
+          .withAgentJavaOption("-Djava.io.tmpdir=/dev/null/unusable");
 
   private static final String HUB = "hub-1";
   private static final String DEPOT = "depot-1";
 
   @Test
   void constraintsRunWithTheApplicationsTimeZoneAndSearchPath() throws Exception {
-    cluster.execute("head", "SELECT rowship.acquire_token('delivery', '{\"id\": 1}'); INSERT INTO delivery (id, weight, dispatch_date, delivered_at) VALUES (1, 3, '2027-03-02', '2027-03-02 00:30')");
+    cluster.execute("head", "CALL rowship.acquire_token('delivery', '{\"id\": 1}')");
+    cluster.execute(
+        "head",
+        "INSERT INTO delivery (id, weight, dispatch_date, delivered_at) VALUES (1, 3, '2027-03-02', '2027-03-02 00:30')");
     cluster.execute(DEPOT, "INSERT INTO driver VALUES (1, '(040) 222')");
     cluster.waitUntilConverged();
-    cluster.execute(DEPOT, "SELECT rowship.acquire_token('delivery', '{\"id\": 1}'); UPDATE delivery SET weight = 4 WHERE id = 1");
+    cluster.execute(DEPOT, "CALL rowship.acquire_token('delivery', '{\"id\": 1}')");
+    cluster.execute(DEPOT, "UPDATE delivery SET weight = 4 WHERE id = 1");
     cluster.applyMigration("ALTER TABLE driver ADD note text").assertSuccess();
     cluster.waitUntilConverged();
     cluster.execute(DEPOT, "UPDATE driver SET note = 'new' WHERE id = 1");
     cluster.waitUntilConverged();
-    assertThat(cluster.queryString("head", "SELECT weight || note FROM delivery JOIN driver USING (id)")).isEqualTo("4new");
+    assertThat(
+            cluster.queryString(
+                "head", "SELECT weight || note FROM delivery JOIN driver USING (id)"))
+        .isEqualTo("4new");
     cluster.runCommand("verify").assertSuccess();
+  }
+
+  @Test
+  void functionOfALaterIndexGetsASearchPath() throws Exception {
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(
+          office,
+          """
+          CREATE FUNCTION get_suffix(phone text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT right(public.get_digits(phone), 2)';
+          CREATE INDEX ON driver (get_suffix(phone));
+          CREATE OR REPLACE FUNCTION get_suffix(phone text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT right(get_digits(phone), 2)'
+          """);
+      cluster.waitUntilValue(
+          office,
+          "SELECT proconfig[1] FROM pg_proc WHERE proname = 'get_suffix'",
+          "search_path=public, pg_temp");
+    }
   }
 
   /** The agent holds 7 connections, and 3 for the tokens. */
   @Test
   void hubReplicatesWithItsIdleConnectionsWhenNoOtherIsFree() throws Exception {
     cluster.waitUntilConverged();
-    cluster.waitUntilValue(HUB, "SELECT count(*) <= 10 FROM pg_stat_activity WHERE application_name LIKE 'rowship%'", "t");
+    cluster.waitUntilValue(
+        HUB,
+        "SELECT count(*) <= 10 FROM pg_stat_activity WHERE application_name LIKE 'rowship%'",
+        "t");
     String earlierLog = cluster.readAgentLog(HUB);
     cluster.executeAsAdmin(HUB, limitConnections(0));
     try {
@@ -76,14 +104,16 @@ class OrdinaryServerIT {
     } finally {
       cluster.executeAsAdmin(HUB, limitConnections(-1));
     }
-    assertThat(cluster.readAgentLog(HUB).substring(earlierLog.length())).doesNotContain("replication stopped");
+    assertThat(cluster.readAgentLog(HUB).substring(earlierLog.length()))
+        .doesNotContain("replication stopped");
   }
 
   @Test
   void failureOfStatusLeavesTheLinksOpen() throws Exception {
     cluster.waitUntilConverged();
     String earlierLog = cluster.readAgentLog(HUB);
-    cluster.executeAsAdmin(HUB, "ALTER TABLE rowship.status_snapshot ADD CONSTRAINT broken CHECK (false) NOT VALID");
+    cluster.executeAsAdmin(
+        HUB, "ALTER TABLE rowship.status_snapshot ADD CONSTRAINT broken CHECK (false) NOT VALID");
     try {
       Waits.waitUntilAsserted(() -> assertThat(cluster.readAgentLog(HUB)).contains("\"broken\""));
       cluster.execute(DEPOT, "INSERT INTO driver VALUES (3)");
@@ -91,14 +121,22 @@ class OrdinaryServerIT {
     } finally {
       cluster.executeAsAdmin(HUB, "ALTER TABLE rowship.status_snapshot DROP CONSTRAINT broken");
     }
-    assertThat(cluster.readAgentLog(HUB).substring(earlierLog.length())).doesNotContain("replication stopped");
+    assertThat(cluster.readAgentLog(HUB).substring(earlierLog.length()))
+        .doesNotContain("replication stopped");
   }
 
   @Test
   void serverTimeoutsDoNotApplyToTheReplicationConnection() throws Exception {
-    Database database = new Database(cluster.getOffice(HUB).getServer().getAdminUrl() + "?options=-c%20lock_timeout%3D1%20-c%20statement_timeout%3D9s");
+    Database database =
+        new Database(
+            cluster.getOffice(HUB).getServer().getAdminUrl()
+                + "?options=-c%20lock_timeout%3D1%20-c%20statement_timeout%3D9s");
     try (TaskGroup tasks = new TaskGroup()) {
-      assertThat(Sql.queryBoolean(database.connectForReplication(tasks), "SELECT current_setting('lock_timeout') || current_setting('statement_timeout') = '00'")).isTrue();
+      assertThat(
+              Sql.queryBoolean(
+                  database.connectForReplication(tasks),
+                  "SELECT current_setting('lock_timeout') || current_setting('statement_timeout') = '00'"))
+          .isTrue();
     }
   }
 
@@ -107,26 +145,38 @@ class OrdinaryServerIT {
     URI url = URI.create(cluster.getOffice(HUB).getServer().getAdminUrl());
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var unused = Fixtures.startThread(() -> relayWithOwnProcessId(listener, url));
-      Database pooled = new Database(url.toString().replace(":" + url.getPort(), ":" + listener.getLocalPort()) + "?sslmode=disable&gssencmode=disable");
+      Database pooled =
+          new Database(
+              url.toString().replace(":" + url.getPort(), ":" + listener.getLocalPort())
+                  + "?sslmode=disable&gssencmode=disable");
       assertThatThrownBy(pooled::connect).hasMessageContaining("connection pooler");
     }
   }
 
   /** Relays one connection and, like a pooler, replaces the process ID in BackendKeyData. */
   private static Void relayWithOwnProcessId(ServerSocket listener, URI url) throws IOException {
-    try (Socket client = listener.accept(); Socket server = new Socket(url.getHost(), url.getPort())) {
-      var unused = Fixtures.startThread(() -> client.getInputStream().transferTo(server.getOutputStream()));
+    try (Socket client = listener.accept();
+        Socket server = new Socket(url.getHost(), url.getPort())) {
+      var unused =
+          Fixtures.startThread(() -> client.getInputStream().transferTo(server.getOutputStream()));
       DataInputStream input = new DataInputStream(server.getInputStream());
       for (int type = input.read(); type >= 0; type = input.read()) {
         int length = input.readInt();
-        ByteBuffer message = ByteBuffer.allocate(1 + length).put((byte) type).putInt(length).put(input.readNBytes(length - Integer.BYTES));
-        client.getOutputStream().write((type == 'K' ? message.putInt(1 + Integer.BYTES, 1) : message).array());
+        ByteBuffer message =
+            ByteBuffer.allocate(1 + length)
+                .put((byte) type)
+                .putInt(length)
+                .put(input.readNBytes(length - Integer.BYTES));
+        client
+            .getOutputStream()
+            .write((type == 'K' ? message.putInt(1 + Integer.BYTES, 1) : message).array());
       }
       return null;
     }
   }
 
   private static String limitConnections(int limit) {
-    return "DO $$ BEGIN EXECUTE format('ALTER DATABASE %%I CONNECTION LIMIT %s', current_database()); END $$".formatted(limit);
+    return "DO $$ BEGIN EXECUTE format('ALTER DATABASE %%I CONNECTION LIMIT %s', current_database()); END $$"
+        .formatted(limit);
   }
 }

@@ -1,25 +1,24 @@
 package org.rowship.replication;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.rowship.cluster.ProcessKind;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.rowship.platform.database.Sql;
-import org.junit.jupiter.api.Test;
-import org.rowship.testing.TestCluster;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.rowship.replication.Fixtures.beginTransaction;
-import static org.rowship.replication.Fixtures.startScript;
-import static org.rowship.replication.Fixtures.waitUntilAppliedInOrder;
+
+import java.nio.file.Path;
 import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.TestCluster;
 
 /** An application learns whether its transactions have reached the parent or the head office. */
 @Timeout(300)
 class ReceiptIT {
-  @RegisterExtension static final TestCluster cluster = Fixtures.createCluster(TestCluster.CHAIN, "");
+  @RegisterExtension
+  static final TestCluster cluster = Fixtures.createCluster(TestCluster.CHAIN, "");
 
   private static final String WAIT = "SELECT rowship.wait_until_reached(?, ?::interval, ?)";
 
@@ -30,7 +29,8 @@ class ReceiptIT {
     cluster.cutLink("depot-1");
     try (Connection connection = cluster.connect("depot-1")) {
       Sql.execute(connection, "INSERT INTO item VALUES (1, 7)");
-      String receipt = Sql.queryOne(connection, "SELECT rowship.create_receipt()", row -> row.getString(1));
+      String receipt =
+          Sql.queryOne(connection, "SELECT rowship.create_receipt()", row -> row.getString(1));
       assertThat(Sql.queryBoolean(connection, WAIT, "parent", "1 s", receipt)).isFalse();
       cluster.kill("depot-1", ProcessKind.AGENT);
       cluster.healLink("depot-1");
@@ -50,7 +50,9 @@ class ReceiptIT {
       int id = 10 + cluster.getOffice(office).getId();
       try (Connection connection = cluster.connect(office)) {
         Sql.update(connection, "INSERT INTO item VALUES (?, 1)", id);
-        assertThat(Sql.queryBoolean(connection, "SELECT rowship.wait_until_reached('head', '2 min')")).isTrue();
+        assertThat(
+                Sql.queryBoolean(connection, "SELECT rowship.wait_until_reached('head', '2 min')"))
+            .isTrue();
       }
       assertThat(cluster.queryLong("head", Fixtures.selectAmount(id))).isOne();
     }
@@ -64,12 +66,18 @@ class ReceiptIT {
     String receipt = cluster.queryString("depot-1", "SELECT rowship.create_receipt()");
     cluster.restoreDisk("depot-1", backup);
     cluster.start("depot-1", ProcessKind.BOTH);
-    assertThat(cluster.queryString("depot-1", "SELECT rowship.wait_until_reached('parent', '2 min')")).isEqualTo("t");
-    assertThat(cluster.queryString("depot-1", "SELECT rowship.has_reached('parent', ?)", receipt)).isNull();
+    assertThat(
+            cluster.queryString("depot-1", "SELECT rowship.wait_until_reached('parent', '2 min')"))
+        .isEqualTo("t");
+    assertThat(cluster.queryString("depot-1", "SELECT rowship.has_reached('parent', ?)", receipt))
+        .isNull();
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock =
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
           """
           BEGIN; INSERT INTO item VALUES (30); SELECT rowship.wait_until_reached('head') | uncommitted changes
           BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT rowship.wait_until_reached('head') | READ COMMITTED
@@ -78,6 +86,7 @@ class ReceiptIT {
           SELECT rowship.has_reached('head', '1/1') | at this office
           """)
   void misuseIsRefused(String script, String expectedError) {
-    assertThatThrownBy(() -> cluster.execute("depot-1", script)).hasMessageContaining(expectedError);
+    assertThatThrownBy(() -> cluster.execute("depot-1", script))
+        .hasMessageContaining(expectedError);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.Confirmations;
 import org.rowship.replication.ship.Peers;
+import org.rowship.storage.catalog.IndexFunctions;
 import org.rowship.storage.log.LogRetention;
 
 /** Starts the periodic jobs of the log and of shipping. */
@@ -51,6 +52,11 @@ final class LogWiring {
         });
     office.scheduler.schedule(
         "application-settings", SETTINGS_INTERVAL, office.catalogs::refreshApplicationSettings);
+    IndexFunctions indexFunctions = new IndexFunctions(office.catalogs);
+    office.tasks.startPeriodic(
+        "index-functions",
+        Duration.ofSeconds(1),
+        office.tasks.isolateFailures(() -> indexFunctions.checkTables(office.pool)));
     LogRetention retention = new LogRetention(office.officeId, office.log, office.marks);
     office.scheduler.schedule(
         "retention",

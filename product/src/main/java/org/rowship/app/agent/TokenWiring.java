@@ -39,7 +39,8 @@ final class TokenWiring {
     return new TokenService(
         new TokenContext(
             office.database,
-            office.pool, office.catalogs,
+            office.pool,
+            office.catalogs,
             engine,
             engine.getRouter(),
             rpc,

@@ -1,10 +1,8 @@
 package org.rowship.coordination.token;
 
-import org.rowship.storage.catalog.CatalogCache;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.core.token.WaitCause;
 import org.rowship.platform.database.ConnectionPool;
@@ -15,6 +13,7 @@ import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.apply.Applier;
 import org.rowship.replication.progress.Replication;
 import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.CatalogCache;
 
 /**
  * The parts of an agent's session that the token service uses.

@@ -16,6 +16,10 @@ public record ApplicationSettings(String searchPath, String timeZone) {
       new ApplicationSettings("pg_catalog, pg_temp", "UTC");
   private static final String QUERY = Sql.readScript("application_settings.sql");
 
+  public boolean extendsSearchPath() {
+    return !searchPath.equals(FIXED.searchPath);
+  }
+
   /** Sets both until the end of the transaction. It sends nothing if they are the fixed ones. */
   public void applyToTransaction(Connection connection) throws SQLException {
     if (!equals(FIXED)) {

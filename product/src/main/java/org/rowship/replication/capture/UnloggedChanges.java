@@ -120,7 +120,10 @@ public final class UnloggedChanges {
           "{} of this office's changes are in the tables but in no log; neighbors that lack them will get a snapshot transfer",
           found.getCount());
       pending = pending.union(found);
-      Sql.execute(connection, INSERT_MISSING_BASES.formatted(StoredChanges.getUnknownCondition(found, "o.base_origin", "o.base_counter")));
+      Sql.execute(
+          connection,
+          INSERT_MISSING_BASES.formatted(
+              StoredChanges.getUnknownCondition(found, "o.base_origin", "o.base_counter")));
       // No neighbor sends changes of the current origin, and its gaps would be closed meanwhile.
       addToLogStart(connection, pending.filterOrigin(origin));
     }
@@ -136,7 +139,10 @@ public final class UnloggedChanges {
       pending = pending.subtract(applied.get());
     }
     connection.setAutoCommit(false);
-    Sql.execute(connection, "DELETE FROM rowship.missing_base m WHERE NOT " + StoredChanges.getUnknownCondition(addition, "m.origin", "m.counter"));
+    Sql.execute(
+        connection,
+        "DELETE FROM rowship.missing_base m WHERE NOT "
+            + StoredChanges.getUnknownCondition(addition, "m.origin", "m.counter"));
     VersionVectorStore.APPLIED.append(connection, addition);
     VersionVectorStore.LOG_START.append(connection, addition);
     Sql.update(

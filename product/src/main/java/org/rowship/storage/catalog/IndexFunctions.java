@@ -2,6 +2,7 @@ package org.rowship.storage.catalog;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -12,7 +13,24 @@ import org.rowship.platform.database.Sql;
 public final class IndexFunctions {
   private static final String SCRIPT = Sql.readScript("index_functions.sql");
 
-  private IndexFunctions() {}
+  private final CatalogCache catalogs;
+  private long checkedVersion = -1;
+
+  public IndexFunctions(CatalogCache catalogs) {
+    this.catalogs = catalogs;
+  }
+
+  /** Checks all tables once for each catalog version, if they have such functions at all. */
+  public void checkTables(ConnectionPool pool) throws SQLException {
+    Catalog catalog = catalogs.get();
+    if (catalog.getVersion() != checkedVersion
+        && catalogs.getApplicationSettings().extendsSearchPath()) {
+      checkedVersion = catalog.getVersion();
+      for (Table table : catalog.getTables()) {
+        pool.run(connection -> pinSearchPath(connection, table.name()));
+      }
+    }
+  }
 
   /** Changes nothing unless a query on the table would fail. It needs the functions' owner. */
   public static void pinSearchPath(Connection connection, String tableName) throws SQLException {
