@@ -1,5 +1,6 @@
 package org.rowship.coordination.upgrade;
 
+import org.rowship.storage.catalog.AgentRole;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -88,6 +89,7 @@ public final class DatabaseUpgrade {
       step.upgradeTable(connection, table);
     }
     CaptureTriggers.install(connection, table, officeId);
+    AgentRole.grantAccess(connection, table.name());
     // The upgrade changes no partitions or indexes, so it accepts no change that a refused command
     // left.
     Sql.update(
