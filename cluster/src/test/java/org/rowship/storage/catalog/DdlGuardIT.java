@@ -118,6 +118,17 @@ final class DdlGuardIT {
   }
 
   @Test
+  void migrationAddsAnIndexWhoseFunctionHasAnUnqualifiedName() throws Exception {
+    cluster.applyMigration("""
+        CREATE FUNCTION fold(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)';
+        CREATE FUNCTION normalize_code(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT fold($1)';
+        ALTER TABLE other ADD alias text;
+        CREATE INDEX by_alias ON other (normalize_code(alias))
+        """).assertSuccess();
+    cluster.execute("head", "DROP INDEX by_alias");
+  }
+
+  @Test
   void migrationDoesNotLockOtherTables() throws Exception {
     try (Connection connection = cluster.connect("head")) {
       Sql.execute(connection, "BEGIN; LOCK TABLE item");

@@ -1,5 +1,6 @@
 package org.rowship.coordination.migration;
 
+import org.rowship.platform.config.Json;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -62,6 +63,8 @@ public final class MigrationIssuer {
 
   private Report retryMigration(Connection monitor, SchemaChange change)
       throws SQLException, InterruptedException {
+    // Loading the JSON library takes longer than most migrations, so it precedes the locks.
+    Json.encode(change);
     LockBackoff backoff = new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT);
     for (long startNanos = System.nanoTime(); ; backoff.waitForRetry(monitor)) {
       try (Connection connection = office.getDatabase().connect()) {

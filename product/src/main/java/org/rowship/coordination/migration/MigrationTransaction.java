@@ -1,5 +1,7 @@
 package org.rowship.coordination.migration;
 
+import org.rowship.storage.catalog.IndexFunctions;
+import org.rowship.storage.catalog.AgentRole;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -102,6 +104,7 @@ final class MigrationTransaction {
         throw new IllegalArgumentException(
             "the migration drops " + before.table().name() + "; run 'rowship table remove' first");
       }
+      IndexFunctions.pinSearchPath(connection, table.name());
       TableDefinition after = TableDefinition.read(connection, table);
       StepPlanner planner = new StepPlanner(connection, before, after, change.script());
       planner.checkStructure();
@@ -123,6 +126,7 @@ final class MigrationTransaction {
       if (table.schemaVersion().id() != before.table().schemaVersion().id()
           || !after.definition().equals(before.definition())) {
         CaptureTriggers.install(connection, table, officeId);
+        AgentRole.grantAccess(connection, table.name());
       }
     }
     Sql.execute(connection, "SET LOCAL session_replication_role = origin");
