@@ -427,7 +427,9 @@ class UpgradeIT {
     String definitions = CommandResult.runProcess(builder).assertSuccess().stdout();
     return Files.writeString(
         Files.createTempFile(cluster.getDirectory(), "_schema-", ".sql"),
-        definitions.replaceAll("(?m)^\\\\(un)?restrict .*|(?<= _origin bigint DEFAULT )'\\d+'|START WITH \\d{16,}", "")
+        definitions.replaceAll(
+                "(?m)^\\\\(un)?restrict .*|(?<= _origin bigint DEFAULT )'\\d+'|START WITH \\d{16,}",
+                "")
             + String.join(
                 "\n",
                 cluster.queryStrings(

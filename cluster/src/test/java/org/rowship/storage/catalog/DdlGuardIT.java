@@ -119,12 +119,15 @@ final class DdlGuardIT {
 
   @Test
   void migrationAddsAnIndexWhoseFunctionHasAnUnqualifiedName() throws Exception {
-    cluster.applyMigration("""
+    cluster
+        .applyMigration(
+            """
         CREATE FUNCTION fold(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)';
         CREATE FUNCTION normalize_code(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT fold($1)';
         ALTER TABLE other ADD alias text;
         CREATE INDEX by_alias ON other (normalize_code(alias))
-        """).assertSuccess();
+        """)
+        .assertSuccess();
     cluster.execute("head", "DROP INDEX by_alias");
   }
 

@@ -1,6 +1,5 @@
 package org.rowship.coordination.migration;
 
-import org.rowship.platform.config.Json;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;

@@ -1,7 +1,5 @@
 package org.rowship.coordination.migration;
 
-import org.rowship.storage.catalog.IndexFunctions;
-import org.rowship.storage.catalog.AgentRole;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -17,10 +15,12 @@ import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.replication.snapshot.FirstCopyGuard;
+import org.rowship.storage.catalog.AgentRole;
 import org.rowship.storage.catalog.CaptureTriggers;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.DdlGuard;
+import org.rowship.storage.catalog.IndexFunctions;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.SchemaVersionHistory;

@@ -1,6 +1,5 @@
 package org.rowship.coordination.upgrade;
 
-import org.rowship.storage.catalog.AgentRole;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.AgentRole;
 import org.rowship.storage.catalog.CaptureTriggers;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;

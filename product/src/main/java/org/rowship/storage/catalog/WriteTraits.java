@@ -18,15 +18,13 @@ public record WriteTraits(
   static final String COLUMNS =
       """
       ARRAY(SELECT DISTINCT a.attname::text
-        FROM (SELECT t.relation UNION SELECT relid FROM pg_partition_tree(t.relation)) r
-          JOIN pg_index i ON i.indrelid = r.relation AND i.indisunique AND i.indexprs IS NULL AND i.indpred IS NULL
+        FROM (SELECT * FROM pg_index i WHERE i.indrelid = ANY (tree.members) AND i.indisunique AND i.indexprs IS NULL AND i.indpred IS NULL OFFSET 0) i
           JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1])) AS unique_columns,
       EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = t.relation AND g.tgenabled IN ('A', 'R')
         AND (g.tgtype & 1 = 0 OR coalesce(g.tgoldtable, g.tgnewtable) IS NOT NULL)
         AND g.tgtype & 28 <> 0 -- INSERT, DELETE or UPDATE
         AND g.tgfoid::regproc::text !~ '^rowship(_shadow)?[.]') AS has_statement_trigger,
-      EXISTS (SELECT FROM (SELECT t.relation UNION SELECT relid FROM pg_partition_tree(t.relation)) r
-          JOIN pg_trigger g ON g.tgrelid = r.relation AND g.tgenabled IN ('A', 'R') JOIN pg_proc p ON p.oid = g.tgfoid
+      EXISTS (SELECT FROM (SELECT * FROM pg_trigger g WHERE g.tgrelid = ANY (tree.members) AND g.tgenabled IN ('A', 'R') OFFSET 0) g JOIN pg_proc p ON p.oid = g.tgfoid
         WHERE (g.tgtype & 2 <> 0 OR p.provolatile <> 'v') AND p.pronamespace <> 'rowship'::regnamespace) AS has_early_trigger
       """;
 
