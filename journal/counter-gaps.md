@@ -16,7 +16,6 @@ holds back all gaps. And two bulk statements draw in turn, so the first to commi
   counters leave no gap. An open transaction holds back at most the 512 gaps of its window, and later blocks that stayed wholly unused.
 - A gap closes if no lock covers it, the outbox lacks it and the log lacks it, read in that order. Decoding is not part of the proof.
 - At its start, the agent reads a fragmented backlog into a bitmap, and segments include the unused counters between their changes.
-  This is also how an office recovers that release 0.1.0 left in its crash loop.
 - The gaps of a transaction that the agent saw prepared stay open unless it commits, because a restored backup can still commit it.
   For one that no agent saw, anti-entropy runs again when a transaction that was prepared before the server's start has ended.
 - An earlier incarnation's gap has no proof: it may be a transaction that was open in a backup. Those gaps stay open up to 4,096 ranges.
@@ -38,6 +37,11 @@ holds back all gaps. And two bulk statements draw in turn, so the first to commi
 On a machine that was shared with other work, 4 million upserts in one transaction replicate, and 2 million beside a long statement
 do with a peak of 172 MiB. In thousands of instructions (`experiments/trigger_instructions.py`, PostgreSQL 15), the first version of the
 window added 70 to 76 to a single-row transaction, and blocks add 2.5 to 5 to a row of a 4,000-row statement.
+
+Recovery from release 0.1.0 failed at first. That release had stored 2.2 million ranges at a depot and 850,000 at its parent. The new
+agent ran out of memory after two minutes, still shipping old segments, because each copy of the vector took up to 35 MB. `BoundList` now packs dense
+bounds into about two bytes each and shares unchanged prefixes. From the state of that crash, with 1.9 million ranges at the parent,
+the offices then converged in 26 s. The same change made reading the confirmed counters linear, so the gain of each is not known.
 
 A higher counter no longer means a later draw. Token transfers, whose watermarks need that, draw only single counters.
 

@@ -105,7 +105,7 @@ def measure_single(admin_urls: list[str], url: str, write_count: int, offset: in
     for name, template in SINGLE_STATEMENTS.items():
         rates = {}
         for table in TABLES:
-            rates[table] = run_pgbench(url, prefix + template.replace("shipment", table), "-t", count, "-D", "done=0")
+            rates[table] = run_pgbench(url, prefix + template.replace("shipment", table) + ";\n", "-t", count, "-D", "done=0")
             wait_until_replicated(admin_urls)
         samples[f"{name}: plain transactions/s"].append(rates["plain"])
         samples[f"{name}: percent of plain"].append(100 * rates["shipment"] / rates["plain"])
