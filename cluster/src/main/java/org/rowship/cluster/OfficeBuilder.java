@@ -1,5 +1,8 @@
 package org.rowship.cluster;
 
+import java.sql.Connection;
+import org.rowship.platform.database.Sql;
+import org.rowship.operations.server.ServerTuning;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +72,12 @@ final class OfficeBuilder {
           EnrolmentService.getAuthorityDirectory(office.getDirectory()).toString());
     }
     office.createServer();
+ try (Connection connection = office.connectAsAdmin()) {
+   for (ServerTuning.SettingChange change : ServerTuning.findCompressionChanges(connection)) {
+     Sql.execute(connection, change.formatStatement());
+     Sql.execute(connection, "SELECT pg_reload_conf()");
+   }
+ }
     Installer.prepare(new Database(office.getServer().getAdminUrl()), office.getId());
     office.getServer().runScript("the schema file", schemaFile);
   }

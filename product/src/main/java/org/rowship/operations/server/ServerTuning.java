@@ -27,6 +27,10 @@ public final class ServerTuning {
         AND (source = 'default' OR sourcefile = current_setting('config_file'))
       """;
 
+  /** A catch-up's WAL is mostly page images. lz4 keeps it below the checkpoint distance. */
+  private static final String STOCK_COMPRESSION =
+      "SELECT name, setting FROM pg_settings WHERE name = 'wal_compression' AND source = 'default' AND 'lz4' = ANY (enumvals)";
+
   private ServerTuning() {}
 
   /** One {@code ALTER SYSTEM} statement. */
@@ -61,8 +65,11 @@ public final class ServerTuning {
     }
     // A larger min_wal_size would override the operator's max_wal_size.
     if (changes.stream().noneMatch(change -> change.name().equals("max_wal_size"))) {
-      changes.removeIf(change -> change.name().equals("min_wal_size"));
-    }
-    return changes;
-  }
+      changes.removeIf(change -> change.name().equals("min_wal_size")); }
+ changes.addAll(findCompressionChanges(connection));
+ return changes; }
+
+ /** Returns no change if an operator has chosen, or if the server was built without lz4. */
+ public static List<SettingChange> findCompressionChanges(Connection connection) throws SQLException {
+ return Sql.query(connection, STOCK_COMPRESSION, row -> new SettingChange(row.getString(1), row.getString(2), "lz4", false)); }
 }

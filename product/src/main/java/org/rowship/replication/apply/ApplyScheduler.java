@@ -27,11 +27,11 @@ import org.rowship.storage.log.LogEntry;
  * delays no other. It has no threads or clock, and belongs to its caller's thread.
  */
 public final class ApplyScheduler {
-  private static final int MAX_LIVE_BATCH_COUNT = Integer.getInteger("x.live", 2);
-  private static final int BATCH_ROW_COUNT = Integer.getInteger("x.rows", 1000);
+  private static final int MAX_LIVE_BATCH_COUNT = 2;
+  private static final int BATCH_ROW_COUNT = 1000;
 
   /** The running batches must fit a survivor space, or wide rows cause full collections. */
-  private static final int BATCH_IMAGE_BYTES = Integer.getInteger("x.kib", 400) << 10;
+  private static final int BATCH_IMAGE_BYTES = 400 << 10;
 
   /** A channel with more pending changes has a backlog. */
   private static final int BACKLOG_ROW_COUNT = 1000;
