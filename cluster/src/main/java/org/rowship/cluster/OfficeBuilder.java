@@ -1,19 +1,19 @@
 package org.rowship.cluster;
 
-import java.sql.Connection;
-import org.rowship.platform.database.Sql;
-import org.rowship.operations.server.ServerTuning;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.app.setup.Installer;
 import org.rowship.app.setup.OfficeSetup;
 import org.rowship.cluster.process.Commands;
 import org.rowship.coordination.enrolment.EnrolmentService;
+import org.rowship.operations.server.ServerTuning;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
 import org.rowship.platform.pki.CertificateAuthority;
 
 /** Creates one office's directory by the procedures behind {@code init} and {@code join}. */
@@ -72,12 +72,12 @@ final class OfficeBuilder {
           EnrolmentService.getAuthorityDirectory(office.getDirectory()).toString());
     }
     office.createServer();
- try (Connection connection = office.connectAsAdmin()) {
-   for (ServerTuning.SettingChange change : ServerTuning.findCompressionChanges(connection)) {
-     Sql.execute(connection, change.formatStatement());
-     Sql.execute(connection, "SELECT pg_reload_conf()");
-   }
- }
+    try (Connection connection = office.connectAsAdmin()) {
+      for (ServerTuning.SettingChange change : ServerTuning.findCompressionChanges(connection)) {
+        Sql.execute(connection, change.formatStatement());
+        Sql.execute(connection, "SELECT pg_reload_conf()");
+      }
+    }
     Installer.prepare(new Database(office.getServer().getAdminUrl()), office.getId());
     office.getServer().runScript("the schema file", schemaFile);
   }

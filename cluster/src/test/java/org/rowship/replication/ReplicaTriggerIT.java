@@ -17,7 +17,7 @@ import org.rowship.testing.TestCluster;
 @Timeout(300)
 class ReplicaTriggerIT {
   private static final String AUDIT_DIGEST =
-      "SELECT count(*) || ' ' || md5(string_agg(entry, ',' ORDER BY position)) FROM audit";
+      "SELECT count(*) || ' ' || md5(string_agg(position || entry, ',' ORDER BY position)) FROM audit";
 
   @RegisterExtension
   static final TestCluster cluster =
@@ -30,9 +30,11 @@ class ReplicaTriggerIT {
               CREATE TABLE scan (id int PRIMARY KEY, code int, value text) PARTITION BY HASH (id);
               CREATE TABLE scan_0 PARTITION OF scan FOR VALUES WITH (MODULUS 2, REMAINDER 0);
               CREATE TABLE scan_1 PARTITION OF scan FOR VALUES WITH (MODULUS 2, REMAINDER 1);
-              CREATE TABLE audit (position serial, entry text);
+              CREATE TABLE audit (position int, entry text);
+              CREATE INDEX ON audit (position);
               CREATE FUNCTION record_change() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-                INSERT INTO public.audit (entry) VALUES (concat_ws(' ', TG_TABLE_NAME, TG_OP,
+                -- The position is right only if the trigger sees what all earlier ones wrote.
+                INSERT INTO public.audit VALUES ((SELECT coalesce(max(position), 0) + 1 FROM public.audit), concat_ws(' ', TG_TABLE_NAME, TG_OP,
                   OLD.id, OLD.code, md5(OLD.value), NEW.id, NEW.code, md5(NEW.value)));
                 RETURN NULL;
               END $$;

@@ -65,11 +65,18 @@ public final class ServerTuning {
     }
     // A larger min_wal_size would override the operator's max_wal_size.
     if (changes.stream().noneMatch(change -> change.name().equals("max_wal_size"))) {
-      changes.removeIf(change -> change.name().equals("min_wal_size")); }
- changes.addAll(findCompressionChanges(connection));
- return changes; }
+      changes.removeIf(change -> change.name().equals("min_wal_size"));
+    }
+    changes.addAll(findCompressionChanges(connection));
+    return changes;
+  }
 
- /** Returns no change if an operator has chosen, or if the server was built without lz4. */
- public static List<SettingChange> findCompressionChanges(Connection connection) throws SQLException {
- return Sql.query(connection, STOCK_COMPRESSION, row -> new SettingChange(row.getString(1), row.getString(2), "lz4", false)); }
+  /** Returns no change if an operator has chosen, or if the server was built without lz4. */
+  public static List<SettingChange> findCompressionChanges(Connection connection)
+      throws SQLException {
+    return Sql.query(
+        connection,
+        STOCK_COMPRESSION,
+        row -> new SettingChange(row.getString(1), row.getString(2), "lz4", false));
+  }
 }

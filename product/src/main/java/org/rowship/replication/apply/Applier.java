@@ -38,7 +38,7 @@ public final class Applier {
 
   /** One core is left for live changes and applications. */
   private static final int MAX_BACKLOG_BATCH_COUNT =
-       Ints.constrainToRange(Runtime.getRuntime().availableProcessors() - 1, 2, 8);
+      Ints.constrainToRange(Runtime.getRuntime().availableProcessors() - 1, 2, 8);
 
   private static final Duration RETRY_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(500);
