@@ -26,3 +26,5 @@ applied rows, takes 0.02 cores. Filtering those by replication origin needs Post
 `large-transactions.md` gave the socket a 16 KiB receive buffer, so that the WAL sender's messages shared TCP segments. After about 30
 transactions of 3,000 rows, the window could stay below the segment size (12,420 against 14,822 bytes), and data then moved only on
 200 ms probes. The kernel derives the window from the buffer and from past segments, so no small size is known to be safe. The socket now has the defaults.
+What that costs is unknown: on a busy machine, an insert of 700,000 rows was visible at a neighbor 10.5 and 12.2 s after its commit, against
+13.7 s in one run with the small window.
