@@ -20,6 +20,8 @@ database, so it rises first, and a table of pending work marks the interval.
 
 The first version copied a table's tombstones under its lock, which blocks writers in proportion to the table's past deletes. Now
 the copy precedes the lock, a temporary trigger records the keys that change meanwhile, and only those are copied under it.
+An office with 200 tables and 2 million tombstones in one of them upgraded in 22 s (one run, load average about 90 on 32 cores).
+The slowest of 1,168 concurrent re-inserts into that table took 0.37 s, and each continued from its tombstone's version.
 
 A fixed lock timeout starves behind overlapping transactions, and a growing one stalls writers for nothing behind a transaction
 that stays open. `LockBackoff` tells the two apart by whether the blockers still exist after the attempt.

@@ -95,13 +95,19 @@ public final class MigrationIssuer {
         prepareRemoval(connection, change.findRemovedTables(connection, transaction.getCatalog()));
     int version = MigrationStore.readLastVersion(connection) + 1;
     int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
-    List<String> earlierObstacles = ObstacleFinder.findColumnObstacles(connection);
+    // Dynamic SQL need not name its tables.
+    boolean namesItsTables =
+        change.addedTables().isEmpty() && !change.script().matches("(?is).*\\bEXECUTE\\b.*");
+    List<Integer> tableIds =
+        namesItsTables ? AlteredTables.predictIds(connection, change.script()) : null;
+    List<String> earlierObstacles = ObstacleFinder.findColumnObstacles(connection, tableIds);
     List<SchemaVersionStep> steps =
         transaction.applyChange(change, version, id, options.allowsConstraints());
     for (Table table : transaction.finishChange()) {
       TableInstaller.checkValidated(connection, table.name());
     }
-    List<String> obstacles = new ArrayList<>(ObstacleFinder.findColumnObstacles(connection));
+    List<String> obstacles =
+        new ArrayList<>(ObstacleFinder.findColumnObstacles(connection, tableIds));
     // Counts are compared, because a rename changes the message of an earlier obstacle.
     if (obstacles.size() > earlierObstacles.size()) {
       obstacles.removeAll(earlierObstacles);

@@ -1,12 +1,14 @@
 package org.rowship.storage.catalog;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.text.TextTable;
@@ -35,12 +37,23 @@ public final class ObstacleFinder {
     return finder.createReport();
   }
 
-  /** Describes each column that is too narrow for its keys, or that names large objects. */
-  public static List<String> findColumnObstacles(Connection connection) throws SQLException {
+  /**
+   * Describes each column that is too narrow for its keys, or that names large objects. It checks
+   * {@code tableIds} and the tables from which their keys come, or all tables if that is null.
+   */
+  public static List<String> findColumnObstacles(
+      Connection connection, @Nullable List<Integer> tableIds) throws SQLException {
     return Sql.query(
         connection,
-        "SELECT message FROM rowship.find_column_obstacles(ARRAY(SELECT relation FROM rowship.replicated_table WHERE definition IS NOT NULL))",
-        row -> row.getString(1));
+        """
+        WITH RECURSIVE source (relation) AS (
+          SELECT relation FROM rowship.replicated_table WHERE (table_id = ANY (?::int[])) IS NOT FALSE
+          UNION SELECT confrelid::regclass FROM source JOIN pg_constraint ON conrelid = relation AND contype = 'f')
+        SELECT message FROM rowship.find_column_obstacles(ARRAY(
+          SELECT relation FROM source JOIN rowship.replicated_table USING (relation) WHERE definition IS NOT NULL))
+        """,
+        row -> row.getString(1),
+        tableIds == null ? null : (Object) Ints.toArray(tableIds));
   }
 
   private void resolveNames(List<TableConfig> addedTables) throws SQLException {
