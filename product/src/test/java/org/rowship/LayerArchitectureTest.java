@@ -1,47 +1,58 @@
 package org.rowship;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Splitter;
-import com.google.common.io.Resources;
-import com.tngtech.archunit.core.domain.JavaClass;
+import com.google.common.collect.Lists;
+import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LayerArchitectureTest {
-  private static final List<String> LAYERS =
-      List.of("core", "platform", "storage", "replication", "coordination", "operations", "app");
+  private static final List<String> ASCENDING_LAYERS =
+      Stream.of("core", "platform", "storage", "replication", "coordination", "operations", "app")
+          .map(name -> "org.rowship." + name + "..")
+          .toList();
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("org.rowship");
 
   @Test
-  void layersImportOnlyDownward() throws IOException {
-    List<String> upwardImports =
-        new ClassFileImporter()
-                .withImportOption(new ImportOption.DoNotIncludeTests())
-                .importPackages("org.rowship")
-                .stream()
-                .flatMap(source -> source.getDirectDependenciesFromSelf().stream())
-                .filter(edge -> edge.getTargetClass().getPackageName().startsWith("org.rowship."))
-                .filter(
-                    edge ->
-                        getLayerIndex(edge.getTargetClass()) > getLayerIndex(edge.getOriginClass()))
-                .map(
-                    edge ->
-                        edge.getOriginClass().getPackageName()
-                            + " -> "
-                            + edge.getTargetClass().getPackageName())
-                .distinct()
-                .toList();
-    assertThat(upwardImports)
-        .isSubsetOf(
-            Resources.readLines(
-                Resources.getResource("frozen-upward-imports.txt"), StandardCharsets.UTF_8));
+  void eachClassIsInALayer() {
+    classes().should().resideInAnyPackage(ASCENDING_LAYERS.toArray(String[]::new)).check(CLASSES);
   }
 
-  private static int getLayerIndex(JavaClass type) {
-    return LAYERS.indexOf(Splitter.on('.').splitToList(type.getPackageName()).get(2));
+  @Test
+  void layersImportOnlyDownward() {
+    checkOrder(ASCENDING_LAYERS);
+  }
+
+  @Test
+  void ruleRejectsTheReverseOrder() {
+    assertThatThrownBy(() -> checkOrder(Lists.reverse(ASCENDING_LAYERS)))
+        .hasMessageContaining("was violated");
+  }
+
+  @Test
+  void packagesFormNoCycle() {
+    slices().matching("org.rowship.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  private static void checkOrder(List<String> layers) {
+    for (int index = 1; index < layers.size(); index++) {
+      noClasses()
+          .that()
+          .resideInAPackage(layers.get(index - 1))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(layers.subList(index, layers.size()).toArray(String[]::new))
+          .check(CLASSES);
+    }
   }
 }

@@ -10,13 +10,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.membership.LateEditSession;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.link.EnrolmentHandler;
+import org.rowship.platform.link.Link;
 import org.rowship.platform.link.LinkConfig;
+import org.rowship.platform.link.LinkListener;
 import org.rowship.platform.link.LinkManager;
 import org.rowship.platform.routing.Router;
 import org.rowship.platform.routing.Rpc;
@@ -43,6 +46,7 @@ final class Engine implements Replication {
   private final SnapshotWiring snapshots;
   private final TokenWiring tokens;
   private final SegmentWriter segmentWriter;
+  private final LocalOffice local;
   private final Peers peers;
   private final BlockingQueue<CompletableFuture<MigrationProgress>> captureRequests =
       new LinkedBlockingQueue<>();
@@ -60,7 +64,7 @@ final class Engine implements Replication {
     segmentWriter =
         new SegmentWriter(
             office.officeId, office.log, office.writer, office.pool, unlogged, apply.constraints);
-    LocalOffice local =
+    local =
         new LocalOffice(
             office.origin,
             office.catalogs,
@@ -73,7 +77,13 @@ final class Engine implements Replication {
             snapshots.sender,
             snapshots.receiver,
             EntropyWiring.createHistoryGuard(office, this));
-    peers = new Peers(local, office.topology, office.topology::acceptsLateEdits, tasks);
+    peers =
+        new Peers(
+            local,
+            office.topology,
+            office.topology::acceptsLateEdits,
+            this::startLateEditSession,
+            tasks);
     tasks.start("startup", () -> start(tasks));
   }
 
@@ -168,6 +178,12 @@ final class Engine implements Replication {
 
   TokenWiring getTokenWiring() {
     return tokens;
+  }
+
+  private LinkListener startLateEditSession(Link link) {
+    LateEditSession session = new LateEditSession(local, link, office.topology);
+    office.tasks.start("late-edits-" + link.getPeerId(), session::run);
+    return session;
   }
 
   Applier getApplier() {

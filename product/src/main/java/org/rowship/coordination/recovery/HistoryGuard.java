@@ -16,6 +16,7 @@ import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
+import org.rowship.replication.ship.HistoryCheck;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.storage.log.SegmentLog;
 
@@ -24,7 +25,7 @@ import org.rowship.storage.log.SegmentLog;
  * back in time without a new incarnation, and the older of two live copies of one office. What it
  * cannot prove to be the same becomes an {@link UnprovenHistory}.
  */
-public final class HistoryGuard {
+public final class HistoryGuard implements HistoryCheck {
 
   private static final int MAX_ORIGIN_COUNT = 16;
 
@@ -46,24 +47,19 @@ public final class HistoryGuard {
     this.captureCommitted = captureCommitted;
   }
 
-  /** Returns once the log has the changes of all earlier incarnations, which a hello must state. */
+  @Override
   public void captureEarlierOrigins() throws InterruptedException, ExecutionException {
     if (log.getLogged().getCounters(origin).isEmpty()) {
       captureCommitted.get().get();
     }
   }
 
-  /** Returns what this office remembers of {@code peerId}. */
+  @Override
   public History readHistory(int peerId) throws SQLException {
     return new History(witnesses.selectWitnesses(peerId), readSupersededOrigins(peerId), List.of());
   }
 
-  /**
-   * Throws {@code FatalAgentException} if this office must halt, and {@link LinkException} if the
-   * peer must.
-   *
-   * @param mark the peer's mark from before this link
-   */
+  @Override
   public void checkHello(int peerId, Message.Hello hello, Mark mark)
       throws SQLException, InterruptedException, ExecutionException {
     if (hello.history().supersededOrigins().contains(origin)) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.DependencyVectorCodec;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.codec.ParsedBlock;
@@ -163,7 +164,7 @@ public record Segment(
     if (chunkedPayload != null) {
       chunkedPayload.encode(output);
     }
-    dependencyVector.encode(output);
+    DependencyVectorCodec.encode(dependencyVector, output);
   }
 
   public static Segment decode(Decoder input) {
@@ -174,6 +175,6 @@ public record Segment(
         input.readLong("a segment size", Long.MAX_VALUE),
         input.readBytes(),
         input.readBoolean() ? ChunkedPayload.decode(input) : null,
-        DependencyVector.decode(input));
+        DependencyVectorCodec.decode(input));
   }
 }

@@ -4,9 +4,6 @@ import com.google.common.collect.ImmutableSortedMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import org.rowship.core.codec.Decoder;
-import org.rowship.core.codec.Encoder;
-import org.rowship.core.topology.Office;
 
 /**
  * A summary of applied version vector: the number of known counters in each channel. An office
@@ -47,29 +44,5 @@ public record DependencyVector(ImmutableSortedMap<Integer, Long> countsByChannel
             missingCounts.put(channel, count - appliedCounts.getOrDefault(channel, 0L)));
     missingCounts.values().removeIf(count -> count <= 0);
     return missingCounts;
-  }
-
-  public Encoder encode(Encoder output) {
-    output.writeUnsigned(countsByChannel.size());
-    countsByChannel.forEach((channel, count) -> output.writeUnsigned(channel).writeUnsigned(count));
-    return output;
-  }
-
-  public byte[] toByteArray() {
-    return encode(new Encoder()).toByteArray();
-  }
-
-  public static DependencyVector decode(Decoder input) {
-    int channelCount = input.readCount("frontier lanes");
-    if (channelCount == 0) {
-      return EMPTY;
-    }
-    Map<Integer, Long> counts = new HashMap<>();
-    for (int index = 0; index < channelCount; index++) {
-      counts.put(
-          input.readInt("a lane", Office.MAX_ID),
-          input.readLong("a frontier count", Long.MAX_VALUE));
-    }
-    return new DependencyVector(ImmutableSortedMap.copyOf(counts));
   }
 }

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.verify.RowCopy;
-import org.rowship.operations.verify.VerifyReport;
 
 /**
  * The copies of one key.
@@ -48,11 +47,11 @@ public record RowDifference(String key, Map<Office, RowCopy> copies, List<Varian
     return largest.size() > variants.get(1).offices().size() ? largest.get(0) : null;
   }
 
-  public List<VerifyReport.Copy> describeCopies() {
+  public List<Copy> describeCopies() {
     return variants.stream()
         .map(
             variant ->
-                new VerifyReport.Copy(
+                new Copy(
                     variant.offices().stream().map(Office::name).toList(),
                     describeHeads(variant.copy().getHeads())))
         .toList();
@@ -72,4 +71,7 @@ public record RowDifference(String key, Map<Office, RowCopy> copies, List<Varian
                         + " with hash %016x".formatted(head.computeSummand()))
             .collect(Collectors.joining(", "));
   }
+
+  /** Offices that hold the same content for a key. */
+  public record Copy(List<String> offices, String content) {}
 }

@@ -23,7 +23,6 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.operations.comparison.ComparisonProtocol.Request;
 import org.rowship.operations.comparison.ComparisonProtocol.Snapshot;
 import org.rowship.operations.comparison.ComparisonProtocol.Target;
-import org.rowship.operations.verify.VerifyReport;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.task.ThreadPools;
 
@@ -40,7 +39,7 @@ public final class SnapshotSet implements AutoCloseable {
   private final long snapshotId = ThreadLocalRandom.current().nextLong();
   private final ExecutorService executor =
       ThreadPools.createBounded("comparison", Integer.MAX_VALUE);
-  private final List<VerifyReport.Problem> problems = new ArrayList<>();
+  private final List<Problem> problems = new ArrayList<>();
   private final List<Office> offices;
   private volatile List<Office> openedOffices = List.of();
   private Duration budgetDelay = Duration.ZERO;
@@ -144,7 +143,7 @@ public final class SnapshotSet implements AutoCloseable {
     return List.copyOf(offices);
   }
 
-  public List<VerifyReport.Problem> getProblems() {
+  public List<Problem> getProblems() {
     return problems;
   }
 
@@ -195,7 +194,7 @@ public final class SnapshotSet implements AutoCloseable {
 
   public void removeOffice(Office office, String cause) {
     offices.remove(office);
-    problems.add(new VerifyReport.Problem(office.name(), cause));
+    problems.add(new Problem(office.name(), cause));
   }
 
   <Q extends Request, R> Map<Office, R> callAll(
@@ -265,4 +264,7 @@ public final class SnapshotSet implements AutoCloseable {
     closeSnapshots();
     executor.shutdownNow();
   }
+
+  /** Why {@code office} is not compared. */
+  public record Problem(String office, String cause) {}
 }

@@ -3,6 +3,8 @@ package org.rowship.operations.verify;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rowship.operations.comparison.RowDifference.Copy;
+import org.rowship.operations.comparison.SnapshotSet.Problem;
 import org.rowship.platform.text.TextTable;
 import org.rowship.platform.text.Units;
 
@@ -46,11 +48,6 @@ public record VerifyReport(
    */
   public record Difference(
       String table, JsonNode key, List<Copy> copies, @Nullable String repair) {}
-
-  /** Offices that hold the same content for a key. */
-  public record Copy(List<String> offices, String content) {}
-
-  public record Problem(String office, String cause) {}
 
   public String formatText() {
     StringBuilder text = new StringBuilder();

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.DependencyVectorCodec;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.platform.database.BinaryArray;
@@ -54,7 +55,7 @@ final class PendingChecks {
         row -> row.getLong(1),
         rows.get(0).key().tableId(),
         rows.size(),
-        dependencyVector.toByteArray(),
+        DependencyVectorCodec.encode(dependencyVector),
         keys);
   }
 
@@ -109,7 +110,9 @@ final class PendingChecks {
       DependencyVector dependencyVector)
       throws SQLException {
     List<Object> parameters =
-        new ArrayList<>(List.of(key.childTableId(), key.name(), dependencyVector.toByteArray()));
+        new ArrayList<>(
+            List.of(
+                key.childTableId(), key.name(), DependencyVectorCodec.encode(dependencyVector)));
     parameters.addAll(Arrays.asList(relation.getParameters()));
     Sql.update(
         connection,
@@ -134,7 +137,7 @@ final class PendingChecks {
         "INSERT INTO rowship.pending_check (table_id, foreign_key, frontier, item_count) VALUES (?, ?, ?, 0)",
         key.childTableId(),
         key.name(),
-        DependencyVector.EMPTY.toByteArray());
+        DependencyVectorCodec.encode(DependencyVector.EMPTY));
   }
 
   /** Returns the highest ID in the queue, or 0. */
@@ -164,7 +167,7 @@ final class PendingChecks {
                 row.getLong(1),
                 row.getInt(2),
                 row.getString(3),
-                DependencyVector.decode(new Decoder(row.getBytes(4)))),
+                DependencyVectorCodec.decode(new Decoder(row.getBytes(4)))),
         lastId,
         isRemoval,
         PAGE_CHECK_COUNT,
@@ -219,7 +222,7 @@ final class PendingChecks {
                 PAGE_KEY_COUNT),
         checkIds,
         child.tableId(),
-        dependencyVector.toByteArray());
+        DependencyVectorCodec.encode(dependencyVector));
   }
 
   /** An anti-join cannot tell whether several parents cover a period together. */
@@ -242,7 +245,7 @@ final class PendingChecks {
     return Sql.query(
             connection,
             "SELECT DISTINCT frontier FROM rowship.pending_check",
-            row -> DependencyVector.decode(new Decoder(row.getBytes(1))))
+            row -> DependencyVectorCodec.decode(new Decoder(row.getBytes(1))))
         .stream()
         .reduce(DependencyVector.EMPTY, DependencyVector::union);
   }

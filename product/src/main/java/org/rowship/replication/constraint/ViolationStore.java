@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.DependencyVectorCodec;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
@@ -81,7 +82,7 @@ final class ViolationStore {
               Map.of("cause", "'" + cause + "'", "is_head", "true", "is_reported", "false"));
       updateEntries(
           new ChangeRelation(changes)
-              .withBytes("frontier", change -> dependencyVector.toByteArray()),
+              .withBytes("frontier", change -> DependencyVectorCodec.encode(dependencyVector)),
           "is_head = true, frontier = u.frontier",
           "true");
     }
@@ -105,7 +106,7 @@ final class ViolationStore {
                   new Entry(
                       StoredChanges.readChange(row),
                       row.getBoolean(2),
-                      DependencyVector.decode(new Decoder(row.getBytes(3))),
+                      DependencyVectorCodec.decode(new Decoder(row.getBytes(3))),
                       row.getBoolean(4)),
               (Object) lastKey);
       if (page.isEmpty()) {

@@ -19,7 +19,7 @@ final class Handshake {
       throws SQLException, InterruptedException, ExecutionException {
     this.local = local;
     this.peerId = peerId;
-    local.historyGuard().captureEarlierOrigins();
+    local.historyCheck().captureEarlierOrigins();
     ownHello =
         new Message.Hello(
             local.origin(),
@@ -27,7 +27,7 @@ final class Handshake {
             local.snapshotReceiver().getObservers().observesChangesFrom(peerId),
             local.log().getLogged(),
             local.log().getStore().readChunkCounts(ChangeId.getOfficeId(local.origin())),
-            local.historyGuard().readHistory(peerId));
+            local.historyCheck().readHistory(peerId));
     exchange =
         new HelloExchange(
             ownHello,
@@ -58,7 +58,7 @@ final class Handshake {
               + ", but the database belongs to office "
               + ChangeId.getOfficeId(hello.origin()));
     }
-    local.historyGuard().checkHello(peerId, hello, local.marks().get(peerId));
+    local.historyCheck().checkHello(peerId, hello, local.marks().get(peerId));
     return hello;
   }
 }

@@ -1,6 +1,5 @@
 package org.rowship.replication.ship;
 
-import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.replication.capture.UnloggedChanges;
 import org.rowship.replication.snapshot.SnapshotReceiver;
 import org.rowship.replication.snapshot.SnapshotSender;
@@ -23,4 +22,4 @@ public record LocalOffice(
     UnloggedChanges unloggedChanges,
     SnapshotSender snapshotSender,
     SnapshotReceiver snapshotReceiver,
-    HistoryGuard historyGuard) {}
+    HistoryCheck historyCheck) {}

@@ -10,11 +10,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rowship.coordination.membership.LateEditSession;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.Message;
@@ -36,6 +36,7 @@ public final class Peers implements LinkAcceptor {
   private final LocalOffice local;
   private final Supplier<Topology> topology;
   private final IntPredicate acceptsLateEdits;
+  private final Function<Link, LinkListener> lateEditSessions;
   private final TaskGroup tasks;
   private final TreeRouter router;
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
@@ -45,7 +46,9 @@ public final class Peers implements LinkAcceptor {
       LocalOffice local,
       Supplier<Topology> topology,
       IntPredicate acceptsLateEdits,
+      Function<Link, LinkListener> lateEditSessions,
       TaskGroup tasks) {
+    this.lateEditSessions = lateEditSessions;
     this.acceptsLateEdits = acceptsLateEdits;
     officeId = ChangeId.getOfficeId(local.origin());
     this.local = local;
@@ -84,9 +87,7 @@ public final class Peers implements LinkAcceptor {
 
   @Override
   public LinkListener onOpenRetired(Link link) {
-    LateEditSession session = new LateEditSession(local, link, topology);
-    tasks.start("late-edits-" + link.getPeerId(), session::run);
-    return session;
+    return lateEditSessions.apply(link);
   }
 
   /** Returns what the parent has applied, by its last report. */

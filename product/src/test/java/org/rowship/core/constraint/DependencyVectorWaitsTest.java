@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.DependencyVectorCodec;
 import org.rowship.core.constraint.DependencyVectorWaits.Decision;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.DependencyVector;
@@ -27,7 +28,8 @@ class DependencyVectorWaitsTest {
   @Test
   void dependencyVectorCoversACounterThatCommittedLate() {
     DependencyVector dependencyVector =
-        DependencyVector.decode(new Decoder(createDependencyVector(2, 1, 2, 3).toByteArray()));
+        DependencyVectorCodec.decode(
+            new Decoder(DependencyVectorCodec.encode(createDependencyVector(2, 1, 2, 3))));
     assertThat(dependencyVector.isCoveredBy(createVersionVector(2, 1, 3))).isFalse();
     assertThat(dependencyVector.isCoveredBy(createVersionVector(2, 1, 2, 3))).isTrue();
   }

@@ -1,0 +1,2 @@
+/** The commands for the local cluster, the demo and the benchmark. */
+package org.rowship.cluster.cli;

@@ -1,0 +1,2 @@
+/** Creates and runs PostgreSQL servers. */
+package org.rowship.cluster.postgres;

@@ -1,0 +1,2 @@
+/** Starts, signals and waits for processes. */
+package org.rowship.cluster.process;

@@ -1,0 +1,2 @@
+/** Simulated links that can be slowed, cut and healed. */
+package org.rowship.cluster.proxy;

@@ -1,0 +1,2 @@
+/** Connects and starts the services of one office's agent. */
+package org.rowship.app.agent;

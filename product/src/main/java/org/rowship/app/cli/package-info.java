@@ -1,0 +1,2 @@
+/** The commands of {@code rowship}. */
+package org.rowship.app.cli;

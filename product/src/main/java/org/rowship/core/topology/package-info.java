@@ -1,0 +1,2 @@
+/** The tree of offices and the rules for changing it. */
+package org.rowship.core.topology;

@@ -1,0 +1,2 @@
+/** Sets of change IDs: version vectors with gaps, and dependency vectors. */
+package org.rowship.core.version;

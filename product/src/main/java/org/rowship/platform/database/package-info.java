@@ -1,0 +1,2 @@
+/** JDBC connections, their session settings, and SQL helpers. */
+package org.rowship.platform.database;

@@ -1,0 +1,2 @@
+/** Mutually authenticated connections between an office and its neighbors. */
+package org.rowship.platform.link;

@@ -1,0 +1,2 @@
+/** Threads, periodic jobs and their failure handling. */
+package org.rowship.platform.task;

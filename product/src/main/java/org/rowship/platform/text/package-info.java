@@ -1,0 +1,2 @@
+/** Formats tables and units for a terminal. */
+package org.rowship.platform.text;

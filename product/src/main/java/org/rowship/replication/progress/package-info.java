@@ -1,0 +1,2 @@
+/** What higher layers can know of an office's replication. */
+package org.rowship.replication.progress;

@@ -1,0 +1,25 @@
+package org.rowship.replication.ship;
+
+import java.sql.SQLException;
+import java.util.concurrent.ExecutionException;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.shipping.History;
+import org.rowship.core.shipping.Message;
+
+/** Detects, in a handshake, an office that was cloned or rolled back. */
+public interface HistoryCheck {
+  /** Returns once the log has the changes of all earlier incarnations, which a hello must state. */
+  void captureEarlierOrigins() throws InterruptedException, ExecutionException;
+
+  /** Returns what this office remembers of {@code peerId}. */
+  History readHistory(int peerId) throws SQLException;
+
+  /**
+   * Throws {@code FatalAgentException} if this office must halt, and {@link LinkException} if the
+   * peer must.
+   *
+   * @param mark the peer's mark from before this link
+   */
+  void checkHello(int peerId, Message.Hello hello, Mark mark)
+      throws SQLException, InterruptedException, ExecutionException;
+}

@@ -1,0 +1,2 @@
+/** Set-based statements on rows, tombstones, conflict entries and the outbox. */
+package org.rowship.storage.store;
