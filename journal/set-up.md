@@ -13,7 +13,7 @@ All checks are catalog queries that return a message and a fix. Trial runs with 
 | Pagila, condensed: all keys and references, three views, `payment` partitioned | 15 | 35 | 35 | `init` succeeds |
 | Roundcube 1.6 | 17 | 31 | 31 | `init` succeeds |
 | Zabbix, from Debian 12 | 173 | 0 | | `init` succeeds |
-| LedgerSMB 1.6 | 166 | 346 | 307 | The script runs; the rest take a decision |
+| LedgerSMB 1.6 | 166 | 350 | 311 | It runs on PostgreSQL 15 and leaves 39, nearly all inheritance. On 18, widening an inherited column fails on its not-null constraint |
 
 Wrong guesses: widening an inherited column at its parent missed LedgerSMB's children, which the same script had detached.
 `nextval('name'::text)` records no dependency, so its sequence looked unused. Detaching an old Pagila's `payment` children would hide every

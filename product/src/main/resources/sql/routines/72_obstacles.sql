@@ -33,6 +33,12 @@ ALTER TABLE %8$s ENABLE ALWAYS TRIGGER %5$I;$script$,
   FROM pg_class WHERE oid = k.conrelid;
 $$;
 
+CREATE OR REPLACE FUNCTION rowship.get_oid_columns(tables regclass[]) RETURNS SETOF pg_attribute LANGUAGE sql STABLE AS $$
+  SELECT a FROM pg_attribute a, rowship.get_base_type(atttypid, atttypmod) JOIN pg_type t ON t.oid = base_oid
+  WHERE attrelid = ANY (tables) AND attnum > 0 AND (atttypid IN ('oid'::regtype, 'oid[]'::regtype) OR atttypid >= 16384)
+    AND 'oid'::regtype IN (t.oid, (rowship.get_base_type(typelem, -1)).base_oid);
+$$;
+
 -- Returns the columns whose type must change. Their fixes run while the objects that depend on them are dropped.
 CREATE OR REPLACE FUNCTION rowship.find_column_obstacles(tables regclass[])
 RETURNS TABLE (message text, fix text, relation regclass, column_name name) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -45,13 +51,12 @@ RETURNS TABLE (message text, fix text, relation regclass, column_name name) LANG
     WHERE (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype)
     UNION ALL
     SELECT attrelid, attname, format('has the column %I of type %s, but an OID names another large object at each office', attname, atttypid::regtype),
-      CASE WHEN typelem = 0 THEN concat(
+      CASE WHEN typcategory <> 'A' THEN concat(
         (SELECT string_agg(format('DROP TRIGGER IF EXISTS %I ON %s; ', tgname, tgrelid::regclass), '') FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
           WHERE tgrelid = attrelid AND proname = 'lo_manage'),
         format('ALTER TABLE %s ALTER %I DROP DEFAULT, ALTER %2$I TYPE bytea USING lo_get(%2$I)', attrelid::regclass, attname)) END
-    FROM pg_attribute, rowship.get_base_type(atttypid, atttypmod) JOIN pg_type t ON t.oid = base_oid
-    WHERE attrelid = ANY (tables) AND attnum > 0 AND (atttypid IN ('oid'::regtype, 'oid[]'::regtype) OR atttypid >= 16384)
-      AND 'oid'::regtype IN (t.oid, (rowship.get_base_type(typelem, -1)).base_oid))
+    FROM rowship.get_oid_columns(tables) JOIN pg_type t ON t.oid = atttypid
+    WHERE EXISTS (TABLE pg_largeobject_metadata) OR EXISTS (SELECT FROM pg_extension WHERE extname = 'lo'))
   SELECT format('table %s %s; %s', relation, cause, coalesce(blocker, 'run ' || statement, 'store the contents as bytea')),
     CASE WHEN blocker IS NULL THEN statement || ';' END, relation, column_name
   FROM obstacle LEFT JOIN LATERAL (
@@ -156,6 +161,8 @@ CREATE OR REPLACE FUNCTION rowship.find_warnings(tables regclass[]) RETURNS SETO
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   WITH key_column AS (SELECT * FROM rowship.get_global_key_columns(tables))
   SELECT rowship.find_function_warnings(tables)
+  UNION
+  SELECT format('the column %s.%I must not name large objects, which are not replicated', attrelid::regclass, attname) FROM rowship.get_oid_columns(tables)
   UNION
   SELECT format(CASE WHEN bool_or(is_assignable) AND NOT bool_and(relation IN (SELECT relation FROM rowship.replicated_table))
       THEN 'the sequence %s may feed %s, so each office gets its own range of 64-bit values'

@@ -16,7 +16,8 @@ BEGIN
   FOREACH command IN ARRAY ARRAY(
     SELECT format('REVOKE %s ON %s FROM %s CASCADE', privilege_type, c.oid::regclass, role)
     FROM pg_class c, aclexplode(relacl) a, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') role
-    WHERE relnamespace = 'rowship'::regnamespace AND relname = ANY (relations) AND grantee <> relowner AND role !~ '^"?rowship_guard_'
+    WHERE relnamespace = 'rowship'::regnamespace AND (relname = ANY (relations) OR relname ~ '_seq$')
+      AND grantee <> relowner AND role !~ '^"?rowship_guard_'
       AND CASE WHEN privilege_type <> 'SELECT' THEN true WHEN grantee = 0 THEN relname <> ALL (public_tables)
         ELSE a.grantee IN (SELECT d.grantee FROM pg_default_acl, aclexplode(nullif(defaclacl, '{}')) d WHERE defaclnamespace IN (0, relnamespace)) END
     UNION ALL

@@ -233,6 +233,7 @@ final class SetupIT {
 
   @Test
   void refusesAMigrationThatAddsAnUnsafeColumn() throws Exception {
+    cluster.execute("head", "SELECT lo_create(0)");
     cluster.applyMigration("ALTER TABLE item ADD scan oid").assertFailure("large object");
     cluster
         .applyMigration("ALTER TABLE item ADD parent_id int REFERENCES item")

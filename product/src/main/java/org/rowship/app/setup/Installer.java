@@ -110,7 +110,7 @@ public record Installer(
         if (!storesSuperuser) {
           roles.transferOwnership(notices);
         }
-        runSuperuserScripts(connection);
+        SchemaScripts.runSuperuserScripts(connection, officeId);
         DdlGuard.recordDefinitions(connection);
         connection.commit();
         return login;
@@ -138,7 +138,7 @@ public record Installer(
         connection.setAutoCommit(false);
         Sql.execute(connection, "SET LOCAL session_replication_role = replica");
         roles.transferOwnership(notices);
-        runSuperuserScripts(connection);
+        SchemaScripts.runSuperuserScripts(connection, officeId);
         connection.commit();
       }
       return login;
@@ -158,12 +158,6 @@ public record Installer(
         ? Sql.queryOne(
             connection, "SELECT max(office_id) FROM rowship.local_state", row -> row.getInt(1))
         : Office.NONE;
-  }
-
-  private void runSuperuserScripts(Connection connection) throws SQLException {
-    try (var unused = DefaultPrivileges.suspend(connection)) {
-      SchemaScripts.runSuperuserScripts(connection, officeId);
-    }
   }
 
   private void enableTables(Connection connection, TableSetup setup, String slotName)

@@ -52,8 +52,10 @@ public final class SchemaScripts {
 
   /** What these scripts create belongs to the superuser unless they change its owner. */
   public static void runSuperuserScripts(Connection connection, int officeId) throws SQLException {
-    executeSuperuserScripts(connection, officeId);
-    recordSuperuserScripts(connection);
+    try (var unused = DefaultPrivileges.suspend(connection)) {
+      executeSuperuserScripts(connection, officeId);
+      recordSuperuserScripts(connection);
+    }
   }
 
   /** Leaves {@link #recordSuperuserScripts} to the caller. */
