@@ -1,5 +1,8 @@
 package org.rowship.app.agent;
 
+import org.rowship.storage.log.LogFlusher;
+import org.rowship.storage.log.PostgresLogAppender;
+import org.rowship.storage.log.PostgresSegmentStore;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -24,10 +27,10 @@ final class LogWiring {
     Connection connection = office.database.connect(office.tasks);
     connection.setNetworkTimeout(Runnable::run, (int) READ_TIMEOUT.toMillis());
     office.claimConnection.setNetworkTimeout(Runnable::run, (int) READ_TIMEOUT.toMillis());
-    office.log.getStore().forceIndexScans();
-    office.tasks.start("log-writer", () -> office.writer.run(connection));
+    PostgresSegmentStore.forceIndexScans(office.claimConnection);
+    office.tasks.start("log-writer", () -> office.writer.run(new PostgresLogAppender(connection)));
     office.tasks.startPeriodic(
-        "log-flusher", OfficeContext.REFRESH_INTERVAL, () -> office.flusher.run(office.pool));
+        "log-flusher", OfficeContext.REFRESH_INTERVAL, () -> office.flusher.run(() -> office.pool.run(LogFlusher::flushWal)));
     // Losing the claim, or a server that has stopped answering, fails the session.
     office.tasks.startPeriodic(
         "claim-check",

@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import org.rowship.storage.log.PostgresSegmentStore;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -74,7 +75,7 @@ final class OfficeContext {
             VersionVectorStore.APPLIED.read(claimConnection), LocalState.hasRows(claimConnection));
     log =
         new SegmentLog(
-            new SegmentStore(claimConnection),
+            new PostgresSegmentStore(claimConnection),
             applied.get(),
             marks.get(officeId),
             VersionVectorStore.LOG_START.read(claimConnection));

@@ -1,5 +1,12 @@
 package org.rowship.replication.apply;
 
+import java.sql.SQLException;
+import java.util.ArrayList;
+import org.rowship.core.change.Change;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.log.ChunkReader;
+import org.rowship.storage.log.SegmentStore;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +41,33 @@ public final class ScheduledBatch {
 
   public boolean sharesChannel(ScheduledBatch other) {
     return !Collections.disjoint(channelEnds.keySet(), other.channelEnds.keySet());
+  }
+
+  public VersionVector collectVersionVector() {
+    VersionVector.Builder union = new VersionVector.Builder();
+    entries.forEach(entry -> union.add(entry.segment().origin(), entry.segment().counters()));
+    return union.build();
+  }
+
+  /** Returns each change once, in order, except those in {@code alreadyKnown}. */
+  public List<Change> readChanges(SegmentStore store, VersionVector alreadyKnown) throws SQLException {
+    List<Change> changes = new ArrayList<>();
+    VersionVector.Builder known = alreadyKnown.toBuilder();
+    for (LogEntry entry : entries) {
+      Segment segment = entry.segment();
+      List<Change> decoded = new ArrayList<>(segment.decodeBlock());
+      if (segment.chunkedPayload() != null) {
+        for (ChunkReader reader = new ChunkReader(store, segment.chunkedPayload());
+            reader.hasNextBlock(); ) {
+          decoded.addAll(reader.readBlock());
+        }
+      }
+      CounterSet knownCounters = known.getCounters(segment.origin());
+      decoded.removeIf(change -> knownCounters.contains(change.id().counter()));
+      changes.addAll(decoded);
+      known.add(segment.origin(), segment.counters());
+    }
+    return changes;
   }
 
   boolean isLive() {

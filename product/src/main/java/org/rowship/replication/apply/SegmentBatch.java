@@ -48,13 +48,11 @@ final class SegmentBatch implements ApplyJob {
     VersionVector.Builder known = applied.toBuilder();
     predecessors.forEach(predecessor -> known.add(predecessor.versionVector));
     alreadyKnown = known.build();
-    VersionVector.Builder own = new VersionVector.Builder();
     for (LogEntry entry : scheduled.getEntries()) {
-      own.add(entry.segment().origin(), entry.segment().counters());
       arrivals.put(
           entry.segment().getChannel(), new Arrival(entry.sourceId(), entry.end().position()));
     }
-    versionVector = own.build();
+    versionVector = scheduled.collectVersionVector();
   }
 
   boolean isStreamed() {
@@ -99,28 +97,8 @@ final class SegmentBatch implements ApplyJob {
         order.setCommitLock(CommitLock.acquire(transaction.getConnection()));
       }
       ApplyPipeline.applyChanges(
-          transaction, transaction.getCatalog().upgradeChanges(readChanges()), order);
+          transaction, transaction.getCatalog().upgradeChanges(scheduled.readChanges(store, alreadyKnown)), order);
     }
-  }
-
-  private List<Change> readChanges() throws SQLException {
-    List<Change> changes = new ArrayList<>();
-    VersionVector.Builder known = alreadyKnown.toBuilder();
-    for (LogEntry entry : scheduled.getEntries()) {
-      Segment segment = entry.segment();
-      List<Change> decoded = new ArrayList<>(segment.decodeBlock());
-      if (segment.chunkedPayload() != null) {
-        for (ChunkReader reader = new ChunkReader(store, segment.chunkedPayload());
-            reader.hasNextBlock(); ) {
-          decoded.addAll(reader.readBlock());
-        }
-      }
-      CounterSet knownCounters = known.getCounters(segment.origin());
-      decoded.removeIf(change -> knownCounters.contains(change.id().counter()));
-      changes.addAll(decoded);
-      known.add(segment.origin(), segment.counters());
-    }
-    return changes;
   }
 
   private void applyStream(ApplyTransaction transaction, Segment segment)

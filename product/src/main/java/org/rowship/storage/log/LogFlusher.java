@@ -17,6 +17,12 @@ public final class LogFlusher {
   private volatile VersionVector flushed = VersionVector.EMPTY;
   private volatile VersionVector flushedApplied = VersionVector.EMPTY;
 
+  /** Makes each earlier commit of the database durable. */
+  @FunctionalInterface
+  public interface Flush {
+    void flushCommits() throws SQLException;
+  }
+
   public LogFlusher(SegmentLog log, AppliedVersionVector applied) {
     this.log = log;
     this.applied = applied;
@@ -33,11 +39,11 @@ public final class LogFlusher {
   }
 
   /** Flushes if either version vector has grown. */
-  public void run(ConnectionPool pool) throws SQLException {
+  public void run(Flush flush) throws SQLException {
     VersionVector logged = log.getLogged();
     VersionVector visible = applied.get();
     if (!logged.equals(flushed) || !visible.equals(flushedApplied)) {
-      pool.run(LogFlusher::flushWal);
+      flush.flushCommits();
       flushed = logged;
       flushedApplied = visible;
     }

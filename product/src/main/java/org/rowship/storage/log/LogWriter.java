@@ -29,13 +29,6 @@ public final class LogWriter {
   private static final int MAX_COMMIT_BYTES = 1 << 20;
   private static final int MAX_VISIBILITY_POLL_MILLIS = 50;
 
-  private static final String APPEND =
-      """
-      WITH captured AS (INSERT INTO rowship.knowledge SELECT 'applied', k FROM (SELECT ?::bytea) v (k) WHERE k IS NOT NULL)
-      INSERT INTO rowship.segment (position, row_total, byte_total, parcel_id, lane, source, encoded)
-      SELECT unnest(?), unnest(?), unnest(?), unnest(?), unnest(?), unnest(?), unnest(?)
-      """;
-
   private record Request(
       int sourceId,
       List<Chunk> chunks,
@@ -118,36 +111,43 @@ public final class LogWriter {
     beforeCommit = action;
   }
 
-  public void run(Connection connection) throws SQLException, InterruptedException {
+  public void run(LogAppender appender) throws SQLException, InterruptedException {
     // The previous agent can have ended between a durable append and its flush.
-    LogFlusher.flushWal(connection);
-    Sql.execute(connection, "SET synchronous_commit = off");
+    appender.flushCommits();
     for (int pollMillis = 0; ; ) {
-      List<Request> batch = new ArrayList<>();
-      for (Request request : takeRequests(pollMillis)) {
-        if (request.decodedIds() == null) {
-          batch.add(request);
-        } else {
-          invisible.add(request, request.decodedIds());
-        }
-      }
-      batch.addAll(
-          invisible.takeVisible(
-              invisible.hasTransactions() ? MvccSnapshot.read(connection)::hasEnded : id -> false));
+      commitRequests(appender, takeRequests(pollMillis));
       pollMillis = invisible.isEmpty() ? 0 : Math.min(pollMillis + 1, MAX_VISIBILITY_POLL_MILLIS);
-      writeChunks(connection, batch);
-      writeSegments(connection, batch);
-      batch.forEach(request -> request.logged().complete(null));
-      if (requests.isEmpty() && invisible.isEmpty()) {
-        // The batch can include the request that was to start the commit of later changes.
-        beforeCommit.run();
+    }
+  }
+
+  /** Runs one iteration of {@link #run} without waiting for a request or the commit time. */
+  public void commitQueuedRequests(LogAppender appender) throws SQLException {
+    commitRequests(appender, drainRequests(requests.poll()));
+  }
+
+  private void commitRequests(LogAppender appender, List<Request> taken) throws SQLException {
+    List<Request> batch = new ArrayList<>();
+    for (Request request : taken) {
+      if (request.decodedIds() == null) {
+        batch.add(request);
+      } else {
+        invisible.add(request, request.decodedIds());
       }
+    }
+    batch.addAll(
+        invisible.takeVisible(
+            invisible.hasTransactions() ? appender.readMvccSnapshot()::hasEnded : id -> false));
+    writeChunks(appender, batch);
+    writeSegments(appender, batch);
+    batch.forEach(request -> request.logged().complete(null));
+    if (requests.isEmpty() && invisible.isEmpty()) {
+      // The batch can include the request that was to start the commit of later changes.
+      beforeCommit.run();
     }
   }
 
   /** While captured requests are held back, this waits only {@code pollMillis} and adds no more. */
   private List<Request> takeRequests(int pollMillis) throws InterruptedException {
-    List<Request> taken = new ArrayList<>();
     Request next;
     if (invisible.isEmpty()) {
       timer.awaitCommitTime();
@@ -157,8 +157,13 @@ public final class LogWriter {
       next = requests.poll(pollMillis, TimeUnit.MILLISECONDS);
     }
     timer.reset();
+    return drainRequests(next);
+  }
+
+  private List<Request> drainRequests(@Nullable Request first) {
+    List<Request> taken = new ArrayList<>();
     long byteCount = 0;
-    for (; next != null; next = byteCount < MAX_COMMIT_BYTES ? requests.poll() : null) {
+    for (Request next = first; next != null; next = byteCount < MAX_COMMIT_BYTES ? requests.poll() : null) {
       taken.add(next);
       byteCount += next.getByteCount();
     }
@@ -166,34 +171,19 @@ public final class LogWriter {
     return taken;
   }
 
-  private static void writeChunks(Connection connection, List<Request> batch) throws SQLException {
-    int chunkCount = batch.stream().mapToInt(request -> request.chunks().size()).sum();
-    if (chunkCount == 0) {
-      return;
-    }
-    BinaryArray payloadIds = new BinaryArray(WireType.INT8, chunkCount);
-    BinaryArray indexes = new BinaryArray(WireType.INT4, chunkCount);
-    BinaryArray sources = new BinaryArray(WireType.INT4, chunkCount);
-    int maxBytes = Math.toIntExact(batch.stream().mapToLong(Request::getByteCount).sum());
-    BinaryArray bytes = new BinaryArray(WireType.BYTEA, chunkCount, maxBytes);
+  private static void writeChunks(LogAppender appender, List<Request> batch) throws SQLException {
+    List<LogAppender.SourcedChunk> chunks = new ArrayList<>();
     for (Request request : batch) {
       for (Chunk chunk : request.chunks()) {
-        payloadIds.addNumber(chunk.payloadId());
-        indexes.addNumber(chunk.index());
-        sources.addNumber(request.sourceId());
-        bytes.addBytes(chunk.bytes());
+        chunks.add(new LogAppender.SourcedChunk(chunk, request.sourceId()));
       }
     }
-    Sql.update(
-        connection,
-        "INSERT INTO rowship.part (parcel_id, part_index, source, bytes) SELECT unnest(?), unnest(?), unnest(?), unnest(?) ON CONFLICT DO NOTHING",
-        payloadIds,
-        indexes,
-        sources,
-        bytes);
+    if (!chunks.isEmpty()) {
+      appender.insertChunks(chunks);
+    }
   }
 
-  private void writeSegments(Connection connection, List<Request> batch) throws SQLException {
+  private void writeSegments(LogAppender appender, List<Request> batch) throws SQLException {
     VersionVector.Builder logged = log.getLogged().toBuilder();
     VersionVector.Builder captured = new VersionVector.Builder();
     Map<Integer, ChannelPosition> ends = new HashMap<>(log.getChannelEnds());
@@ -222,51 +212,14 @@ public final class LogWriter {
     }
     if (!entries.isEmpty()) {
       timer.recordCommit(entries.stream().mapToLong(entry -> entry.segment().rowCount()).sum());
-      insertEntries(connection, entries, captured.build());
+      appender.insertEntries(entries, captured.build());
 
       if (needsFlush) {
-        LogFlusher.flushWal(connection);
+        appender.flushCommits();
       }
       applied.add(captured.build());
       log.publish(entries, logged.build());
     }
   }
 
-  private static void insertEntries(
-      Connection connection, List<LogEntry> entries, VersionVector captured) throws SQLException {
-    BinaryArray positions = new BinaryArray(WireType.INT8, entries.size());
-    BinaryArray rowTotals = new BinaryArray(WireType.INT8, entries.size());
-    BinaryArray byteTotals = new BinaryArray(WireType.INT8, entries.size());
-    BinaryArray payloadIds = new BinaryArray(WireType.INT8, entries.size());
-    BinaryArray channels = new BinaryArray(WireType.INT4, entries.size());
-    BinaryArray sources = new BinaryArray(WireType.INT4, entries.size());
-    BinaryArray encoded = new BinaryArray(WireType.BYTEA, entries.size());
-    for (LogEntry entry : entries) {
-      Segment segment = entry.segment();
-      positions.addNumber(entry.end().position());
-      rowTotals.addNumber(entry.end().rowTotal());
-      byteTotals.addNumber(entry.end().byteTotal());
-      if (segment.chunkedPayload() == null) {
-        payloadIds.addBytes(null);
-      } else {
-        payloadIds.addNumber(segment.chunkedPayload().id());
-      }
-      channels.addNumber(segment.getChannel());
-      sources.addNumber(entry.sourceId());
-      Encoder output = new Encoder(segment.block().length + 64);
-      segment.encode(output);
-      encoded.addBytes(output.toByteArray());
-    }
-    Sql.update(
-        connection,
-        APPEND,
-        captured.isEmpty() ? null : VersionVectorStore.encode(captured),
-        positions,
-        rowTotals,
-        byteTotals,
-        payloadIds,
-        channels,
-        sources,
-        encoded);
   }
-}

@@ -19,6 +19,10 @@ public final class Marks {
   private final Map<Integer, Mark> storedMarks = new HashMap<>();
   private final Map<Integer, VersionVector> storedBases = new HashMap<>();
 
+  public Marks(Map<Integer, Mark> initialMarks) {
+    marks.putAll(initialMarks);
+  }
+
   public Marks(Connection connection) throws SQLException {
     Sql.forEachRow(
         connection,

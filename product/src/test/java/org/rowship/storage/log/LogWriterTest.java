@@ -23,7 +23,7 @@ class LogWriterTest {
     Connection connection = (Connection) createEmptyDatabase(Connection.class);
     SegmentLog log =
         new SegmentLog(
-            new SegmentStore(connection), VersionVector.EMPTY, Mark.START, VersionVector.EMPTY);
+            new PostgresSegmentStore(connection), VersionVector.EMPTY, Mark.START, VersionVector.EMPTY);
     LogWriter writer =
         new LogWriter(
             1,
@@ -41,7 +41,7 @@ class LogWriterTest {
           }
         });
     try (TaskGroup tasks = new TaskGroup()) {
-      tasks.start("log-writer", () -> writer.run(connection));
+      tasks.start("log-writer", () -> writer.run(new PostgresLogAppender(connection)));
       writer.append(1, List.of(), List.of()).get();
       assertThat(repeated).succeedsWithin(Duration.ofSeconds(20));
     }

@@ -1,0 +1,97 @@
+package org.rowship.storage.log;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.segment.Segment;
+import org.rowship.platform.database.Sql;
+
+/** Reads segments and chunks from the database. Its threads share one connection. */
+public final class PostgresSegmentStore implements SegmentStore {
+  private static final String ENTRIES =
+      """
+      SELECT position, row_total, byte_total, source, encoded FROM (
+        SELECT *, sum(length(encoded)) OVER (ORDER BY position) - length(encoded) AS preceding_bytes
+        FROM (SELECT * FROM rowship.segment WHERE lane = ? AND position > ? ORDER BY position LIMIT ?) s) s
+      WHERE preceding_bytes < ? ORDER BY position
+      """;
+
+  private static final String CHANNEL_ENDS =
+      """
+      WITH RECURSIVE lane_end AS (
+        (SELECT position, row_total, byte_total, lane FROM rowship.segment ORDER BY lane DESC, position DESC LIMIT 1)
+        UNION ALL
+        SELECT s.* FROM lane_end e, LATERAL (SELECT position, row_total, byte_total, lane FROM rowship.segment
+          WHERE lane < e.lane ORDER BY lane DESC, position DESC LIMIT 1) s)
+      TABLE lane_end
+      """;
+
+  private final Connection connection;
+
+  public PostgresSegmentStore(Connection connection) {
+    this.connection = connection;
+  }
+
+  /** The log's tables are queues, whose statistics would mislead the planner. */
+  public static void forceIndexScans(Connection connection) throws SQLException {
+    Sql.execute(
+        connection,
+        "SET enable_seqscan = off; SET enable_bitmapscan = off; SET plan_cache_mode = force_generic_plan");
+  }
+
+  @Override
+  public synchronized List<LogEntry> readEntries(
+      int channel, long afterPosition, int maxCount, int maxBytes) throws SQLException {
+    return Sql.query(
+        connection,
+        ENTRIES,
+        row ->
+            new LogEntry(
+                Segment.decode(new Decoder(row.getBytes(5))), row.getInt(4), readPosition(row)),
+        channel,
+        afterPosition,
+        maxCount,
+        maxBytes);
+  }
+
+  @Override
+  public synchronized Map<Integer, ChannelPosition> readChannelEnds() throws SQLException {
+    Map<Integer, ChannelPosition> ends = new HashMap<>();
+    Sql.forEachRow(connection, CHANNEL_ENDS, row -> ends.put(row.getInt(4), readPosition(row)));
+    return ends;
+  }
+
+  @Override
+  public synchronized List<byte[]> readChunk(long payloadId, int index) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT bytes FROM rowship.part WHERE parcel_id = ? AND part_index = ?",
+        row -> row.getBytes(1),
+        payloadId,
+        index);
+  }
+
+  @Override
+  public synchronized Map<Long, Integer> readChunkCounts(int officeId) throws SQLException {
+    Map<Long, Integer> counts = new HashMap<>();
+    Sql.forEachRow(
+        connection,
+        """
+        SELECT parcel_id, (SELECT max(part_index) + 1 FROM rowship.part l WHERE l.parcel_id = p.parcel_id)
+        FROM rowship.part p WHERE part_index = 0 AND source <> ?
+          AND NOT EXISTS (SELECT FROM rowship.segment s WHERE s.parcel_id = p.parcel_id)
+        """,
+        row -> counts.put(row.getLong(1), row.getInt(2)),
+        officeId);
+    return counts;
+  }
+
+  private static ChannelPosition readPosition(ResultSet row) throws SQLException {
+    return new ChannelPosition(row.getLong(1), row.getLong(2), row.getLong(3));
+  }
+}
