@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
@@ -73,10 +74,11 @@ final class Engine implements Replication {
             office.flusher,
             office.applied,
             office.marks,
-            unlogged,
+            unlogged::recordHello,
             snapshots.sender,
             snapshots.receiver,
-            EntropyWiring.createHistoryGuard(office, this));
+            EntropyWiring.createHistoryGuard(office, this),
+            Ticker.systemTicker());
     peers =
         new Peers(
             local,

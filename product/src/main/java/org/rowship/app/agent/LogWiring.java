@@ -1,8 +1,5 @@
 package org.rowship.app.agent;
 
-import org.rowship.storage.log.LogFlusher;
-import org.rowship.storage.log.PostgresLogAppender;
-import org.rowship.storage.log.PostgresSegmentStore;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -11,7 +8,10 @@ import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.Confirmations;
 import org.rowship.replication.ship.Peers;
 import org.rowship.storage.catalog.IndexFunctions;
+import org.rowship.storage.log.LogFlusher;
 import org.rowship.storage.log.LogRetention;
+import org.rowship.storage.log.PostgresLogAppender;
+import org.rowship.storage.log.PostgresSegmentStore;
 
 /** Starts the periodic jobs of the log and of shipping. */
 final class LogWiring {
@@ -30,7 +30,9 @@ final class LogWiring {
     PostgresSegmentStore.forceIndexScans(office.claimConnection);
     office.tasks.start("log-writer", () -> office.writer.run(new PostgresLogAppender(connection)));
     office.tasks.startPeriodic(
-        "log-flusher", OfficeContext.REFRESH_INTERVAL, () -> office.flusher.run(() -> office.pool.run(LogFlusher::flushWal)));
+        "log-flusher",
+        OfficeContext.REFRESH_INTERVAL,
+        () -> office.flusher.run(() -> office.pool.run(LogFlusher::flushWal)));
     // Losing the claim, or a server that has stopped answering, fails the session.
     office.tasks.startPeriodic(
         "claim-check",

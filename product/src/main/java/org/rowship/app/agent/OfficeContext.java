@@ -1,6 +1,5 @@
 package org.rowship.app.agent;
 
-import org.rowship.storage.log.PostgresSegmentStore;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -19,8 +18,8 @@ import org.rowship.storage.log.LogFlusher;
 import org.rowship.storage.log.LogRetention;
 import org.rowship.storage.log.LogWriter;
 import org.rowship.storage.log.Marks;
+import org.rowship.storage.log.PostgresSegmentStore;
 import org.rowship.storage.log.SegmentLog;
-import org.rowship.storage.log.SegmentStore;
 import org.rowship.storage.log.VersionVectorStore;
 
 /** The storage and the executors of one session, on which each wiring class builds. */

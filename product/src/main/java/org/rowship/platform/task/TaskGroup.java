@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * again from the durable state, so a task needs no recovery code of its own. The tasks share one
  * timer and one thread pool, and a thread has the name of the task that it runs.
  */
-public final class TaskGroup implements AutoCloseable {
+public final class TaskGroup implements TaskStarter, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskGroup.class);
   private static final String IDLE_THREAD_NAME = "task-idle";
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
@@ -43,6 +43,7 @@ public final class TaskGroup implements AutoCloseable {
   }
 
   /** Runs {@code task} at once in another thread. An exception fails the group. */
+  @Override
   public synchronized void start(String name, Task task) {
     if (!closed) {
       workers.execute(() -> runTask(name, task));

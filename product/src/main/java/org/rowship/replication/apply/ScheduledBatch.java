@@ -2,18 +2,18 @@ package org.rowship.replication.apply;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import org.rowship.core.change.Change;
-import org.rowship.core.version.CounterSet;
-import org.rowship.core.version.VersionVector;
-import org.rowship.storage.log.ChunkReader;
-import org.rowship.storage.log.SegmentStore;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.rowship.core.change.Change;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.LogEntry;
+import org.rowship.storage.log.SegmentStore;
 
 /**
  * Log entries that are applied in one transaction. It must commit after each earlier batch with
@@ -50,7 +50,8 @@ public final class ScheduledBatch {
   }
 
   /** Returns each change once, in order, except those in {@code alreadyKnown}. */
-  public List<Change> readChanges(SegmentStore store, VersionVector alreadyKnown) throws SQLException {
+  public List<Change> readChanges(SegmentStore store, VersionVector alreadyKnown)
+      throws SQLException {
     List<Change> changes = new ArrayList<>();
     VersionVector.Builder known = alreadyKnown.toBuilder();
     for (LogEntry entry : entries) {

@@ -10,7 +10,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.Segment;
-import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.ChunkReader;
@@ -97,7 +96,9 @@ final class SegmentBatch implements ApplyJob {
         order.setCommitLock(CommitLock.acquire(transaction.getConnection()));
       }
       ApplyPipeline.applyChanges(
-          transaction, transaction.getCatalog().upgradeChanges(scheduled.readChanges(store, alreadyKnown)), order);
+          transaction,
+          transaction.getCatalog().upgradeChanges(scheduled.readChanges(store, alreadyKnown)),
+          order);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.rowship.replication.ship;
 
+import com.google.common.base.Ticker;
 import com.google.common.primitives.Ints;
 import java.util.function.Consumer;
 import org.rowship.core.codec.Encoder;
@@ -14,12 +15,15 @@ final class Acknowledger {
   private static final long MAX_DELAY_NANOS = 100_000_000;
 
   private final Consumer<byte[]> frameSender;
+  private final Ticker ticker;
   private long loggedFrameCount;
   private long loggedFrameArrivedAtNanos;
   private long unacknowledgedBytes;
-  private long acknowledgedAtNanos = System.nanoTime();
+  private long acknowledgedAtNanos;
 
-  Acknowledger(Consumer<byte[]> frameSender) {
+  Acknowledger(Consumer<byte[]> frameSender, Ticker ticker) {
+    this.ticker = ticker;
+    acknowledgedAtNanos = ticker.read();
     this.frameSender = frameSender;
   }
 
@@ -36,7 +40,7 @@ final class Acknowledger {
   }
 
   synchronized void sendOverdue() {
-    if (System.nanoTime() - acknowledgedAtNanos > MAX_DELAY_NANOS) {
+    if (ticker.read() - acknowledgedAtNanos > MAX_DELAY_NANOS) {
       sendPending();
     }
   }
@@ -45,7 +49,7 @@ final class Acknowledger {
   synchronized void sendPending() {
     if (unacknowledgedBytes > 0) {
       unacknowledgedBytes = 0;
-      acknowledgedAtNanos = System.nanoTime();
+      acknowledgedAtNanos = ticker.read();
       int handlingMicros =
           Ints.saturatedCast((acknowledgedAtNanos - loggedFrameArrivedAtNanos) / 1000);
       frameSender.accept(

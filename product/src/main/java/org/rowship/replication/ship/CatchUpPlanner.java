@@ -24,7 +24,7 @@ final class CatchUpPlanner {
   private final Shipper shipper;
   private final SendWindow window;
   private VersionVector withheld = VersionVector.EMPTY;
-  private long measuredAtNanos = System.nanoTime() - MEASURED_TIME.toNanos();
+  private long measuredAtNanos;
   private long measuredBytes;
 
   /** Only a link that had a backlog throughout shows its rate. */
@@ -35,10 +35,11 @@ final class CatchUpPlanner {
     this.peerId = peerId;
     this.shipper = shipper;
     this.window = window;
+    measuredAtNanos = local.ticker().read() - MEASURED_TIME.toNanos();
   }
 
   void reviseDecision(boolean canExchange) throws SQLException {
-    long elapsedNanos = System.nanoTime() - measuredAtNanos;
+    long elapsedNanos = local.ticker().read() - measuredAtNanos;
     if (elapsedNanos < MEASURED_TIME.toNanos()) {
       return;
     }

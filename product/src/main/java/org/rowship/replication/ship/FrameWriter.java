@@ -1,5 +1,6 @@
 package org.rowship.replication.ship;
 
+import com.google.common.base.Ticker;
 import java.util.function.Consumer;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.shipping.FrameCompressor;
@@ -13,12 +14,14 @@ final class FrameWriter implements AutoCloseable {
 
   private final Consumer<byte[]> frameSender;
   private final Acknowledger acknowledger;
+  private final Ticker ticker;
   private final SendWindow window = new SendWindow();
   private final FrameCompressor compressor = new FrameCompressor();
   private Encoder frame = new Encoder();
 
   /** The pending acknowledgement of {@code acknowledger} shares a packet with each frame. */
-  FrameWriter(Consumer<byte[]> frameSender, Acknowledger acknowledger) {
+  FrameWriter(Consumer<byte[]> frameSender, Acknowledger acknowledger, Ticker ticker) {
+    this.ticker = ticker;
     this.frameSender = frameSender;
     this.acknowledger = acknowledger;
   }
@@ -41,7 +44,7 @@ final class FrameWriter implements AutoCloseable {
   void flush() {
     if (frame.getSize() > 0) {
       byte[] bytes = compressor.compressFrame(frame.toByteArray());
-      window.recordSend(bytes.length, System.nanoTime());
+      window.recordSend(bytes.length, ticker.read());
       acknowledger.sendPending();
       frameSender.accept(bytes);
       frame = new Encoder();

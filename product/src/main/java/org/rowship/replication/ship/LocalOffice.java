@@ -1,6 +1,8 @@
 package org.rowship.replication.ship;
 
-import org.rowship.replication.capture.UnloggedChanges;
+import com.google.common.base.Ticker;
+import java.sql.SQLException;
+import org.rowship.core.version.VersionVector;
 import org.rowship.replication.snapshot.SnapshotReceiver;
 import org.rowship.replication.snapshot.SnapshotSender;
 import org.rowship.storage.catalog.CatalogCache;
@@ -19,7 +21,14 @@ public record LocalOffice(
     LogFlusher flusher,
     AppliedVersionVector applied,
     Marks marks,
-    UnloggedChanges unloggedChanges,
+    HelloListener helloListener,
     SnapshotSender snapshotSender,
     SnapshotReceiver snapshotReceiver,
-    HistoryCheck historyCheck) {}
+    HistoryCheck historyCheck,
+    Ticker ticker) {
+  /** Learns what a peer has logged, before anything is shipped to it. */
+  @FunctionalInterface
+  public interface HelloListener {
+    void recordHello(int peerId, VersionVector peerLogged) throws SQLException;
+  }
+}

@@ -19,7 +19,7 @@ final class MarkTracker {
   private final Peer peer;
   private final int peerId;
   private final LocalOffice local;
-  private long checkpointAtNanos = System.nanoTime();
+  private long checkpointAtNanos;
   private @Nullable Checkpoint unacknowledged;
   private @Nullable Mark unflushed;
   private VersionVector flushed = VersionVector.EMPTY;
@@ -28,6 +28,7 @@ final class MarkTracker {
     this.local = local;
     this.peerId = peerId;
     this.peer = peer;
+    checkpointAtNanos = local.ticker().read();
   }
 
   /**
@@ -53,8 +54,8 @@ final class MarkTracker {
   }
 
   void update(Shipper shipper, SendWindow window) {
-    if (unacknowledged == null && System.nanoTime() - checkpointAtNanos >= 0) {
-      checkpointAtNanos = System.nanoTime() + CHECKPOINT_INTERVAL_NANOS;
+    if (unacknowledged == null && local.ticker().read() - checkpointAtNanos >= 0) {
+      checkpointAtNanos = local.ticker().read() + CHECKPOINT_INTERVAL_NANOS;
       unacknowledged = new Checkpoint(shipper.getMark(), window.getSentFrameCount());
     }
     if (unacknowledged == null

@@ -1,11 +1,13 @@
 package org.rowship.replication.ship;
 
+import com.google.common.base.Ticker;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -28,7 +30,7 @@ import org.rowship.platform.task.Signal;
  * the other lacks. Nothing outlives the link but the peer's mark.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
-final class PeerSession implements LinkListener {
+public final class PeerSession implements LinkListener {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
 
   /** Receiving and sending take turns, or a backlog in one direction would starve the other. */
@@ -39,7 +41,10 @@ final class PeerSession implements LinkListener {
 
   private record Frame(byte[] bytes, long arrivedAtNanos) {}
 
+  private record Handlers(Handshake handshake, Receiver receiver, ProgressReporter reporter) {}
+
   private final LocalOffice local;
+  private final Ticker ticker;
   private final Link link;
   private final Peer peer;
   private final BooleanSupplier isChild;
@@ -61,6 +66,7 @@ final class PeerSession implements LinkListener {
   private volatile boolean isClosed;
   private volatile boolean hasReceivedFrame;
 
+  private @Nullable Handlers handlers;
   private @Nullable Shipper shipper;
   private @Nullable SnapshotProtocol snapshots;
   private VersionVector peerLogged = VersionVector.EMPTY;
@@ -69,7 +75,7 @@ final class PeerSession implements LinkListener {
 
   private long receivedFrameCount;
 
-  private long reportAtNanos = System.nanoTime();
+  private long reportAtNanos;
 
   PeerSession(
       LocalOffice local,
@@ -84,8 +90,10 @@ final class PeerSession implements LinkListener {
     this.isChild = isChild;
     this.isCaughtUp = isCaughtUp;
     this.router = router;
-    acknowledger = new Acknowledger(this::sendFrame);
-    frames = new FrameWriter(this::sendFrame, acknowledger);
+    ticker = local.ticker();
+    reportAtNanos = ticker.read();
+    acknowledger = new Acknowledger(this::sendFrame, ticker);
+    frames = new FrameWriter(this::sendFrame, acknowledger, ticker);
     markTracker = new MarkTracker(local, link.getPeerId(), peer);
   }
 
@@ -100,7 +108,7 @@ final class PeerSession implements LinkListener {
           "the peer has sent more than " + MAX_INBOX_BYTES + " unacknowledged bytes");
     }
     (hasReceivedFrame && MessageCodec.isAcknowledgement(frame) ? acknowledgements : inbox)
-        .add(new Frame(frame, System.nanoTime()));
+        .add(new Frame(frame, ticker.read()));
     hasReceivedFrame = true;
     signal.notifyWaiter();
   }
@@ -121,59 +129,80 @@ final class PeerSession implements LinkListener {
         });
   }
 
-  /**
-   * Runs until the link closes. What the previous link delivered is in the log before the hello.
-   */
+  /** Runs until the link closes, after the {@code previous} session with the peer has ended. */
   void run(@Nullable PeerSession previous)
       throws SQLException, InterruptedException, ExecutionException {
-    try (frames;
-        decompressor) {
+    try {
       if (previous != null) {
         previous.ended.await();
       }
-      local.writer().append(link.getPeerId(), List.of(), List.of()).get();
-      local.log().subscribe(signal);
-      exchangeMessages();
+      requestLogBarrier().get();
+      sendHello();
+      while (!isClosed) {
+        signal.await(exchangeMessages() ? Duration.ZERO : REPORT_INTERVAL);
+      }
     } catch (LinkException | MalformedDataException e) {
       link.close(String.valueOf(e.getMessage()));
+    } finally {
+      close();
+    }
+  }
+
+  /** Completes once the log has what earlier links delivered, which must precede the hello. */
+  public CompletableFuture<Void> requestLogBarrier() {
+    return local.writer().append(link.getPeerId(), List.of(), List.of());
+  }
+
+  public void sendHello() throws SQLException, InterruptedException, ExecutionException {
+    local.log().subscribe(signal);
+    Handshake handshake = new Handshake(local, link.getPeerId(), frames);
+    Message.Hello hello = handshake.getOwnHello();
+    handlers =
+        new Handlers(
+            handshake,
+            new Receiver(local, link.getPeerId(), hello.chunkCounts()),
+            new ProgressReporter(local, hello));
+  }
+
+  /**
+   * Receives and sends for one time slice each, and returns whether work is left. It follows {@link
+   * #sendHello}.
+   */
+  public boolean exchangeMessages() throws SQLException, InterruptedException, ExecutionException {
+    Handlers current = Objects.requireNonNull(handlers);
+    long sliceEndNanos = ticker.read() + TIME_SLICE.toNanos();
+    while (!inbox.isEmpty() && ticker.read() - sliceEndNanos < 0) {
+      handleFrame(inbox.remove(), current.handshake(), current.receiver());
+    }
+    while (shipper != null && !acknowledgements.isEmpty()) {
+      handleFrame(acknowledgements.remove(), current.handshake(), current.receiver());
+    }
+    boolean hasMoreWork = !inbox.isEmpty();
+    // An action can write a message, which the peer refuses during the handshake.
+    while (shipper != null && !actions.isEmpty()) {
+      actions.remove().run();
+    }
+    if (shipper != null) {
+      Objects.requireNonNull(snapshots).update();
+      report(current.reporter());
+      hasMoreWork |= shipper.ship(peerHasRows, ticker.read() + TIME_SLICE.toNanos());
+      markTracker.update(shipper, frames.getWindow());
+    }
+    frames.flush();
+    acknowledger.sendOverdue();
+    return hasMoreWork;
+  }
+
+  public void close() {
+    try (frames;
+        decompressor) {
+      if (handlers != null) {
+        handlers.receiver().close();
+      }
     } finally {
       isClosed = true;
       local.log().unsubscribe(signal);
       ended.countDown();
-    }
-  }
-
-  private void exchangeMessages() throws SQLException, InterruptedException, ExecutionException {
-    Handshake handshake = new Handshake(local, link.getPeerId(), frames);
-    Message.Hello hello = handshake.getOwnHello();
-    Receiver receiver = new Receiver(local, link.getPeerId(), hello.chunkCounts());
-    ProgressReporter reporter = new ProgressReporter(local, hello);
-    try {
-      while (!isClosed) {
-        long sliceEndNanos = System.nanoTime() + TIME_SLICE.toNanos();
-        while (!inbox.isEmpty() && System.nanoTime() - sliceEndNanos < 0) {
-          handleFrame(inbox.remove(), handshake, receiver);
-        }
-        while (shipper != null && !acknowledgements.isEmpty()) {
-          handleFrame(acknowledgements.remove(), handshake, receiver);
-        }
-        boolean hasMoreWork = !inbox.isEmpty();
-        // An action can write a message, which the peer refuses during the handshake.
-        while (shipper != null && !actions.isEmpty()) {
-          actions.remove().run();
-        }
-        if (shipper != null) {
-          Objects.requireNonNull(snapshots).update();
-          report(reporter);
-          hasMoreWork |= shipper.ship(peerHasRows, System.nanoTime() + TIME_SLICE.toNanos());
-          markTracker.update(shipper, frames.getWindow());
-        }
-        frames.flush();
-        acknowledger.sendOverdue();
-        signal.await(hasMoreWork ? Duration.ZERO : REPORT_INTERVAL);
-      }
-    } finally {
-      receiver.close();
     }
   }
 
@@ -210,9 +239,9 @@ final class PeerSession implements LinkListener {
   }
 
   private Shipper startShipper(Message.Hello hello) throws SQLException {
-    local.unloggedChanges().recordHello(link.getPeerId(), hello.logged());
+    local.helloListener().recordHello(link.getPeerId(), hello.logged());
     Mark resumePoint = markTracker.resumeMark(hello);
-    Shipper started = new Shipper(local.log(), frames, peer, resumePoint, hello.chunkCounts());
+    Shipper started = new Shipper(local, frames, peer, resumePoint, hello.chunkCounts());
     snapshots = new SnapshotProtocol(local, hello, started, frames, this::runInSession);
     peer.applied = VersionVector.EMPTY;
     peerLogged = hello.logged();
@@ -222,7 +251,7 @@ final class PeerSession implements LinkListener {
 
   private void handleMessage(Message message, long arrivedAtNanos, Shipper shipper) {
     if (message instanceof Message.Acknowledgement acknowledgement) {
-      long nowNanos = System.nanoTime();
+      long nowNanos = ticker.read();
       frames
           .getWindow()
           .recordAcknowledgement(
@@ -265,12 +294,12 @@ final class PeerSession implements LinkListener {
   }
 
   private void report(ProgressReporter reporter) {
-    if (System.nanoTime() - reportAtNanos < 0 || !frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
+    if (ticker.read() - reportAtNanos < 0 || !frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
       return;
     }
     // On a slow link, there is one report for each round trip.
     reportAtNanos =
-        System.nanoTime()
+        ticker.read()
             + Math.max(REPORT_INTERVAL.toNanos(), frames.getWindow().getLastRoundTripNanos());
     Message.Progress progress =
         reporter.createReport(isChild.getAsBoolean(), isCaughtUp.getAsBoolean());

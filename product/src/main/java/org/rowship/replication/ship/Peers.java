@@ -27,7 +27,7 @@ import org.rowship.platform.link.LinkAcceptor;
 import org.rowship.platform.link.LinkListener;
 import org.rowship.platform.link.StopReason;
 import org.rowship.platform.routing.TreeRouter;
-import org.rowship.platform.task.TaskGroup;
+import org.rowship.platform.task.TaskStarter;
 import org.rowship.storage.catalog.TokenSql;
 
 /** Runs a session on each open link, and reports on the neighbors. */
@@ -37,7 +37,7 @@ public final class Peers implements LinkAcceptor {
   private final Supplier<Topology> topology;
   private final IntPredicate acceptsLateEdits;
   private final Function<Link, LinkListener> lateEditSessions;
-  private final TaskGroup tasks;
+  private final TaskStarter tasks;
   private final TreeRouter router;
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private volatile boolean areTokensResumed;
@@ -47,7 +47,7 @@ public final class Peers implements LinkAcceptor {
       Supplier<Topology> topology,
       IntPredicate acceptsLateEdits,
       Function<Link, LinkListener> lateEditSessions,
-      TaskGroup tasks) {
+      TaskStarter tasks) {
     this.lateEditSessions = lateEditSessions;
     this.acceptsLateEdits = acceptsLateEdits;
     officeId = ChangeId.getOfficeId(local.origin());
@@ -63,10 +63,18 @@ public final class Peers implements LinkAcceptor {
 
   @Override
   public LinkListener onOpen(Link link) {
+    // The reference is cleared so that sessions do not form a chain that grows with each link.
+    AtomicReference<@Nullable PeerSession> previous =
+        new AtomicReference<>(getPeer(link.getPeerId()).session);
+    PeerSession session = createSession(link);
+    tasks.start("peer-" + link.getPeerId(), () -> session.run(previous.getAndSet(null)));
+    return session;
+  }
+
+  /** Returns the peer's new session, which the caller runs. */
+  public PeerSession createSession(Link link) {
     int peerId = link.getPeerId();
     Peer peer = getPeer(peerId);
-    // The reference is cleared so that sessions do not form a chain that grows with each link.
-    AtomicReference<@Nullable PeerSession> previous = new AtomicReference<>(peer.session);
     PeerSession session =
         new PeerSession(
             local,
@@ -76,7 +84,6 @@ public final class Peers implements LinkAcceptor {
             () -> isCaughtUpFor(peerId),
             router::route);
     peer.session = session;
-    tasks.start("peer-" + peerId, () -> session.run(previous.getAndSet(null)));
     return session;
   }
 

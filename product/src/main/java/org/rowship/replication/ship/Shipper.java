@@ -1,5 +1,6 @@
 package org.rowship.replication.ship;
 
+import com.google.common.base.Ticker;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ final class Shipper {
   private static final int SNAPSHOT_TURN = 0;
 
   private final SegmentLog log;
+  private final Ticker ticker;
   private final FrameWriter frames;
   private final Peer peer;
   private final PeerVersionVector peerVersionVector;
@@ -62,12 +64,13 @@ final class Shipper {
   private Map<Integer, ChannelPosition> shippedEnds = Map.of();
 
   Shipper(
-      SegmentLog log,
+      LocalOffice local,
       FrameWriter frames,
       Peer peer,
       Mark resumePoint,
       Map<Long, Integer> chunkCounts) {
-    this.log = log;
+    log = local.log();
+    ticker = local.ticker();
     this.frames = frames;
     this.peer = peer;
     this.resumePoint = resumePoint;
@@ -157,7 +160,7 @@ final class Shipper {
 
   /** Returns whether the deadline has passed, in which case the caller must stop. */
   private boolean checkDeadline() {
-    isLate = System.nanoTime() - deadlineNanos > 0;
+    isLate = ticker.read() - deadlineNanos > 0;
     return isLate;
   }
 

@@ -5,7 +5,11 @@ import java.util.List;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.MvccSnapshot;
-/** Writes to the log's storage. Each write is atomic, and a crash can lose the newest unflushed ones. */
+
+/**
+ * Writes to the log's storage. Each write is atomic, and a crash can lose the newest unflushed
+ * ones.
+ */
 public interface LogAppender {
   /** A chunk and the office that it came from. */
   record SourcedChunk(Message.Chunk chunk, int sourceId) {}

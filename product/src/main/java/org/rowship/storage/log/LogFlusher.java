@@ -3,7 +3,6 @@ package org.rowship.storage.log;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.rowship.core.version.VersionVector;
-import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 
 /**

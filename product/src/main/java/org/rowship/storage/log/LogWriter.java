@@ -1,6 +1,5 @@
 package org.rowship.storage.log;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,15 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.rowship.core.codec.Encoder;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.Message.Chunk;
 import org.rowship.core.version.VersionVector;
-import org.rowship.platform.database.BinaryArray;
-import org.rowship.platform.database.MvccSnapshot;
-import org.rowship.platform.database.Sql;
-import org.rowship.platform.database.WireType;
 
 /**
  * The log's only writer. It re-stamps segments, drops those that the office already has and commits
@@ -163,7 +157,9 @@ public final class LogWriter {
   private List<Request> drainRequests(@Nullable Request first) {
     List<Request> taken = new ArrayList<>();
     long byteCount = 0;
-    for (Request next = first; next != null; next = byteCount < MAX_COMMIT_BYTES ? requests.poll() : null) {
+    for (Request next = first;
+        next != null;
+        next = byteCount < MAX_COMMIT_BYTES ? requests.poll() : null) {
       taken.add(next);
       byteCount += next.getByteCount();
     }
@@ -221,5 +217,4 @@ public final class LogWriter {
       log.publish(entries, logged.build());
     }
   }
-
-  }
+}

@@ -10,6 +10,7 @@ import org.rowship.platform.database.BinaryArray;
 import org.rowship.platform.database.MvccSnapshot;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
+
 /** Writes the log's tables on a connection of its own, which commits asynchronously. */
 public final class PostgresLogAppender implements LogAppender {
   private static final String APPEND =
@@ -52,7 +53,10 @@ public final class PostgresLogAppender implements LogAppender {
     Sql.update(
         connection,
         "INSERT INTO rowship.part (parcel_id, part_index, source, bytes) SELECT unnest(?), unnest(?), unnest(?), unnest(?) ON CONFLICT DO NOTHING",
-        payloadIds, indexes, sources, bytes);
+        payloadIds,
+        indexes,
+        sources,
+        bytes);
   }
 
   @Override

@@ -23,7 +23,10 @@ class LogWriterTest {
     Connection connection = (Connection) createEmptyDatabase(Connection.class);
     SegmentLog log =
         new SegmentLog(
-            new PostgresSegmentStore(connection), VersionVector.EMPTY, Mark.START, VersionVector.EMPTY);
+            new PostgresSegmentStore(connection),
+            VersionVector.EMPTY,
+            Mark.START,
+            VersionVector.EMPTY);
     LogWriter writer =
         new LogWriter(
             1,
