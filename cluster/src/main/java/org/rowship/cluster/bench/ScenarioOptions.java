@@ -31,7 +31,7 @@ public record ScenarioOptions(
     double bandwidthMbitS,
     Duration liveDuration,
     Duration timeout) {
-  static final int MIN_LIVE_ROW_COUNT = 1000;
+  public static final int MIN_LIVE_ROW_COUNT = 1000;
   private static final int MAX_OFFICE_COUNT = 400;
   private static final int MAX_EDITS_PER_SECOND = 100_000;
 

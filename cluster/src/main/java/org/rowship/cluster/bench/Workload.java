@@ -8,16 +8,19 @@ import java.util.Map;
 import org.rowship.platform.database.SqlTemplate;
 
 /**
- * A definition of the table {@code shipment}, and the edits of a backlog. Except in {@link #LIGHT},
+ * A definition of the table {@code shipment}, and the edits of a backlog. Except with short rows,
  * a backlog is 60% scattered updates of an indexed column, 20% inserts and 20% scattered deletes.
  */
 public enum Workload {
   /**
-   * Rows of about 280 bytes with three indexes. Each later workload but the next adds one feature.
+   * Rows of about 280 bytes with three indexes. Each later workload but the next two adds one feature.
    */
   HEAVY(""),
   /** Rows of about 130 bytes with two indexes, and only updates of unindexed columns. */
   LIGHT(""),
+
+  /** The rows of {@link #LIGHT} with three indexes, and only updates of an indexed column. */
+  NARROW(""),
   /** Rows of 1 kB, whose long column each update replaces. */
   WIDE(""),
   UNIQUE("CREATE UNIQUE INDEX ON shipment (tracking_code);"),
@@ -60,7 +63,7 @@ public enum Workload {
 
   /** Returns how many of a backlog's changes are deletes. As many are inserts. */
   int computeDeleteCount(int changeCount) {
-    return this == LIGHT ? 0 : changeCount / 5;
+    return hasShortRows() ? 0 : changeCount / 5;
   }
 
   /** Returns the script {@code name} with this workload's variables and {@code extraVariables}. */
@@ -75,7 +78,7 @@ public enum Workload {
             ? ""
             : "CREATE INDEX ON shipment (destination_depot, status);\n" + extraSchema);
     variables.put(
-        "note", this == LIGHT ? "'dock ' || n % 97" : createRandomText(this == WIDE ? 28 : 4));
+        "note", hasShortRows() ? "'dock ' || n % 97" : createRandomText(this == WIDE ? 28 : 4));
     variables.put(
         "assignments",
         (this == LIGHT ? "" : ", destination_depot = (destination_depot + 1) % 40")
@@ -83,6 +86,10 @@ public enum Workload {
     variables.put("has_hot_row", hasHotRow());
     return SqlTemplate.render(name, variables);
   }
+
+  private boolean hasShortRows() {
+ return this == LIGHT || this == NARROW;
+}
 
   private boolean hasHotRow() {
     return this == HOT_ROW || this == HOT_ROW_AUDIT;

@@ -62,6 +62,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
       description = "Shipments that the others change. Default: as many.")
   private @Nullable Integer missedRowCount;
 
+  @Option(names = "--miss-all", description = "The others change every shipment, as in an outage of days. The depot's backlog defaults to 0, and all of it conflicts.")
+  private boolean missesAll;
+
   @Option(
       names = "--conflict-share",
       paramLabel = "X",
@@ -101,7 +104,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
       defaultValue = "heavy",
       description =
           "heavy: rows of 280 bytes with three indexes, and a backlog of inserts, deletes and updates of an indexed column."
-              + " light: narrower rows, and updates of unindexed columns. Or heavy with: wide, unique, foreign-key, partitions, audit. Default: ${DEFAULT-VALUE}.")
+              + " light: narrower rows, and updates of unindexed columns. narrow: such rows, and updates of a third index. Or heavy with: wide, unique, foreign-key, partitions, audit. Default: ${DEFAULT-VALUE}.")
   private Workload workload;
 
   @Option(
@@ -151,15 +154,15 @@ abstract class ScenarioCommand implements Callable<Integer> {
     checkArgument(runCount > 0, "--runs must be positive, but is %s", runCount);
     checkArgument(
         workload.supportsScenario(), "--workload %s is only for 'rowship bench native'", workload);
-    int backlogRows = Objects.requireNonNullElse(backlogRowCount, rowCount / 5);
+    int backlogRows = Objects.requireNonNullElse(backlogRowCount, missesAll ? 0 : rowCount / 5);
     return new ScenarioOptions(
         workload,
         Objects.requireNonNullElse(officeCount, defaultOfficeCount),
         rowCount,
         editsPerSecond,
         backlogRows,
-        Objects.requireNonNullElse(missedRowCount, backlogRows),
-        conflictShare,
+        missesAll ? Math.max(0, rowCount - ScenarioOptions.MIN_LIVE_ROW_COUNT) : Objects.requireNonNullElse(missedRowCount, backlogRows),
+ missesAll ? 1 : conflictShare,
         transactionRowCount,
         temporary.getDelayMs(),
         bandwidthMbitS,
