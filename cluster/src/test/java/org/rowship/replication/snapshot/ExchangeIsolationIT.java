@@ -1,5 +1,7 @@
 package org.rowship.replication.snapshot;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
@@ -67,6 +69,22 @@ class ExchangeIsolationIT {
               Sql.queryBoolean(
                   report, AccountClients.IS_CONSISTENT.formatted(AccountClients.ACCOUNT_SUM)))
           .isTrue();
+    }
+  }
+
+  @Test
+  void detectsWriteSkewAcrossExchange() throws Exception {
+    cluster.kill("depot", ProcessKind.AGENT);
+    String shadow = cluster.queryString("depot", "SELECT rowship.get_shadow_name('account'::regclass)");
+    cluster.executeAsAdmin("depot",
+        "CREATE TABLE %1$s (LIKE public.account INCLUDING INDEXES); INSERT INTO %1$s TABLE public.account ORDER BY id DESC".formatted(shadow));
+    try (Connection second = cluster.connect("depot")) {
+      Sql.execute(second, "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT note FROM reserve WHERE id = 3000");
+      cluster.execute("depot",
+          "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT note FROM account WHERE id = 3000; UPDATE reserve SET note = 'skew' WHERE id = 3000; COMMIT");
+      cluster.executeAsAdmin("depot", "SELECT rowship.exchange_files('public.account'); DROP TABLE " + shadow);
+      assertThatThrownBy(() -> Sql.execute(second, "UPDATE account SET note = 'skew' WHERE id = 3000; COMMIT"))
+          .hasMessageContaining("read/write dependencies");
     }
   }
 

@@ -1,5 +1,10 @@
 package org.rowship.replication.snapshot;
 
+import java.sql.Connection;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.Waits;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -70,5 +75,35 @@ class FirstCopyIT {
     cluster.waitUntilValue("head", "SELECT count(*) FROM label WHERE color = 'red'", 2);
     cluster.waitUntilConverged();
     assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.conflict")).isZero();
+  }
+
+  @Test
+  void refusesMvccSnapshotThatPrecedesFirstCopy() throws Exception {
+    cluster.deleteDisk("depot-1");
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.start("depot-1", ProcessKind.BOTH);
+    try (Connection reader = cluster.connect("depot-1")) {
+      Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      cluster.start("hub-1", ProcessKind.AGENT);
+      Waits.waitUntilAsserted(() -> cluster.execute("depot-1", "TABLE label"));
+      assertThatThrownBy(() -> Sql.execute(reader, "TABLE label")).hasMessageContaining("first copy");
+    }
+    cluster.waitUntilValue("depot-1", "SELECT count(*) FROM pg_policies WHERE schemaname = 'public'", 0);
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void announcesReplicaTriggerAlongWholePath() throws Exception {
+    cluster.execute("head",
+        """
+        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER audit AFTER UPDATE ON document FOR EACH ROW EXECUTE FUNCTION audit();
+        ALTER TABLE document ENABLE REPLICA TRIGGER audit
+        """);
+    String observers = "SELECT array_agg(peer_id) FROM rowship.observing_neighbor";
+    cluster.waitUntilValue("depot-1", observers, "{2}");
+    assertThat(cluster.queryString("hub-1", observers)).isEqualTo("{1}");
+    cluster.execute("head", "ALTER TABLE document DISABLE TRIGGER audit");
+    cluster.waitUntilValue("depot-1", observers, null);
   }
 }

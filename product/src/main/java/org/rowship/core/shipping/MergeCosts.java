@@ -51,7 +51,7 @@ public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCou
       return "the snapshot is small";
     }
     return idleSeconds >= MIN_IDLE_SECONDS
-            && seconds <= Math.min(MAX_CHANNEL_PAUSE_SECONDS, estimateFinishSeconds())
+            && seconds <= Math.min(MAX_CHANNEL_PAUSE_SECONDS, estimateFinishSeconds() / 3)
         ? "few of the rows changed, and nobody is writing"
         : null;
   }

@@ -36,7 +36,7 @@ final class ExchangeConditions {
 
   private ExchangeConditions() {}
 
-  static boolean isInstalled(Connection connection) throws SQLException {
+  private static boolean isInstalled(Connection connection) throws SQLException {
     return SchemaScripts.isInstalled(connection, "superuser/40_exchange.sql");
   }
 

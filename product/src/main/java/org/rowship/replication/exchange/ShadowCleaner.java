@@ -10,9 +10,12 @@ import org.rowship.storage.catalog.CatalogReader;
 
 /** Removes what a finished, failed or interrupted exchange has left. */
 public final class ShadowCleaner {
-  /** A dump fails if a table or trigger of its MVCC snapshot disappears. */
+  /** A dump fails if a table or trigger disappears between its MVCC snapshot and its locks, while it reads catalogs. */
   private static final String IS_DUMP_RUNNING =
-      "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_dump')";
+      """
+      SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name NOT LIKE 'rowship%'
+        AND (application_name = 'pg_dump' OR backend_xmin IS NOT NULL AND query ~ '^LOCK TABLE .* IN ACCESS SHARE MODE|FROM pg_'))
+      """;
 
   private static final String DROP_FUNCTIONS =
       "SELECT format('DROP FUNCTION %s CASCADE', oid::regprocedure) FROM pg_proc WHERE pronamespace = to_regnamespace('rowship_shadow')";

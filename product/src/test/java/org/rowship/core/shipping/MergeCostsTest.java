@@ -1,0 +1,25 @@
+package org.rowship.core.shipping;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class MergeCostsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "1000, 40, 0, true", "1000, 100000, 0, false",
+    // 1% of the rows would block writers for seconds, so that is done only while nobody writes.
+    "120000, 40, 0, false", "120000, 40, 60, true",
+    "1800000, 40, 60, false", "12000000, 40, 60, false"
+  })
+  void mergesInPlaceOnlyIfThatBlocksNobodyForLong(long rowCount, int rowBytes, double idleSeconds, boolean expected) {
+    MergeCosts costs = new MergeCosts(rowCount, rowCount * rowBytes, 12_000_000);
+    assertThat(costs.findInPlaceReason(idleSeconds) != null).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3600, 1, false", "5, 3600, false", "30, 30, true"})
+  void givesUpDelayedExchangeOnlyAfterEditsStop(double delaySeconds, double idleSeconds, boolean expected) {
+    assertThat(new MergeCosts(12_000_000, 0, 12_000_000).isDelayTooLong(delaySeconds, idleSeconds)).isEqualTo(expected);
+  }
+}
