@@ -1,6 +1,6 @@
 -- The trigger function that follows the writes to one table during an exchange. ChangeMirror substitutes the variables.
 -- After a failed mirror write, the agent merges the key and waits again. Under SERIALIZABLE, that would starve the exchange.
-CREATE FUNCTION ${function}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+CREATE OR REPLACE FUNCTION ${function}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 SET search_path FROM CURRENT SET TimeZone FROM CURRENT SET jit = off SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off ${settings} AS $rowship$
 #variable_conflict use_column
 <<mirror>>

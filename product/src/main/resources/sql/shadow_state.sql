@@ -17,3 +17,9 @@ SELECT setval('rowship_shadow.mirror_deadline', 1);
 
 -- Its row becomes all-visible once no older MVCC snapshot exists.
 CREATE TABLE rowship_shadow.horizon_marker WITH (autovacuum_enabled = off) AS SELECT 0 AS generation;
+
+-- For a transaction, the base of each change, and those that were not the only head of their keys.
+CREATE UNLOGGED TABLE rowship_shadow.change_base (origin bigint NOT NULL, counter bigint NOT NULL, table_id int NOT NULL, key bytea NOT NULL)
+  WITH (autovacuum_enabled = off);
+CREATE UNLOGGED TABLE rowship_shadow.contested_base (LIKE rowship_shadow.change_base) WITH (autovacuum_enabled = off);
+CREATE INDEX ON rowship_shadow.contested_base (table_id, key);

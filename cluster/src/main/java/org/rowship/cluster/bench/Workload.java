@@ -8,12 +8,13 @@ import java.util.Map;
 import org.rowship.platform.database.SqlTemplate;
 
 /**
- * A definition of the table {@code shipment}, and the edits of a backlog. Except with short rows,
- * a backlog is 60% scattered updates of an indexed column, 20% inserts and 20% scattered deletes.
+ * A definition of the table {@code shipment}, and the edits of a backlog. Except with short rows, a
+ * backlog is 60% scattered updates of an indexed column, 20% inserts and 20% scattered deletes.
  */
 public enum Workload {
   /**
-   * Rows of about 280 bytes with three indexes. Each later workload but the next two adds one feature.
+   * Rows of about 280 bytes with three indexes. Each later workload but the next two adds one
+   * feature.
    */
   HEAVY(""),
   /** Rows of about 130 bytes with two indexes, and only updates of unindexed columns. */
@@ -88,8 +89,8 @@ public enum Workload {
   }
 
   private boolean hasShortRows() {
- return this == LIGHT || this == NARROW;
-}
+    return this == LIGHT || this == NARROW;
+  }
 
   private boolean hasHotRow() {
     return this == HOT_ROW || this == HOT_ROW_AUDIT;

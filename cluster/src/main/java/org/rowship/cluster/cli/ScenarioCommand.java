@@ -62,7 +62,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
       description = "Shipments that the others change. Default: as many.")
   private @Nullable Integer missedRowCount;
 
-  @Option(names = "--miss-all", description = "The others change every shipment, as in an outage of days. The depot's backlog defaults to 0, and all of it conflicts.")
+  @Option(
+      names = "--miss-all",
+      description =
+          "The others change every shipment, as in an outage of days. The depot's backlog defaults to 0, and all of it conflicts.")
   private boolean missesAll;
 
   @Option(
@@ -161,8 +164,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
         rowCount,
         editsPerSecond,
         backlogRows,
-        missesAll ? Math.max(0, rowCount - ScenarioOptions.MIN_LIVE_ROW_COUNT) : Objects.requireNonNullElse(missedRowCount, backlogRows),
- missesAll ? 1 : conflictShare,
+        missesAll
+            ? Math.max(0, rowCount - ScenarioOptions.MIN_LIVE_ROW_COUNT)
+            : Objects.requireNonNullElse(missedRowCount, backlogRows),
+        missesAll ? 1 : conflictShare,
         transactionRowCount,
         temporary.getDelayMs(),
         bandwidthMbitS,

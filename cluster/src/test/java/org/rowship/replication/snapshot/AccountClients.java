@@ -93,10 +93,6 @@ final class AccountClients implements AutoCloseable {
     }
   }
 
-  void addReader(Connection connection) {
-    startClient(connection, "REPEATABLE READ", reader -> readRows(reader, false));
-  }
-
   long getWrongReadCount() {
     return wrongReadCount.get();
   }

@@ -1,20 +1,25 @@
 package org.rowship.replication.snapshot;
 
-import org.rowship.coordination.membership.Backups;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.FutureTask;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.rowship.cluster.ProcessKind;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.Test;
-import org.rowship.testing.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.coordination.membership.Backups;
+import org.rowship.testing.TestCluster;
 
 /** Faults, DDL and dumps at each step of a table exchange. */
 class ExchangeFaultIT {
-  /** A statement of the agent that matches the pattern in {@code fault} waits, or fails with its SQLSTATE. */
+  /**
+   * A statement of the agent that matches the pattern in {@code fault} waits, or fails with its
+   * SQLSTATE.
+   */
   private static final String FAULT_SCHEMA =
       """
       CREATE TABLE fault (pattern text, error_code text);
@@ -51,8 +56,10 @@ class ExchangeFaultIT {
 
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(SnapshotFixtures.OFFICES, AccountClients.TABLES, AccountClients.SCHEMA + FAULT_SCHEMA)
-          .withSeed(AccountClients.SEED).withOtherPostgres("depot");
+      new TestCluster(
+              SnapshotFixtures.OFFICES, AccountClients.TABLES, AccountClients.SCHEMA + FAULT_SCHEMA)
+          .withSeed(AccountClients.SEED)
+          .withOtherPostgres("depot");
 
   private String previousBalance;
 
@@ -60,7 +67,8 @@ class ExchangeFaultIT {
   void withholdTransfer() throws Exception {
     previousBalance = cluster.queryString("depot", BALANCE);
     SnapshotFixtures.withholdChanges(cluster, AccountClients.REMOTE_TRANSFER);
-    cluster.executeAsAdmin("depot",
+    cluster.executeAsAdmin(
+        "depot",
         """
         CREATE OR REPLACE TRIGGER inject_fault AFTER INSERT ON rowship.knowledge EXECUTE FUNCTION public.inject_fault_after_exchange();
         ALTER TABLE rowship.knowledge ENABLE ALWAYS TRIGGER inject_fault
@@ -68,7 +76,7 @@ class ExchangeFaultIT {
   }
 
   @ParameterizedTest
-  @org.junit.jupiter.params.provider.EnumSource(names = {"AGENT", "BOTH"})
+  @EnumSource(names = {"AGENT", "BOTH"})
   void survivesKillAtEachStep(ProcessKind kind) throws Exception {
     for (String step : List.of(LOADING, COPYING, INDEXING, COMMITTING)) {
       pauseAt(step);
@@ -77,11 +85,18 @@ class ExchangeFaultIT {
       cluster.execute("depot", "DELETE FROM fault");
       cluster.execute("depot", "UPDATE account SET note = concat(note, 'x') WHERE id IN (7, 1700)");
       assertThat(cluster.queryString("depot", BALANCE)).as(step).isEqualTo(previousBalance);
-      assertThat(cluster.queryString("depot", AccountClients.IS_CONSISTENT.formatted(AccountClients.ACCOUNT_SUM))).as(step).isEqualTo("t");
+      assertThat(
+              cluster.queryString(
+                  "depot", AccountClients.IS_CONSISTENT.formatted(AccountClients.ACCOUNT_SUM)))
+          .as(step)
+          .isEqualTo("t");
     }
     cluster.start("depot", ProcessKind.AGENT);
     assertThat(SnapshotFixtures.waitUntilMerged(cluster)).contains("by a table exchange");
-    assertThat(cluster.queryStrings("head", "SELECT right(note, 4) FROM account WHERE id IN (7, 1700)")).containsExactly("xxxx", "xxxx");
+    assertThat(
+            cluster.queryStrings(
+                "head", "SELECT right(note, 4) FROM account WHERE id IN (7, 1700)"))
+        .containsExactly("xxxx", "xxxx");
     SnapshotFixtures.checkStorage(cluster);
   }
 
@@ -98,7 +113,8 @@ class ExchangeFaultIT {
     pauseAt(INDEXING);
     cluster.execute("depot", "CREATE INDEX added ON reserve (note); DELETE FROM fault");
     assertThat(SnapshotFixtures.waitUntilMerged(cluster)).contains("by a table exchange");
-    assertThat(cluster.readAgentLog("depot")).contains("definition changed while its shadow was built");
+    assertThat(cluster.readAgentLog("depot"))
+        .contains("definition changed while its shadow was built");
     SnapshotFixtures.checkStorage(cluster);
   }
 
@@ -108,24 +124,36 @@ class ExchangeFaultIT {
     Backups backups = new Backups(cluster, "depot");
     FutureTask<Path> dump = new FutureTask<>(backups::createDump);
     new Thread(dump).start();
-    cluster.waitUntilValue("depot",
-        "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND application_name NOT LIKE 'rowship%' AND query LIKE 'LOCK%'", 1);
+    cluster.waitUntilValue(
+        "depot",
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND application_name NOT LIKE 'rowship%' AND query LIKE 'LOCK%'",
+        1);
     cluster.execute("depot", "DELETE FROM fault");
     Path file = dump.get();
     SnapshotFixtures.waitUntilMerged(cluster);
 
     backups.restoreDump(file);
     cluster.execute("depot", "DELETE FROM fault");
-    assertThat(cluster.queryString("depot", BALANCE)).isEqualTo(cluster.queryString("head", BALANCE));
-    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM rowship.exchanged_snapshot")).isOne();
+    assertThat(cluster.queryString("depot", BALANCE))
+        .isEqualTo(cluster.queryString("head", BALANCE));
+    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM rowship.exchanged_snapshot"))
+        .isOne();
     cluster.start("depot", ProcessKind.AGENT);
     SnapshotFixtures.waitUntilMerged(cluster);
-    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM rowship.conflict WHERE row_key <> '{\"id\": 1700}'")).isZero();
+    assertThat(
+            cluster.queryLong(
+                "depot", "SELECT count(*) FROM rowship.conflict WHERE row_key <> '{\"id\": 1700}'"))
+        .isZero();
   }
 
   private static void pauseAt(String pattern) throws Exception {
     cluster.execute("depot", "INSERT INTO fault VALUES ('" + pattern + "')");
     cluster.start("depot", ProcessKind.AGENT);
-    cluster.waitUntilValue("depot", "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query ~ '" + pattern + "'", "t");
+    cluster.waitUntilValue(
+        "depot",
+        "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query ~ '"
+            + pattern
+            + "'",
+        "t");
   }
 }

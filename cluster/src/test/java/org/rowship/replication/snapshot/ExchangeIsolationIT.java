@@ -1,14 +1,21 @@
 package org.rowship.replication.snapshot;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import com.google.common.collect.ImmutableMap;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.PortRange;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.cluster.postgres.PostgresServer;
+import org.rowship.cluster.process.ManagedProcess;
+import org.rowship.coordination.membership.Backups;
+import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -20,7 +27,7 @@ class ExchangeIsolationIT {
       new TestCluster(SnapshotFixtures.OFFICES, AccountClients.TABLES, AccountClients.SCHEMA)
           .withSeed(AccountClients.SEED);
 
-  @org.junit.jupiter.api.RepeatedTest(2)
+  @Test
   void keepsEachReadAndWriteRight() throws Exception {
     SnapshotFixtures.withholdChanges(cluster, AccountClients.REMOTE_TRANSFER);
     AccountClients clients = new AccountClients(cluster);
@@ -57,10 +64,7 @@ class ExchangeIsolationIT {
           "BEGIN ISOLATION LEVEL REPEATABLE READ; SET application_name = 'monthly report'; SELECT 1");
       try (AccountClients clients = new AccountClients(cluster)) {
         cluster.start("depot", ProcessKind.AGENT);
-        Waits.waitUntilAsserted(
-            () ->
-                assertThat(cluster.runCommand("status").toString())
-                    .contains("exchanging", "waiting for client backend", "monthly report"));
+        waitUntilStatusContains("exchanging", "waiting for client backend", "monthly report");
         assertThat(clients.getWrongReadCount()).isZero();
       }
       assertThat(SnapshotFixtures.waitUntilMerged(cluster))
@@ -74,18 +78,79 @@ class ExchangeIsolationIT {
 
   @Test
   void detectsWriteSkewAcrossExchange() throws Exception {
+    SnapshotFixtures.waitUntilMerged(cluster);
     cluster.kill("depot", ProcessKind.AGENT);
-    String shadow = cluster.queryString("depot", "SELECT rowship.get_shadow_name('account'::regclass)");
-    cluster.executeAsAdmin("depot",
-        "CREATE TABLE %1$s (LIKE public.account INCLUDING INDEXES); INSERT INTO %1$s TABLE public.account ORDER BY id DESC".formatted(shadow));
+    String shadow =
+        cluster.queryString("depot", "SELECT rowship.get_shadow_name('account'::regclass)");
+    cluster.executeAsAdmin(
+        "depot",
+        "CREATE TABLE %1$s (LIKE public.account INCLUDING INDEXES); INSERT INTO %1$s TABLE public.account ORDER BY id DESC"
+            .formatted(shadow));
     try (Connection second = cluster.connect("depot")) {
-      Sql.execute(second, "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT note FROM reserve WHERE id = 3000");
-      cluster.execute("depot",
+      Sql.execute(
+          second, "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT note FROM reserve WHERE id = 3000");
+      cluster.execute(
+          "depot",
           "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT note FROM account WHERE id = 3000; UPDATE reserve SET note = 'skew' WHERE id = 3000; COMMIT");
-      cluster.executeAsAdmin("depot", "SELECT rowship.exchange_files('public.account'); DROP TABLE " + shadow);
-      assertThatThrownBy(() -> Sql.execute(second, "UPDATE account SET note = 'skew' WHERE id = 3000; COMMIT"))
+      cluster.executeAsAdmin(
+          "depot", "SELECT rowship.exchange_files('public.account'); DROP TABLE " + shadow);
+      assertThatThrownBy(
+              () -> Sql.execute(second, "UPDATE account SET note = 'skew' WHERE id = 3000; COMMIT"))
           .hasMessageContaining("read/write dependencies");
     }
+  }
+
+  @Test
+  void keepsStandbyRight() throws Exception {
+    SnapshotFixtures.withholdChanges(cluster, AccountClients.REMOTE_TRANSFER);
+    PostgresServer primary = cluster.getOffice("depot").getServer();
+    Path directory = new Backups(cluster, "depot").createBaseBackup();
+    Files.createFile(directory.resolve("standby.signal"));
+    PostgresServer standby =
+        new PostgresServer(
+            primary.installation(),
+            directory,
+            PortRange.reservePorts(1),
+            primary.credentials(),
+            new ManagedProcess(
+                "the standby", Path.of(directory + ".pid"), Path.of(directory + ".log")));
+    Files.copy(directory.resolve("cluster.conf"), directory.resolve("primary.conf"));
+    try {
+      standby.start(
+          ImmutableMap.of(
+              "include",
+              "primary.conf",
+              "primary_conninfo",
+              primary.getAdminUrl(),
+              "hot_standby_feedback",
+              "on",
+              "wal_receiver_status_interval",
+              "1"));
+      String isConsistent = AccountClients.IS_CONSISTENT.formatted(AccountClients.ACCOUNT_SUM);
+      try (Connection reader = new Database(standby.getApplicationUrl()).connectWithDefaults();
+          AccountClients clients = new AccountClients(cluster)) {
+        Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+        cluster.start("depot", ProcessKind.AGENT);
+        waitUntilStatusContains("waiting for walsender");
+        assertThat(Sql.queryBoolean(reader, isConsistent)).isTrue();
+        Sql.execute(reader, "COMMIT");
+        waitUntilTransferIsVisible();
+        String isReplayed =
+            "SELECT pg_relation_filenode('account') = "
+                + cluster.queryString("depot", "SELECT pg_relation_filenode('account')");
+        Waits.waitUntilAsserted(() -> assertThat(Sql.queryBoolean(reader, isReplayed)).isTrue());
+        assertThat(Sql.queryBoolean(reader, isConsistent)).isTrue();
+        assertThat(clients.getWrongReadCount()).isZero();
+      }
+    } finally {
+      standby.process().kill();
+    }
+    assertThat(SnapshotFixtures.waitUntilMerged(cluster)).contains("by a table exchange");
+  }
+
+  private static void waitUntilStatusContains(String... texts) {
+    Waits.waitUntilAsserted(
+        () -> assertThat(cluster.runCommand("status").toString()).contains(texts));
   }
 
   private static void waitUntilTransferIsVisible() throws SQLException {

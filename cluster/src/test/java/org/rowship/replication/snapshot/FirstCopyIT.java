@@ -1,17 +1,16 @@
 package org.rowship.replication.snapshot;
 
-import java.sql.Connection;
-import org.rowship.platform.database.Sql;
-import org.rowship.testing.Waits;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** A first copy that is large enough to be loaded into shadow tables. */
 class FirstCopyIT {
@@ -86,15 +85,18 @@ class FirstCopyIT {
       Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
       cluster.start("hub-1", ProcessKind.AGENT);
       Waits.waitUntilAsserted(() -> cluster.execute("depot-1", "TABLE label"));
-      assertThatThrownBy(() -> Sql.execute(reader, "TABLE label")).hasMessageContaining("first copy");
+      assertThatThrownBy(() -> Sql.execute(reader, "TABLE label"))
+          .hasMessageContaining("first copy");
     }
-    cluster.waitUntilValue("depot-1", "SELECT count(*) FROM pg_policies WHERE schemaname = 'public'", 0);
+    cluster.waitUntilValue(
+        "depot-1", "SELECT count(*) FROM pg_policies WHERE schemaname = 'public'", 0);
     cluster.waitUntilConverged();
   }
 
   @Test
   void announcesReplicaTriggerAlongWholePath() throws Exception {
-    cluster.execute("head",
+    cluster.execute(
+        "head",
         """
         CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
         CREATE TRIGGER audit AFTER UPDATE ON document FOR EACH ROW EXECUTE FUNCTION audit();

@@ -4,7 +4,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import org.rowship.coordination.migration.PendingMigrations;
 import org.rowship.replication.apply.Applier;
+import org.rowship.replication.snapshot.BulkTransactionGate;
 import org.rowship.replication.snapshot.ChangeObservers;
+import org.rowship.replication.snapshot.ExchangeMaintenance;
 import org.rowship.replication.snapshot.KeyCounter;
 import org.rowship.replication.snapshot.SnapshotContext;
 import org.rowship.replication.snapshot.SnapshotReceiver;
@@ -18,6 +20,7 @@ final class SnapshotWiring {
   final SnapshotSender sender;
   final SnapshotReceiver receiver;
   private final OfficeContext office;
+  private final ExchangeMaintenance maintenance;
 
   SnapshotWiring(OfficeContext office, Applier applier) throws SQLException {
     this.office = office;
@@ -33,12 +36,15 @@ final class SnapshotWiring {
             office.topology,
             applier,
             connection -> PendingMigrations.admitMerge(connection)::downgradeChanges);
+    maintenance = new ExchangeMaintenance(context);
+    applier.addGate(new BulkTransactionGate(context, maintenance));
     sender = new SnapshotSender(context, office.writer);
     receiver =
         new SnapshotReceiver(
             context,
             sender,
             new ChangeObservers(context, office.catalogs, office.claimConnection),
+            maintenance,
             office::getParentId);
     receiver.checkExchangeConditions(office.claimConnection);
   }
@@ -57,7 +63,9 @@ final class SnapshotWiring {
         MAINTENANCE_INTERVAL,
         connection -> {
           sender.deleteFinishedSnapshots(connection);
-          receiver.runMaintenance(connection);
+          receiver.sampleActivity(connection);
+          receiver.removeFirstCopyGuard(connection);
+          maintenance.dropShadows(connection);
         });
   }
 }

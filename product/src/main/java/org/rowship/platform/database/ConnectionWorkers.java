@@ -8,6 +8,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.postgresql.PGConnection;
@@ -22,7 +24,7 @@ public final class ConnectionWorkers implements AutoCloseable {
   private final List<Connection> connections;
   private final Deque<Connection> idleConnections;
   private final ExecutorService executor;
-  private final java.util.concurrent.CompletionService<Connection> completions;
+  private final CompletionService<Connection> completions;
 
   /** Work on one connection. */
   @FunctionalInterface
@@ -37,7 +39,7 @@ public final class ConnectionWorkers implements AutoCloseable {
     executor =
         Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setNameFormat(threadName + "-%d").setDaemon(true).build());
-    completions = new java.util.concurrent.ExecutorCompletionService<>(executor);
+    completions = new ExecutorCompletionService<>(executor);
   }
 
   /** Opens up to {@code maxCount} connections, at least one, and runs {@code script} on each. */

@@ -92,7 +92,10 @@ final class ApplyChannel {
       committedPosition = cursor.getPosition();
     }
     String cause = entry == null ? null : gate.findWaitCause(entry.segment(), applied);
-    gateWait = cause == null ? null : extendWait(gateWait, cause, nowNanos);
+    gateWait =
+        cause == null || cause.equals(SegmentGate.APPLYING)
+            ? null
+            : extendWait(gateWait, cause, nowNanos);
     return cause == null ? entry : null;
   }
 

@@ -38,7 +38,7 @@ final class ChangeMirror {
 
   private static final String CONFLICT_FUNCTION =
       """
-      CREATE FUNCTION %1$s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+      CREATE OR REPLACE FUNCTION %1$s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
       BEGIN
         NEW := coalesce(NEW, OLD);
         INSERT INTO rowship_shadow.changed_key VALUES (NEW.table_id, NEW.key, true, %2$s);
@@ -127,7 +127,7 @@ final class ChangeMirror {
 
   private static String getTriggerDdl(
       String suffix, String events, String tableName, String clause, String function) {
-    return "CREATE TRIGGER rowship_mirror_%1$s AFTER %2$s ON %3$s %4$s EXECUTE FUNCTION %5$s(); ALTER TABLE %3$s ENABLE ALWAYS TRIGGER rowship_mirror_%1$s;"
+    return "CREATE OR REPLACE TRIGGER rowship_mirror_%1$s AFTER %2$s ON %3$s %4$s EXECUTE FUNCTION %5$s(); ALTER TABLE %3$s ENABLE ALWAYS TRIGGER rowship_mirror_%1$s;"
         .formatted(suffix, events, tableName, clause, function);
   }
 

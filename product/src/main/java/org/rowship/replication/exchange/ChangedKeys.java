@@ -49,6 +49,12 @@ record ChangedKeys(Catalog catalog, KeyMerger merger) {
         new ArrayList<>(List.of("SELECT table_id, key FROM rowship_shadow.saved_version"));
     for (ShadowSet.ShadowTable table : merger.shadows().getTables()) {
       SchemaVersion live = table.getLive();
+      if (merger.source().isTransaction()) {
+        queries.add(
+            "SELECT table_id, key FROM rowship_shadow.contested_base WHERE table_id = "
+                + live.tableId());
+        continue;
+      }
       queries.add(
           "SELECT %s, %s FROM %s t WHERE %s"
               .formatted(

@@ -1,5 +1,6 @@
 package org.rowship.replication.exchange;
 
+import java.io.File;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -82,8 +83,8 @@ final class ExchangeConditions {
             connection,
             "SELECT current_setting('data_directory') WHERE inet_server_addr() IS NOT DISTINCT FROM inet_client_addr()",
             row -> row.getString(1))) {
-      if (new java.io.File(directory).exists()) {
-        return new java.io.File(directory).getUsableSpace();
+      if (new File(directory).exists()) {
+        return new File(directory).getUsableSpace();
       }
     }
     return Long.MAX_VALUE;
@@ -103,6 +104,18 @@ final class ExchangeConditions {
           "shadow tables need %s of disk space, and %s are free"
               .formatted(Units.formatBytes(requiredBytes), Units.formatBytes(freeBytes)));
     }
+  }
+
+  /** Copying and indexing a row costs about a quarter of applying a change in place. */
+  static void checkChangedShare(Connection connection, List<String> names, long changeCount)
+      throws SQLException {
+    refuseAny(
+        Sql.query(
+            connection,
+            "SELECT 'it changes few of the rows' FROM pg_class WHERE oid = ANY (?::text[]::regclass[]) AND relkind = 'r' HAVING sum(reltuples) > 4 * ?",
+            row -> row.getString(1),
+            names.toArray(String[]::new),
+            changeCount));
   }
 
   private static void refuseAny(List<String> problems) throws ExchangeRefusedException {

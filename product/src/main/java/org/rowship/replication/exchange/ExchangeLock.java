@@ -103,10 +103,15 @@ final class ExchangeLock implements AutoCloseable {
     for (String table : barrierTables) {
       waiters.submit(connection -> runBarrier(connection, table));
     }
-    while (countQueuedBarriers(monitor) < barrierTables.size()) {
+    while (countWaiters(monitor, "relation") < barrierTables.size()) {
       checkDeadline(deadlineNanos);
     }
     waiters.submit(this::awaitOldSnapshots);
+    // The exchange transaction must be idle while the index build lists the MVCC snapshots, or it
+    // waits for that too.
+    while (!areOldSnapshotsGone && countWaiters(monitor, "virtualxid") == 0) {
+      checkDeadline(deadlineNanos);
+    }
     while (true) {
       boolean mayLock = areOldSnapshotsGone;
       List<String> busyTables =
@@ -129,7 +134,7 @@ final class ExchangeLock implements AutoCloseable {
               exchange,
               getLockStatement()
                   + "; RELEASE unlocked; SET LOCAL lock_timeout = 25; SET LOCAL idle_in_transaction_session_timeout = 900")) {
-        if (countQueuedBarriers(exchange) < barrierTables.size()) {
+        if (countWaiters(exchange, "relation") < barrierTables.size()) {
           throw createTimeout();
         }
         return;
@@ -172,16 +177,17 @@ final class ExchangeLock implements AutoCloseable {
     areOldSnapshotsGone = true;
   }
 
-  private int countQueuedBarriers(Connection connection) throws SQLException {
+  private int countWaiters(Connection connection, String lockType) throws SQLException {
     int[] processIds = new int[barrierTables.size() + 1];
     for (int index = 0; index < processIds.length; index++) {
       processIds[index] = getProcessId(waiters.getConnections().get(index));
     }
     return Sql.queryOne(
         connection,
-        "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'relation' AND pid = ANY (?)",
+        "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = ? AND pid = ANY (?)",
         row -> row.getInt(1),
-        (Object) processIds);
+        lockType,
+        processIds);
   }
 
   private String getLockStatement() {

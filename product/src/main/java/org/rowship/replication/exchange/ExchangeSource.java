@@ -6,23 +6,34 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.storage.store.Arrival;
 
 /**
- * Describes the snapshot that an exchange merges.
+ * Describes the snapshot or transaction that an exchange merges.
  *
- * @param covered what the sender's tables contained
+ * @param covered what the sender's tables contained, or the transaction's own changes
  * @param initial what this office had applied before the first row was loaded
  */
 public record ExchangeSource(
-    int peerId,
-    VersionVector covered,
-    VersionVector initial,
-    long localOrigin,
-    boolean isFirstCopy) {
+    int peerId, VersionVector covered, VersionVector initial, long localOrigin, Kind kind) {
+  /** A transaction must change each key at most once. */
+  public enum Kind {
+    FIRST_COPY,
+    SNAPSHOT,
+    TRANSACTION
+  }
+
+  public boolean isFirstCopy() {
+    return kind == Kind.FIRST_COPY;
+  }
+
+  boolean isTransaction() {
+    return kind == Kind.TRANSACTION;
+  }
+
   /** Returns whether the snapshot supplied this version of a row, rather than the live table. */
   boolean isNew(ChangeId id) {
     return id.origin() != localOrigin && !initial.contains(id) && covered.contains(id);
   }
 
-  Arrival getArrival(Change change) {
+  public Arrival getArrival(Change change) {
     ChangeId id = change.id();
     return id.origin() == localOrigin
         ? new Arrival(id.getOfficeId(), id.counter())

@@ -10,10 +10,12 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.conflict.RowHeads;
 import org.rowship.core.segment.SnapshotRole;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.BinaryArray;
 import org.rowship.platform.database.Sql;
@@ -36,6 +38,7 @@ import org.rowship.storage.store.TombstoneStore;
 record KeyMerger(
     ShadowSet shadows,
     ExchangeSource source,
+    VersionVector replaced,
     AppliedVersionVector applied,
     ShadowConstraints constraints) {
   /**
@@ -115,6 +118,11 @@ record KeyMerger(
     ListMultimap<RowKey, Change> received =
         Multimaps.index(Iterables.concat(saved, writer.getReceivedVersions()), Change::key);
     VersionVector known = applied.getAfterCommits();
+    Predicate<ChangeId> isKnown = id -> id.origin() == source.localOrigin() || known.contains(id);
+    Map<RowKey, ChangeId> bases =
+        source.isTransaction()
+            ? new TransactionBases(connection).readContestedBases(keys)
+            : Map.of();
     ConflictWriter conflictWriter = new ConflictWriter();
     for (Change key : keys) {
       StoredRow stored = requireNonNull(liveRows.get(key.key()));
@@ -126,10 +134,12 @@ record KeyMerger(
         if (winner == null || sender.getWinner().stamp().compareTo(winner.stamp()) > 0) {
           winner = sender.getWinner();
         }
-        heads.mergeSnapshot(
-            sender,
-            source.covered()::contains,
-            id -> id.origin() == source.localOrigin() || known.contains(id));
+        ChangeId base = bases.get(key.key());
+        if (base == null) {
+          heads.mergeSnapshot(sender, replaced::contains, isKnown);
+        } else {
+          heads.applyChange(sender.getWinner().withBase(base), isKnown);
+        }
         // known can be newer than this transaction's MVCC snapshot. Such a key is merged again.
         if (!heads.getHeads().isEmpty()) {
           conflictWriter.addRow(stored.losers, stored.missingBases, heads);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionWorkers;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.constraint.ShadowConstraints;
@@ -13,6 +14,7 @@ import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.PageRanges;
 import org.rowship.storage.store.StoredChanges;
+import org.rowship.storage.store.VisibleVersionVector;
 
 /**
  * Completes loaded shadows: copies what the snapshot omits from the live tables, and builds the
@@ -30,8 +32,15 @@ record ShadowBuilder(
   /**
    * Copies the rows and tombstones whose keys the snapshot lacks, and the conflict entries, from
    * one MVCC snapshot.
+   *
+   * @return the versions that {@code source} replaces. For a transaction, that holds only for keys
+   *     without a contested base
    */
-  void copyLiveRows() throws SQLException, InterruptedException {
+  VersionVector copyLiveRows(ExchangeSource source) throws SQLException, InterruptedException {
+    VersionVector replaced = source.covered();
+    if (source.isTransaction()) {
+      replaced = replaced.union(VisibleVersionVector.beginSnapshot(control));
+    }
     control.setAutoCommit(false);
     Sql.execute(
         control,
@@ -59,7 +68,18 @@ record ShadowBuilder(
       copyRows(begin, relation.getRoot(), "true");
     }
     workers.finish();
+    if (source.isTransaction()) {
+      Sql.execute(
+          control,
+          HASH_JOIN_SETTINGS
+              + "; SET LOCAL max_parallel_workers_per_gather = "
+              + workers.getConnections().size());
+      for (ShadowSet.ShadowTable table : shadows.getTables()) {
+        new TransactionBases(control).findContestedBases(table.getLive());
+      }
+    }
     control.setAutoCommit(true);
+    return replaced;
   }
 
   /** No row has been updated yet, so no index gets {@code indcheckxmin}. */

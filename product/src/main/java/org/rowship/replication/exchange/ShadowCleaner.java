@@ -10,7 +10,10 @@ import org.rowship.storage.catalog.CatalogReader;
 
 /** Removes what a finished, failed or interrupted exchange has left. */
 public final class ShadowCleaner {
-  /** A dump fails if a table or trigger disappears between its MVCC snapshot and its locks, while it reads catalogs. */
+  /**
+   * A dump fails if a table or trigger disappears between its MVCC snapshot and its locks, while it
+   * reads catalogs.
+   */
   private static final String IS_DUMP_RUNNING =
       """
       SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name NOT LIKE 'rowship%'
@@ -20,11 +23,15 @@ public final class ShadowCleaner {
   private static final String DROP_FUNCTIONS =
       "SELECT format('DROP FUNCTION %s CASCADE', oid::regprocedure) FROM pg_proc WHERE pronamespace = to_regnamespace('rowship_shadow')";
 
+  /** The sequence is first, because a trigger that is still running has locked it. */
   private static final String DROP_RELATIONS =
       """
       SELECT format('DROP %s IF EXISTS %s', CASE relkind WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END, oid::regclass)
-      FROM pg_class WHERE relnamespace = to_regnamespace('rowship_shadow') AND relkind IN ('r', 'p', 'S')
+      FROM pg_class WHERE relnamespace = to_regnamespace('rowship_shadow') AND relkind IN ('r', 'p', 'S') ORDER BY relkind
       """;
+
+  private static final String BEGIN =
+      "BEGIN; SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off";
 
   private ShadowCleaner() {}
 
@@ -63,46 +70,46 @@ public final class ShadowCleaner {
 
   /** Takes an auto-commit connection. Returns false if a dump or a lock has prevented it. */
   public static boolean tryDropShadows(Connection connection) throws SQLException {
-    if (Sql.query(connection, DROP_RELATIONS, row -> true).isEmpty()) {
-      return true;
-    }
-    String begin =
-        "BEGIN; SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off; SET LOCAL deadlock_timeout = 1; SET LOCAL lock_timeout = 100;";
-    try {
-      Sql.execute(connection, begin);
+    List<String> statements = Sql.query(connection, DROP_RELATIONS, row -> row.getString(1));
+    if (!statements.isEmpty()) {
+      Sql.execute(connection, BEGIN);
       disableTriggers(connection);
       Sql.execute(connection, "COMMIT");
-      // A trigger that is still running survives the loss of any relation but these two.
-      for (String query :
-          List.of(
-              DROP_RELATIONS + " AND relname NOT IN ('changed_key', 'mirror_deadline')",
-              DROP_FUNCTIONS,
-              DROP_RELATIONS)) {
-        for (String ddl : Sql.query(connection, query, row -> row.getString(1))) {
-          if (Sql.queryBoolean(connection, IS_DUMP_RUNNING)) {
-            return false;
-          }
-          Sql.execute(connection, begin + ddl + "; COMMIT");
-        }
-      }
-      return true;
-    } catch (SQLException e) {
-      if (!SqlStates.isLockFailure(e)) {
-        throw e;
-      }
-      Sql.execute(connection, "ROLLBACK");
-      return false;
     }
+    return tryDrop(connection, statements);
   }
 
-  /** Ends the mirroring inside the transaction that has locked all tables. */
-  static void removeLockedTriggers(Connection connection) throws SQLException {
-    if (Sql.queryBoolean(connection, IS_DUMP_RUNNING)) {
-      disableTriggers(connection);
-    } else {
-      Sql.execute(
-          connection,
-          String.join(";", Sql.query(connection, DROP_FUNCTIONS, row -> row.getString(1))));
+  /**
+   * Like {@link #tryDropShadows}. It locks the live tables, and a later exchange does not depend on
+   * it.
+   */
+  public static boolean tryDropTriggers(Connection connection) throws SQLException {
+    return tryDrop(connection, Sql.query(connection, DROP_FUNCTIONS, row -> row.getString(1)));
+  }
+
+  /** The second check finds a dump that has started during the lock wait. */
+  private static boolean tryDrop(Connection connection, List<String> statements)
+      throws SQLException {
+    for (String ddl : statements) {
+      if (Sql.queryBoolean(connection, IS_DUMP_RUNNING)) {
+        return false;
+      }
+      boolean mayCommit = false;
+      try {
+        Sql.execute(
+            connection,
+            BEGIN + "; SET LOCAL deadlock_timeout = 1; SET LOCAL lock_timeout = 100; " + ddl);
+        mayCommit = !Sql.queryBoolean(connection, IS_DUMP_RUNNING);
+      } catch (SQLException e) {
+        if (!SqlStates.isLockFailure(e)) {
+          throw e;
+        }
+      }
+      Sql.execute(connection, mayCommit ? "COMMIT" : "ROLLBACK");
+      if (!mayCommit) {
+        return false;
+      }
     }
+    return true;
   }
 }

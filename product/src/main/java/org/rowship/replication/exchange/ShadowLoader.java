@@ -115,6 +115,10 @@ final class ShadowLoader {
     shadows.addTable(control, table);
     ExchangeConditions.checkTables(control, shadows.getLiveNames());
     ExchangeConditions.checkSpace(control, shadows.getLiveNames(), freeBytes);
+    if (source.isTransaction()) {
+      ExchangeConditions.checkChangedShare(
+          control, shadows.getLiveNames(), source.covered().getCount());
+    }
     if (!source.isFirstCopy()) {
       ExchangeConditions.checkConnections(control, ExchangeLock.getBarrierTables(shadows).size());
     }

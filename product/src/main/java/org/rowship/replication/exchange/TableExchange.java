@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rowship.core.change.Change;
+import org.rowship.core.segment.SnapshotRole;
 import org.rowship.core.shipping.TransferProgress;
+import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.ConnectionWorkers;
 import org.rowship.platform.database.Database;
@@ -94,15 +96,12 @@ public final class TableExchange implements AutoCloseable {
   private final Catalog catalog;
   private final ShadowSet shadows;
   private final ShadowConstraints constraints;
-  private final ChangedKeys changedKeys;
+  private final AppliedVersionVector applied;
   private final ShadowLoader loader;
   private final ConnectionWorkers workers;
   private List<String> triggerVersions = List.of();
 
-  /**
-   * {@code control} is an auto-commit connection, which the caller closes after the exchange. No
-   * shadow may exist.
-   */
+  /** {@code control} is an auto-commit connection, which the caller closes after the exchange. */
   public TableExchange(
       Database database,
       TaskGroup tasks,
@@ -110,13 +109,17 @@ public final class TableExchange implements AutoCloseable {
       AppliedVersionVector applied,
       ExchangeSource source,
       ExchangeObserver observer)
-      throws SQLException {
+      throws SQLException, InterruptedException {
     this.database = database;
     this.tasks = tasks;
     this.control = control;
     this.source = source;
     this.observer = observer;
     ExchangeConditions.checkServer(control);
+    while (!ShadowCleaner.tryDropShadows(control)) {
+      observer.reportDelay("a dump that prevents dropping earlier shadow tables");
+      Thread.sleep(200);
+    }
     catalog = CatalogReader.readCatalog(control);
     constraints = new ShadowConstraints(control, catalog);
     ApplicationSettings application = ApplicationSettings.read(control);
@@ -125,7 +128,7 @@ public final class TableExchange implements AutoCloseable {
             Sql.quoteLiteral(application.searchPath()), Sql.quoteLiteral(application.timeZone()));
     Sql.execute(control, settings);
     shadows = new ShadowSet(control, source.covered());
-    changedKeys = new ChangedKeys(catalog, new KeyMerger(shadows, source, applied, constraints));
+    this.applied = applied;
     loader = new ShadowLoader(control, shadows, catalog, source);
     workers = ConnectionWorkers.open("exchange", database, tasks, WORKER_COUNT, settings);
   }
@@ -148,7 +151,15 @@ public final class TableExchange implements AutoCloseable {
 
   /** Takes changes of the snapshot. Those of one key are consecutive, and all in one call. */
   public void loadChanges(List<Change> changes) throws SQLException, InterruptedException {
-    loader.loadChanges(catalog.upgradeChanges(changes), workers);
+    List<Change> upgraded = catalog.upgradeChanges(changes);
+    if (source.isTransaction()) {
+      workers.submit(connection -> new TransactionBases(connection).appendBases(upgraded));
+    }
+    loader.loadChanges(
+        source.isTransaction()
+            ? upgraded.stream().map(SnapshotRole.HEAD::assignTo).toList()
+            : upgraded,
+        workers);
   }
 
   /** Performs the steps after the load, and returns the names of the exchanged tables. */
@@ -162,7 +173,9 @@ public final class TableExchange implements AutoCloseable {
     }
     triggerVersions = ChangeMirror.readTriggerVersions(control);
     ShadowBuilder builder = new ShadowBuilder(control, workers, shadows, constraints);
-    builder.copyLiveRows();
+    VersionVector replaced = builder.copyLiveRows(source);
+    ChangedKeys changedKeys =
+        new ChangedKeys(catalog, new KeyMerger(shadows, source, replaced, applied, constraints));
     observer.startPhase(TransferProgress.Phase.INDEXING);
     builder.buildIndexes();
     observer.startPhase(TransferProgress.Phase.MERGING_LOCAL_CHANGES);
@@ -173,11 +186,11 @@ public final class TableExchange implements AutoCloseable {
     changedKeys.mergeQueuedKeys(control, workers);
     retryWhileBusy(
         timeoutMillis -> {
-          synchronizeShadows();
+          synchronizeShadows(changedKeys);
           try (ExchangeLock lock =
               new ExchangeLock(
                   database, tasks, control, shadows, !source.isFirstCopy(), timeoutMillis)) {
-            committer.commit(transaction -> exchangeFiles(transaction, lock));
+            committer.commit(transaction -> exchangeFiles(transaction, lock, changedKeys));
           }
         });
     return shadows.getRelations().stream().map(relation -> relation.getRoot().liveName()).toList();
@@ -206,9 +219,13 @@ public final class TableExchange implements AutoCloseable {
    * The first clean pass follows the end of all such writers, and the second that of all their
    * readers.
    */
-  private void synchronizeShadows() throws SQLException, InterruptedException {
+  private void synchronizeShadows(ChangedKeys changedKeys)
+      throws SQLException, InterruptedException {
     boolean areEvictionsSettled = false;
-    for (int cleanCount = 0; cleanCount < 2; ) {
+    for (int passCount = 1, cleanCount = 0; cleanCount < 2; passCount++) {
+      if (passCount > 10) {
+        observer.reportDelay("local changes that could not be mirrored");
+      }
       ChangeMirror.enableWrites(control);
       boolean isClean = changedKeys.mergeQueuedKeys(control, workers) && areEvictionsSettled;
       cleanCount = isClean ? cleanCount + 1 : 0;
@@ -224,7 +241,8 @@ public final class TableExchange implements AutoCloseable {
     }
   }
 
-  private void exchangeFiles(ApplyTransaction transaction, ExchangeLock lock)
+  private void exchangeFiles(
+      ApplyTransaction transaction, ExchangeLock lock, ChangedKeys changedKeys)
       throws SQLException, InterruptedException {
     Connection connection = transaction.getConnection();
     // The first call also warms the catalog caches, which shortens the time under the lock.
@@ -240,7 +258,7 @@ public final class TableExchange implements AutoCloseable {
             connection, "SELECT rowship.exchange_files(?::regclass)", row -> {}, member.liveName());
       }
     }
-    ShadowCleaner.removeLockedTriggers(connection);
+    ShadowCleaner.disableTriggers(connection);
     constraints.queueOrphanChecks(connection, tableId -> shadows.findTable(tableId) != null);
     Sql.execute(connection, "DELETE FROM rowship.exchanged_snapshot");
   }

@@ -24,9 +24,15 @@ final class GuardRemoval {
       """;
 
   private @Nullable List<String> oldTransactions;
+  private boolean isRemoved;
 
   /** Takes an auto-commit connection, and returns whether no table is guarded any more. */
-  boolean tryRemovePolicies(Connection connection) throws SQLException {
+  synchronized boolean tryRemovePolicies(Connection connection) throws SQLException {
+    isRemoved = isRemoved || tryRemoval(connection);
+    return isRemoved;
+  }
+
+  private boolean tryRemoval(Connection connection) throws SQLException {
     if (!Sql.queryBoolean(
         connection,
         "SELECT EXISTS (SELECT FROM rowship.guarded_table JOIN rowship.replicated_table USING (relation))")) {

@@ -43,7 +43,7 @@ record SnapshotCommit(
 
   @Override
   public Arrival getArrival(Change change) {
-    return new Arrival(source.peerId(), 0);
+    return source.getArrival(change);
   }
 
   @Override

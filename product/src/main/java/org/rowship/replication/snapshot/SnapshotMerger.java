@@ -14,6 +14,7 @@ import org.rowship.replication.exchange.ExchangeSource;
 import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.log.ChannelStatus;
+import org.rowship.storage.log.ChunkReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +51,9 @@ final class SnapshotMerger {
             snapshot.getHeader().covered(),
             context.applied().get(),
             context.origin(),
-            !context.applied().hasRows());
+            context.applied().hasRows()
+                ? ExchangeSource.Kind.SNAPSHOT
+                : ExchangeSource.Kind.FIRST_COPY);
     progress = new MergeProgress(snapshot, activity);
     inPlaceCommit =
         new SnapshotCommit(
@@ -124,10 +127,6 @@ final class SnapshotMerger {
 
   private void exchangeTables(Connection connection, SnapshotReader reader)
       throws SQLException, InterruptedException {
-    while (!ShadowCleaner.tryDropShadows(connection)) {
-      progress.reportDelay("a dump or a query that prevents dropping earlier shadow tables");
-      Thread.sleep(RETRY_DELAY.toMillis());
-    }
     try (TableExchange exchange =
         new TableExchange(
             context.database(), context.tasks(), connection, context.applied(), source, progress)) {
@@ -160,6 +159,11 @@ final class SnapshotMerger {
 
   private SnapshotReader createReader(Connection connection) throws SQLException {
     return new SnapshotReader(
-        context.log(), snapshot, context.migrations().admitMerge(connection), progress);
+        new ChunkReader(
+            context.log().getStore(),
+            snapshot.getHeader().chunkedPayload().id(),
+            snapshot::awaitChunk),
+        context.migrations().admitMerge(connection),
+        progress::setMergedRowCount);
   }
 }

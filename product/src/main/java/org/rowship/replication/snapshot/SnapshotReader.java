@@ -5,10 +5,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.rowship.core.change.Change;
 import org.rowship.storage.log.ChunkReader;
-import org.rowship.storage.log.SegmentLog;
 
 /** Reads a snapshot's changes from the log, in batches that never split the changes of a key. */
 final class SnapshotReader {
@@ -16,25 +16,20 @@ final class SnapshotReader {
 
   private final ChunkReader chunks;
   private final UnaryOperator<List<Change>> conversion;
-  private final MergeProgress progress;
+  private final LongConsumer progress;
   private final Deque<Change> decoded = new ArrayDeque<>();
   private long rowCount;
 
   SnapshotReader(
-      SegmentLog log,
-      IncomingSnapshot snapshot,
-      UnaryOperator<List<Change>> conversion,
-      MergeProgress progress) {
-    chunks =
-        new ChunkReader(
-            log.getStore(), snapshot.getHeader().chunkedPayload().id(), snapshot::awaitChunk);
+      ChunkReader chunks, UnaryOperator<List<Change>> conversion, LongConsumer progress) {
+    this.chunks = chunks;
     this.conversion = conversion;
     this.progress = progress;
   }
 
   /** Waits for the chunks that it needs. The result is empty at the end. */
   List<Change> readBatch() throws SQLException {
-    progress.setMergedRowCount(rowCount);
+    progress.accept(rowCount);
     List<Change> batch = new ArrayList<>();
     long byteCount = 0;
     while (!decoded.isEmpty() || chunks.hasNextBlock()) {

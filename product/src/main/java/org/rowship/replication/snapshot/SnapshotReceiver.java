@@ -3,9 +3,8 @@ package org.rowship.replication.snapshot;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +13,6 @@ import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.TransferProgress;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
-import org.rowship.platform.database.Sql;
-import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.ChannelStatus;
@@ -38,27 +35,26 @@ public final class SnapshotReceiver {
   private final SnapshotContext context;
   private final SnapshotSender sender;
   private final ChangeObservers observers;
+  private final ExchangeMaintenance maintenance;
   private final SegmentLog log;
   private final AppliedVersionVector applied;
   private final IntSupplier parentId;
   private final LocalActivity activity = new LocalActivity();
   private final GuardRemoval guardRemoval = new GuardRemoval();
 
-  /** Keeps the maintenance from dropping the shadows of a running merge. */
-  private final Lock shadowLock = new ReentrantLock();
-
   private int activePeerId = Office.NONE;
   private long idleSinceNanos = System.nanoTime();
   private @Nullable IncomingSnapshot incoming;
   private @Nullable SnapshotMerger merger;
-  private boolean isCleanedUp;
   private volatile boolean canExchange = true;
 
   public SnapshotReceiver(
       SnapshotContext context,
       SnapshotSender sender,
       ChangeObservers observers,
+      ExchangeMaintenance maintenance,
       IntSupplier parentId) {
+    this.maintenance = maintenance;
     this.observers = observers;
     this.sender = sender;
     this.context = context;
@@ -118,7 +114,13 @@ public final class SnapshotReceiver {
     if (!applied.hasRows() && header.since().isEmpty() && context.getNeighborIds().size() > 1) {
       context.tasks().start("snapshot-relay", () -> sender.relayFirstCopy(started));
     }
-    context.tasks().start("snapshot-merge", () -> runMerge(startedMerger));
+    context
+        .tasks()
+        .start(
+            "snapshot-merge",
+            () ->
+                maintenance.runMerge(
+                    ChronoUnit.FOREVER.getDuration(), () -> runMerge(startedMerger)));
   }
 
   public synchronized void recordClosedLink(int peerId) {
@@ -141,56 +143,25 @@ public final class SnapshotReceiver {
     return Stream.ofNullable(merger == null ? null : merger.getFailure()).toList();
   }
 
-  /**
-   * Samples the local activity, and removes what earlier merges have left. Takes an auto-commit
-   * connection.
-   */
-  public void runMaintenance(Connection connection) throws SQLException {
+  public void sampleActivity(Connection connection) throws SQLException {
     activity.sampleCounter(connection);
-    if (shadowLock.tryLock()) {
-      try {
-        if (!isCleanedUp) {
-          boolean hasShadows = !ShadowCleaner.tryDropShadows(connection);
-          isCleanedUp = guardRemoval.tryRemovePolicies(connection) && !hasShadows;
-        }
-      } finally {
-        shadowLock.unlock();
-      }
-    }
   }
 
-  private void runMerge(SnapshotMerger started) throws SQLException, InterruptedException {
-    shadowLock.lockInterruptibly();
-    try {
-      isCleanedUp = false;
-      if (started.mergeSnapshot() && !applied.hasRows()) {
-        for (int attempt = 0;
-            attempt < 50 && !context.pool().call(guardRemoval::tryRemovePolicies);
-            attempt++) {
-          Thread.sleep(20);
-        }
-        applied.setHasRows();
+  public void removeFirstCopyGuard(Connection connection) throws SQLException {
+    guardRemoval.tryRemovePolicies(connection);
+  }
+
+  private List<String> runMerge(SnapshotMerger started) throws SQLException, InterruptedException {
+    if (started.mergeSnapshot() && !applied.hasRows()) {
+      for (int attempt = 0;
+          attempt < 50 && !context.pool().call(guardRemoval::tryRemovePolicies);
+          attempt++) {
+        Thread.sleep(20);
       }
-    } finally {
-      shadowLock.unlock();
+      applied.setHasRows();
     }
     reset();
-    context.pool().run(this::runMaintenance);
-    if (!started.getExchangedTables().isEmpty()) {
-      vacuumTables(String.join(", ", started.getExchangedTables()));
-    }
-  }
-
-  /** Autovacuum has counted none of the new rows. The checkpoint shortens a crash recovery. */
-  private void vacuumTables(String names) {
-    try (Connection connection = context.database().connect(context.tasks())) {
-      for (String sql :
-          List.of("ANALYZE " + names, "VACUUM (TRUNCATE off) " + names, "CHECKPOINT")) {
-        Sql.execute(connection, sql);
-      }
-    } catch (SQLException e) {
-      LOG.warn("maintenance after a table exchange failed: {}", e.getMessage());
-    }
+    return started.getExchangedTables();
   }
 
   private synchronized void reset() {

@@ -1,8 +1,9 @@
 package org.rowship.core.shipping;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MergeCostsTest {
   @ParameterizedTest
@@ -12,14 +13,17 @@ class MergeCostsTest {
     "120000, 40, 0, false", "120000, 40, 60, true",
     "1800000, 40, 60, false", "12000000, 40, 60, false"
   })
-  void mergesInPlaceOnlyIfThatBlocksNobodyForLong(long rowCount, int rowBytes, double idleSeconds, boolean expected) {
+  void mergesInPlaceOnlyIfThatBlocksNobodyForLong(
+      long rowCount, int rowBytes, double idleSeconds, boolean expected) {
     MergeCosts costs = new MergeCosts(rowCount, rowCount * rowBytes, 12_000_000);
     assertThat(costs.findInPlaceReason(idleSeconds) != null).isEqualTo(expected);
   }
 
   @ParameterizedTest
   @CsvSource({"3600, 1, false", "5, 3600, false", "30, 30, true"})
-  void givesUpDelayedExchangeOnlyAfterEditsStop(double delaySeconds, double idleSeconds, boolean expected) {
-    assertThat(new MergeCosts(12_000_000, 0, 12_000_000).isDelayTooLong(delaySeconds, idleSeconds)).isEqualTo(expected);
+  void givesUpDelayedExchangeOnlyAfterEditsStop(
+      double delaySeconds, double idleSeconds, boolean expected) {
+    assertThat(new MergeCosts(12_000_000, 0, 12_000_000).isDelayTooLong(delaySeconds, idleSeconds))
+        .isEqualTo(expected);
   }
 }

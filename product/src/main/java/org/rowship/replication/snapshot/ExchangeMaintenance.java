@@ -1,0 +1,81 @@
+package org.rowship.replication.snapshot;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.exchange.ShadowCleaner;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lets one merge use the shadow schema at a time, and cleans up after each. Thread-safe. */
+public final class ExchangeMaintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(ExchangeMaintenance.class);
+
+  private final SnapshotContext context;
+  private final Lock lock = new ReentrantLock(true);
+  private boolean mayHaveShadows = true;
+  private long callCount;
+
+  /** Work that may create shadows. It returns the names of the tables that it exchanged. */
+  @FunctionalInterface
+  interface Merge {
+    List<String> run() throws SQLException, InterruptedException;
+  }
+
+  public ExchangeMaintenance(SnapshotContext context) {
+    this.context = context;
+  }
+
+  /** Takes an auto-commit connection, and does nothing while a merge runs. */
+  public void dropShadows(Connection connection) throws SQLException {
+    if (lock.tryLock()) {
+      try {
+        // Each attempt can stall writers briefly, so the intervals grow.
+        callCount++;
+        if (mayHaveShadows && (Long.bitCount(callCount) == 1 || callCount % 64 == 0)) {
+          mayHaveShadows =
+              !ShadowCleaner.tryDropShadows(connection)
+                  || !ShadowCleaner.tryDropTriggers(connection);
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  /** Runs {@code merge}, unless another one still runs after {@code timeout}. */
+  void runMerge(Duration timeout, Merge merge) throws SQLException, InterruptedException {
+    if (!lock.tryLock(timeout.toSeconds(), TimeUnit.SECONDS)) {
+      return;
+    }
+    List<String> exchangedTables;
+    try {
+      mayHaveShadows = true;
+      callCount = 0;
+      exchangedTables = merge.run();
+    } finally {
+      lock.unlock();
+    }
+    context.pool().run(this::dropShadows);
+    if (!exchangedTables.isEmpty()) {
+      vacuumTables(String.join(", ", exchangedTables));
+    }
+  }
+
+  /** Autovacuum has counted none of the new rows. The checkpoint shortens a crash recovery. */
+  private void vacuumTables(String names) {
+    try (Connection connection = context.database().connect(context.tasks())) {
+      for (String sql :
+          List.of("ANALYZE " + names, "VACUUM (TRUNCATE off) " + names, "CHECKPOINT")) {
+        Sql.execute(connection, sql);
+      }
+    } catch (SQLException e) {
+      LOG.warn("maintenance after a table exchange failed: {}", e.getMessage());
+    }
+  }
+}
