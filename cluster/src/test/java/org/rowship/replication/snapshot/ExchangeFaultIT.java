@@ -39,6 +39,7 @@ class ExchangeFaultIT {
       END $$;
       CREATE FUNCTION inject_fault_at(id int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
         BEGIN RETURN CASE WHEN id IN (1000, 1700, 5000) THEN public.inject_fault() END; END $$;
+      ALTER TABLE account ADD CHECK (public.inject_fault_at(id));
       CREATE INDEX ON account (public.inject_fault_at(id));
       CREATE FUNCTION inject_fault_after_exchange() RETURNS trigger LANGUAGE plpgsql AS $$
       BEGIN

@@ -26,6 +26,7 @@ import org.rowship.operations.comparison.ComparisonProtocol.Sum;
 import org.rowship.operations.comparison.ComparisonProtocol.Sums;
 import org.rowship.operations.comparison.ComparisonProtocol.TableVersion;
 import org.rowship.platform.database.Sql;
+import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.SchemaDescription;
@@ -67,6 +68,9 @@ final class OfficeSnapshot {
       throws SQLException {
     this.connection = connection;
     isBackground = target.belongsToAntiEntropy();
+    if (isBackground && ShadowCleaner.hasShadows(connection)) {
+      throw new IllegalStateException("a comparison would delay a table exchange");
+    }
     // The lock timeout expires before the request, so that the caller learns the cause.
     Sql.execute(
         connection,

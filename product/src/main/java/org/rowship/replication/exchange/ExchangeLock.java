@@ -148,14 +148,18 @@ final class ExchangeLock implements AutoCloseable {
     waiters.close();
   }
 
-  private void checkDeadline(long deadlineNanos) throws RetryException {
+  private void checkDeadline(long deadlineNanos) throws SQLException {
     if (hasBarrierEnded || System.nanoTime() - deadlineNanos > 0) {
       throw createTimeout();
     }
   }
 
-  private RetryException createTimeout() {
-    return new RetryException("transactions that last over " + timeoutMillis + " ms");
+  private RetryException createTimeout() throws SQLException {
+    return new RetryException(
+        "transactions that last over "
+            + timeoutMillis
+            + " ms, such as "
+            + new SnapshotHorizon(monitor, List.of()).describeBlocker());
   }
 
   private void runBarrier(Connection connection, String table) throws SQLException {

@@ -53,6 +53,10 @@ public final class ShadowCleaner {
     }
   }
 
+  public static boolean hasShadows(Connection connection) throws SQLException {
+    return Sql.queryBoolean(connection, "SELECT EXISTS (" + DROP_RELATIONS + ")");
+  }
+
   /** Turns the triggers into no-ops, without a table lock. A running exchange then starts again. */
   public static void disableTriggers(Connection connection) throws SQLException {
     for (String name :
