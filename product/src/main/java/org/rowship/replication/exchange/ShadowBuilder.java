@@ -52,7 +52,7 @@ record ShadowBuilder(
       String lacksTombstone =
           "NOT EXISTS (SELECT FROM " + tombstones.getName() + " s WHERE s.compact_key = ";
       for (ShadowRelation.Member leaf : table.rows().getLeaves()) {
-        copyRows(
+        copyOmittedRows(
             begin,
             leaf,
             "NOT EXISTS (SELECT FROM %s s WHERE %s) AND %s%s)"
@@ -62,18 +62,18 @@ record ShadowBuilder(
                     lacksTombstone,
                     tombstones.getCompactKey("t")));
       }
-      copyRows(begin, table.tombstones().getRoot(), lacksTombstone + "t.compact_key)");
+      copyRows(
+          begin,
+          table.tombstones().getRoot().liveName(),
+          table.tombstones().getRoot(),
+          lacksTombstone + "t.compact_key)");
     }
     for (ShadowRelation relation : shadows.getSideRelations()) {
-      copyRows(begin, relation.getRoot(), "true");
+      copyRows(begin, relation.getRoot().liveName(), relation.getRoot(), "true");
     }
     workers.finish();
     if (source.isTransaction()) {
-      Sql.execute(
-          control,
-          HASH_JOIN_SETTINGS
-              + "; SET LOCAL max_parallel_workers_per_gather = "
-              + workers.getConnections().size());
+      Sql.execute(control, getParallelJoinSettings());
       for (ShadowSet.ShadowTable table : shadows.getTables()) {
         new TransactionBases(control).findContestedBases(table.getLive());
       }
@@ -113,10 +113,46 @@ record ShadowBuilder(
     }
   }
 
-  private void copyRows(String begin, ShadowRelation.Member leaf, String condition)
+  /**
+   * Each page range would hash all loaded keys, so for many of them one parallel join first
+   * collects the rows.
+   */
+  private void copyOmittedRows(String begin, ShadowRelation.Member leaf, String condition)
+      throws SQLException, InterruptedException {
+    if (!Sql.queryBoolean(
+        control,
+        "SELECT pg_relation_size(?::regclass) > pg_relation_size(?::regclass) / 4",
+        leaf.shadowName(),
+        leaf.liveName())) {
+      copyRows(begin, leaf.liveName(), leaf, condition);
+      return;
+    }
+    String script =
+        "%s; %s; CREATE UNLOGGED TABLE %s_omitted AS SELECT %s FROM %s t WHERE %s; COMMIT"
+            .formatted(
+                begin,
+                getParallelJoinSettings(),
+                leaf.shadowName(),
+                leaf.writableColumns(),
+                leaf.liveName(),
+                condition);
+    workers.submit(connection -> Sql.execute(connection, script));
+    workers.finish();
+    copyRows("BEGIN", leaf.shadowName() + "_omitted", leaf, "true");
+  }
+
+  /** Small batches of a parallel hash join fit the processor's cache. */
+  private String getParallelJoinSettings() {
+    return HASH_JOIN_SETTINGS
+        + "; SET LOCAL work_mem = '4MB'; SET LOCAL parallel_tuple_cost = 0; SET LOCAL max_parallel_workers_per_gather = "
+        + (workers.getConnections().size() - 1);
+  }
+
+  private void copyRows(
+      String begin, String sourceName, ShadowRelation.Member leaf, String condition)
       throws SQLException, InterruptedException {
     for (String range :
-        PageRanges.splitTable(control, leaf.liveName(), workers.getConnections().size())) {
+        PageRanges.splitTable(control, sourceName, workers.getConnections().size())) {
       String script =
           "%1$s; %2$s; INSERT INTO %3$s (%4$s) SELECT %4$s FROM %5$s t WHERE %6$s AND %7$s; COMMIT"
               .formatted(
@@ -124,7 +160,7 @@ record ShadowBuilder(
                   HASH_JOIN_SETTINGS,
                   leaf.shadowName(),
                   leaf.writableColumns(),
-                  leaf.liveName(),
+                  sourceName,
                   range,
                   condition);
       workers.submit(connection -> Sql.execute(connection, script));

@@ -53,7 +53,7 @@ public final class TableExchange implements AutoCloseable {
       SET session_replication_role = replica; SET synchronous_commit = off; SET deadlock_timeout = 1;
       SET client_connection_check_interval = 1000; SET cursor_tuple_fraction = 1;
       SELECT set_config('search_path', %s, false), set_config('TimeZone', %s, false);
-      SELECT set_config(name, greatest(setting::int8, 192 * 1024)::text, false) FROM pg_settings WHERE name = 'maintenance_work_mem'
+      SELECT set_config(name, greatest(setting::int8, 96 * 1024)::text, false) FROM pg_settings WHERE name = 'maintenance_work_mem'
       """;
 
   /**

@@ -17,8 +17,6 @@ import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.SegmentLog;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Takes snapshot transfers from one neighbor at a time, since one usually makes the others small or
@@ -28,7 +26,6 @@ import org.slf4j.LoggerFactory;
  * then idle. A closed link ends the transfer, unless all chunks are in the log.
  */
 public final class SnapshotReceiver {
-  private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
   private static final Duration PARENT_PREFERENCE = Duration.ofMillis(1500);
   private static final double MAX_WRITER_IDLE_SECONDS = 30;
 
