@@ -1,11 +1,15 @@
 package org.rowship.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.replication.Fixtures.selectAmount;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
@@ -13,15 +17,18 @@ import org.rowship.operations.convergence.Convergence;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** Conflicts that wait for a change are reported once no office has that change, and no earlier. */
 @Timeout(400)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DestroyedBaseIT {
   private static final String SCHEMA =
       """
       CREATE TABLE item (id int PRIMARY KEY, amount int, payload bytea);
       CREATE TABLE event (id int PRIMARY KEY, item_id int REFERENCES item);
       CREATE TABLE label (id int PRIMARY KEY, code text UNIQUE);
+      CREATE TABLE rate (id int PRIMARY KEY, price int);
       """;
 
   /** 8 MB of incompressible values, which take over 2 minutes on the slow link. */
@@ -39,8 +46,8 @@ class DestroyedBaseIT {
 
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(TestCluster.CHAIN, "item: {}\nevent: {}\nlabel: {}", SCHEMA)
-          .withSeed("INSERT INTO item VALUES (1, 0), (2, 0)");
+      new TestCluster(TestCluster.CHAIN, "item: {}\nevent: {}\nlabel: {}\nrate: {token: true}", SCHEMA)
+          .withSeed("INSERT INTO item VALUES (1, 0), (2, 0); INSERT INTO rate SELECT generate_series(1, 20), 0");
 
   /** Item 1 has a concurrent loser. The other head of item 2 is its seed, which is an ancestor. */
   @Test
@@ -86,6 +93,42 @@ class DestroyedBaseIT {
       assertThat(cluster.queryString(office, SELECT_CONFLICTS))
           .isEqualTo("event 1 open, item 1 resolved -1");
     }
+  }
+
+  /** Each grant has another base, and together they must not block the head office's later changes. */
+  @Test
+  @Order(Order.DEFAULT + 1)
+  void grantsWithDestroyedReleasesAreApplied() throws Exception {
+    String acquire = "CALL rowship.acquire_token('rate', '{\"id\": %d}', '0.2 s')";
+    cluster.execute("hub-1", "CALL rowship.acquire_table_tokens('rate', 'true', '2 min')");
+    cluster.waitUntilConverged();
+    Path headDisk = backUpDisk("head");
+    Path hubDisk = backUpDisk("hub-1");
+    cluster.waitUntilConverged();
+    cluster.slowLink("depot-1", 0, 0.4);
+    cluster.execute("hub-1", INSERT_BACKLOG);
+    for (int id = 1; id <= 20; id++) {
+      String call = acquire.formatted(id);
+      String selectHolder = "SELECT _token_holder FROM rate WHERE id = " + id;
+      Waits.waitUntilAsserted(
+          () -> {
+            assertThatThrownBy(() -> cluster.execute("depot-1", call)).hasMessageContaining("timed out");
+            assertThat(cluster.queryLong("head", selectHolder)).isEqualTo(3);
+          });
+    }
+    Waits.waitUntilAsserted(() -> assertThat(cluster.readAgentLog("depot-1")).contains("a token transfer waits"));
+
+    cluster.restoreDisk("head", headDisk);
+    cluster.restoreDisk("hub-1", hubDisk);
+    cluster.start("head", ProcessKind.BOTH);
+    cluster.start("hub-1", ProcessKind.BOTH);
+    cluster.healLink("depot-1");
+    cluster.execute("head", "INSERT INTO item VALUES (9, 9)");
+    cluster.waitUntilValue("depot-1", selectAmount(9), 9);
+    cluster.execute("depot-1", "CALL rowship.acquire_table_tokens('rate', 'true', '2 min')");
+    cluster.execute("depot-1", "UPDATE rate SET price = 1");
+    cluster.waitUntilValue("head", "SELECT sum(price) FROM rate", 20);
+    assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM item WHERE id > 1000")).isZero();
   }
 
   /** The entry is put into the state that an interleaved backlog leaves if the other is lost. */

@@ -2,6 +2,7 @@ package org.rowship.coordination.token;
 
 import java.time.Duration;
 import org.rowship.core.topology.Office;
+import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.routing.RpcException;
 import org.rowship.replication.progress.Replication;
@@ -25,36 +26,35 @@ final class DestroyedBases {
     this.context = context;
   }
 
-  /** Asks all active offices for the bases that were already awaited at the previous call. */
+  /**
+   * Asks all active offices for their changes, if a base was already awaited at the previous call.
+   * One such probe decides for all logged transfers, since a lost disk can take many bases with it.
+   */
   void checkAwaitedBases() throws InterruptedException {
     Replication replication = context.replication();
+    VersionVector logged = replication.getLoggedVersionVector();
     VersionVector awaited =
-        context
-            .gate()
-            .getAwaitedBases(replication.getAppliedVersionVector())
-            .subtract(replication.getLoggedVersionVector());
+        context.gate().getAwaitedBases(replication.getAppliedVersionVector()).subtract(logged);
     VersionVector missing = awaited.subtract(awaited.subtract(previouslyAwaited));
     previouslyAwaited = awaited;
+    VersionVector surviving = VersionVector.EMPTY;
     try {
       for (int round = 0; round < ROUND_COUNT; round++) {
         for (Office office : replication.getTopology().getActiveOffices()) {
-          if (missing.isEmpty()) {
+          if (surviving.containsAll(missing)) {
             return;
           }
-          missing =
-              missing.subtract(
-                  context
-                      .rpc()
-                      .call(office.id(), RecoveryCheck.REPORT, true, REQUEST_TIMEOUT)
-                      .versionVector());
+          RecoveryReport report = context.rpc().call(office.id(), RecoveryCheck.REPORT, true, REQUEST_TIMEOUT);
+          surviving = surviving.union(report.versionVector());
         }
       }
     } catch (RpcException e) {
       LOG.debug("an office that may have an awaited base did not answer", e);
       return;
     }
-    LOG.warn(
-        "token transfers no longer wait for {} changes that no office has", missing.getCount());
-    context.gate().recordDestroyed(missing);
+    if (!surviving.containsAll(missing)) {
+      LOG.warn("token transfers no longer wait for changes that no office has");
+      context.gate().recordProbe(logged, surviving);
+    }
   }
 }

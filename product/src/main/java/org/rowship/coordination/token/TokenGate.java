@@ -83,8 +83,8 @@ public final class TokenGate implements SegmentGate {
     return gate.getBlockingChannel(channel, applied);
   }
 
-  synchronized void recordDestroyed(VersionVector changes) {
-    gate.recordDestroyed(changes);
+  synchronized void recordProbe(VersionVector logged, VersionVector surviving) {
+    gate.recordProbe(logged, surviving);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 
@@ -37,11 +38,15 @@ public final class DependencyVectorWaits {
   }
 
   private record Wait(
-      DependencyVector dependencyVector, long missingCount, long startNanos, long progressNanos) {}
+      DependencyVector dependencyVector, long missingCount, long startNanos, long progressNanos, VersionVector appliedAtProgress) {}
+
+  /** {@code applied} is from the start of a wait that timed out. Destroyed changes would otherwise cost each later collision that timeout too. */
+  private record Stall(VersionVector applied, long lastEvictionNanos) {}
 
   private final Map<Integer, Wait> waitsByChannel = new HashMap<>();
   private final Map<Integer, Long> interleavedAtNanosByChannel = new HashMap<>();
 
+  private @Nullable Stall stall;
   private IntPredicate isUrgent = channel -> false;
 
   /** An urgent channel carries a requested token, and waits for at most {@link #CYCLE_TIMEOUT}. */
@@ -57,14 +62,21 @@ public final class DependencyVectorWaits {
     if (missingCount == 0) {
       return Decision.EVICT;
     }
+    if (stall != null && nowNanos - stall.lastEvictionNanos() < INTERLEAVED_LIFETIME.toNanos()
+        && dependencyVector.getMissingCounts(stall.applied()).entrySet().containsAll(missingCounts.entrySet())) {
+      stall = new Stall(stall.applied(), nowNanos);
+      return Decision.EVICT;
+    }
     Wait previous = waitsByChannel.get(channel);
-    long progressNanos =
-        previous != null && previous.missingCount() == missingCount
-            ? previous.progressNanos()
-            : nowNanos;
+    long progressNanos = nowNanos;
+    VersionVector appliedAtProgress = applied;
+    if (previous != null && previous.missingCount() == missingCount) {
+      progressNanos = previous.progressNanos();
+      appliedAtProgress = previous.appliedAtProgress();
+    }
     long startNanos = previous == null ? nowNanos : previous.startNanos();
     waitsByChannel.put(
-        channel, new Wait(dependencyVector, missingCount, startNanos, progressNanos));
+        channel, new Wait(dependencyVector, missingCount, startNanos, progressNanos, appliedAtProgress));
     if (isUrgent.test(channel)
         && (isInterleaved(channel, nowNanos) || nowNanos - startNanos >= CYCLE_TIMEOUT.toNanos())) {
       interleavedAtNanosByChannel.put(channel, nowNanos);
@@ -79,6 +91,7 @@ public final class DependencyVectorWaits {
       return Decision.EVICT_UNREPORTED;
     }
     if (nowNanos - progressNanos >= STALL_TIMEOUT.toNanos()) {
+      stall = new Stall(appliedAtProgress, nowNanos);
       return Decision.EVICT;
     }
     return nowNanos - progressNanos >= CYCLE_TIMEOUT.toNanos() && isInCycle(channel, applied)

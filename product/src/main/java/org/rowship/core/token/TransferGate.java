@@ -16,7 +16,8 @@ public final class TransferGate {
   private final int managerId;
   private final Map<Integer, VersionVector> awaitedByChannel = new HashMap<>();
   private final Map<Integer, VersionVector> lastAdmittedByChannel = new HashMap<>();
-  private VersionVector destroyed = VersionVector.EMPTY;
+  private VersionVector loggedBeforeProbe = VersionVector.EMPTY;
+  private VersionVector surviving = VersionVector.EMPTY;
 
   public TransferGate(int managerId) {
     this.managerId = managerId;
@@ -30,6 +31,7 @@ public final class TransferGate {
    */
   public VersionVector findMissingBases(
       int channel, VersionVector changes, VersionVector bases, VersionVector applied) {
+    VersionVector destroyed = loggedBeforeProbe.containsAll(changes) ? bases.subtract(surviving) : VersionVector.EMPTY;
     VersionVector missing = bases.subtract(applied).subtract(destroyed);
     if (missing.isEmpty() || isInCycle(channel, missing, applied)) {
       awaitedByChannel.remove(channel);
@@ -44,7 +46,7 @@ public final class TransferGate {
   public VersionVector getAwaitedBases(VersionVector applied) {
     VersionVector.Builder awaited = new VersionVector.Builder();
     awaitedByChannel.values().forEach(awaited::add);
-    return awaited.build().subtract(applied).subtract(destroyed);
+    return awaited.build().subtract(applied);
   }
 
   /** Returns a channel that {@code channel} waits for, or {@code channel} if there is none. */
@@ -53,9 +55,14 @@ public final class TransferGate {
     return awaited.subtract(applied).countByOffice().keySet().stream().findFirst().orElse(channel);
   }
 
-  /** Ends the waits for changes that no office has any more. */
-  public void recordDestroyed(VersionVector changes) {
-    destroyed = destroyed.union(changes);
+  /**
+   * Ends the waits of all transfers in {@code logged} for bases that no office has any more.
+   *
+   * @param surviving what all offices together had, after this office had {@code logged}
+   */
+  public void recordProbe(VersionVector logged, VersionVector surviving) {
+    loggedBeforeProbe = logged;
+    this.surviving = surviving;
   }
 
   /** A channel whose admitted segments are not yet applied can still end the other's wait. */

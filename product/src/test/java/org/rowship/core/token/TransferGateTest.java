@@ -43,7 +43,11 @@ class TransferGateTest {
   @Test
   void destroyedBaseEndsTheWait() {
     assertThat(gate.findMissingBases(MANAGER_ID, SECOND_GRANT, RELEASE, NONE)).isEqualTo(RELEASE);
-    gate.recordDestroyed(gate.getAwaitedBases(NONE));
+    gate.recordProbe(FIRST_GRANT, FIRST_GRANT);
+    assertThat(gate.findMissingBases(MANAGER_ID, SECOND_GRANT, RELEASE, NONE)).as("a grant that was logged after the probe").isEqualTo(RELEASE);
+    gate.recordProbe(SECOND_GRANT, RELEASE);
+    assertThat(gate.findMissingBases(MANAGER_ID, SECOND_GRANT, RELEASE, NONE)).as("a base that an office has").isEqualTo(RELEASE);
+    gate.recordProbe(SECOND_GRANT, SECOND_GRANT);
     assertThat(gate.findMissingBases(MANAGER_ID, SECOND_GRANT, RELEASE, NONE)).isEqualTo(NONE);
   }
 }
