@@ -9,12 +9,15 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psycopg2
+
 from . import schema
 from .checker import build_report, find_violations
-from .checks.history import History
+from .checks.history import History, Violation
 from .collect import collect_results
 from .connection import read_office_urls
-from .fault_plan import WEIGHTS, plan_faults
+from .fault_injector import inject_faults
+from .fault_plan import WEIGHTS, add_upgrades, plan_faults
 from .local_cluster import CommandError, LocalCluster
 from .record import read_record
 from .workload import WorkloadOptions, run_workload
@@ -22,43 +25,66 @@ from .workload import WorkloadOptions, run_workload
 
 def get_workload_options(arguments: argparse.Namespace) -> WorkloadOptions:
     return WorkloadOptions(
-        arguments.seed, arguments.seconds, arguments.edit_rate, arguments.token_rate, arguments.processes,
-        arguments.backlog_office, arguments.backlog_rows,
+        arguments.seed, arguments.seconds, arguments.edit_rate, arguments.token_rate, arguments.cell_rate, arguments.merge_rate,
+        arguments.cold_rows, arguments.processes, arguments.backlog_office, arguments.backlog_rows,
     )
 
 
-def check_record(record_directory: Path, fault_file: Path) -> int:
-    history = History(read_record(record_directory, fault_file))
-    violations = find_violations(history, schema.get_seeded_item_keys(), schema.COUNTER_ROW_COUNT)
+def check_record(record_directory: Path, fault_file: Path, log_directory: Path, *known_violations: Violation) -> int:
+    history = History(read_record(record_directory, fault_file, log_directory))
+    violations = [*known_violations, *find_violations(history, schema.get_seeded_item_keys(), schema.COUNTER_ROW_COUNT)]
     print(json.dumps(build_report(history, violations), indent=2))
     return 1 if violations else 0
 
 
+def create_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCluster:
+    cluster = LocalCluster(shlex.split(arguments.rowship), shlex.split(arguments.upgrade_from), directory)
+    input_files = {
+        "config": schema.format_network(arguments.offices),
+        "schema": schema.format_schema(arguments.audit_interval),
+        "seed": schema.format_seed(arguments.cold_rows),
+    }
+    other_offices = list(schema.build_parents(arguments.offices))[2::2] if arguments.other_postgres_bin else []
+    cluster.create_offices(input_files, dict.fromkeys(other_offices, arguments.other_postgres_bin))
+    return cluster
+
+
+def verify_copies(cluster: LocalCluster) -> list[Violation]:
+    """The command also compares what clients cannot read: stamps, tombstones and the schema."""
+    try:
+        cluster.run_command("verify")
+    except CommandError as error:
+        return [Violation("convergence", str(error))]
+    return []
+
+
 def run_local(arguments: argparse.Namespace) -> int:
     directory = arguments.directory.resolve()
+    parents = schema.build_parents(arguments.offices)
     kinds = [kind for kind in arguments.faults.split(",") if kind]
-    faults = plan_faults(schema.build_parents(arguments.offices), kinds, arguments.seed, arguments.seconds, arguments.fault_gap)
+    faults = plan_faults(parents, kinds, arguments.seed, arguments.seconds, arguments.fault_gap)
+    if arguments.upgrade_from:
+        faults = add_upgrades(faults, list(parents), arguments.seed, arguments.seconds)
     directory.mkdir(parents=True)
     (directory / "plan.txt").write_text("".join(f"{fault}\n" for fault in faults))
-    cluster = LocalCluster(shlex.split(arguments.rowship), directory)
-    cluster.create(arguments.offices)
+    cluster = create_cluster(arguments, directory)
     try:
-        urls = read_office_urls(cluster.directory / "cluster.json")
         with ThreadPoolExecutor(1) as threads:
-            injection = threads.submit(cluster.inject_faults, faults, directory / "faults.txt")
-            run_workload(urls, get_workload_options(arguments), directory / "record")
+            injection = threads.submit(inject_faults, cluster, faults, directory / "faults.txt")
+            run_workload(cluster.read_urls(), get_workload_options(arguments), directory / "record")
             injection.result()
-        collect_results(urls, directory / "record")
+        collect_results(cluster.read_urls(), directory / "record", arguments.cold_rows)
+        violations = verify_copies(cluster)
     finally:
         if not arguments.keep:
             cluster.run_command("cluster", "down")
-    return check_record(directory / "record", directory / "faults.txt")
+    return check_record(directory / "record", directory / "faults.txt", cluster.log_directory, *violations)
 
 
 def run_remote(arguments: argparse.Namespace) -> int:
     urls = read_office_urls(arguments.urls)
     run_workload(urls, get_workload_options(arguments), arguments.record)
-    collect_results(urls, arguments.record)
+    collect_results(urls, arguments.record, arguments.cold_rows)
     return 0
 
 
@@ -73,16 +99,20 @@ def print_file(arguments: argparse.Namespace) -> int:
             for index, office in enumerate(schema.build_parents(arguments.offices))
         }
         print(json.dumps({"offices": offices}, indent=2))
+    elif arguments.file == "schema":
+        print(schema.format_schema(arguments.audit_interval, arguments.office_index), end="")
     else:
-        print(schema.SCHEMA if arguments.file == "schema" else schema.SEED, end="")
+        print(schema.format_seed(arguments.cold_rows), end="")
     return 0
 
 
 def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=1, help="seed of the random choices")
     parser.add_argument("--seconds", type=float, default=120, help="duration of the workload")
-    parser.add_argument("--edit-rate", type=float, default=3000, help="row edits a second, without the token clients'")
+    parser.add_argument("--edit-rate", type=float, default=3000, help="row edits a second in mixed transactions")
     parser.add_argument("--token-rate", type=float, default=300, help="token requests a second")
+    parser.add_argument("--cell-rate", type=float, default=3000, help="rows a second that bulk statements address")
+    parser.add_argument("--merge-rate", type=float, default=50, help="edits a second whose conflicts need no operator")
     parser.add_argument("--processes", type=int, default=min(8, os.cpu_count() or 1), help="client processes")
     parser.add_argument("--backlog-office", help="an office that inserts --backlog-rows more rows during the run")
     parser.add_argument("--backlog-rows", type=int, default=2_000_000, help="see --backlog-office")
@@ -104,6 +134,8 @@ def build_parser() -> argparse.ArgumentParser:
     local.add_argument("--faults", default=",".join(WEIGHTS), help="kinds of faults")
     local.add_argument("--fault-gap", type=float, default=4, help="mean seconds between the starts of two faults")
     local.add_argument("--rowship", default=shlex.quote(str(Path(__file__).parents[1] / "bin/rowship")), help="the command")
+    local.add_argument("--upgrade-from", default="", help="an earlier release's command, which each office runs at first")
+    local.add_argument("--other-postgres-bin", type=Path, help="PostgreSQL's programs for every second office")
     local.add_argument("--keep", action="store_true", help="leave the cluster running")
     add_workload_arguments(local)
     local.set_defaults(run=run_local)
@@ -114,16 +146,23 @@ def build_parser() -> argparse.ArgumentParser:
     add_workload_arguments(workload)
     workload.set_defaults(run=run_remote)
 
-    check = add_command("check", "Check a record, and print a report as JSON.", "record faults.txt")
+    check = add_command("check", "Check a record, and print a report as JSON.", "record faults.txt logs")
     check.add_argument("record", type=Path, help="the record's directory")
     check.add_argument("faults", type=Path, help="lines of OFFICE KIND START END [BACKUP_TIME]")
-    check.set_defaults(run=lambda arguments: check_record(arguments.record, arguments.faults))
+    check.add_argument("logs", type=Path, help="a directory with each office's *agent.log, at any depth")
+    check.set_defaults(run=lambda arguments: check_record(arguments.record, arguments.faults, arguments.logs))
 
     printer = add_command("print", "Print a file for a network on separate hosts.", "schema")
     printer.add_argument("file", choices=("schema", "seed", "network", "urls"))
     printer.add_argument("--offices", type=int, default=40, help="number of offices")
     printer.add_argument("--hosts", help="host names for network and urls, where {} is an office's index from 0")
+    printer.add_argument("--office-index", type=int, default=0, help="the office that the schema is for")
     printer.set_defaults(run=print_file)
+
+    for command in (local, printer):
+        command.add_argument("--audit-interval", type=int, default=3, help="one in this many offices has a replica trigger")
+    for command in (local, workload, printer):
+        command.add_argument("--cold-rows", type=int, default=30_000, help="seeded rows of item that are rarely edited")
     return parser
 
 
@@ -132,7 +171,7 @@ def main() -> int:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     try:
         return arguments.run(arguments)
-    except (CommandError, OSError, ValueError) as error:
+    except (CommandError, OSError, ValueError, psycopg2.Error) as error:
         print(f"torture: {error}", file=sys.stderr)
         return 2
 

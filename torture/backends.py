@@ -1,5 +1,6 @@
-"""Ends single backends of a PostgreSQL server on this host."""
+"""Ends or suspends single backends of a PostgreSQL server on this host."""
 
+import contextlib
 import os
 import random
 import signal
@@ -7,13 +8,15 @@ import time
 
 import psycopg2
 
-from .connection import open_cursor
+from .connection import connect_cursor
 
 # A terminated backend ends one session. A killed one makes the server reset its shared memory and recover.
 SIGNALS = {"terminate_backend": signal.SIGTERM, "kill_backend": signal.SIGKILL}
 MEAN_GAP_SECONDS = {"terminate_backend": 1.0, "kill_backend": 5.0}
 AGENT_PROBABILITY = 0.8
 BACKENDS_SQL = "SELECT pid FROM pg_stat_activity WHERE application_name = %s AND pid <> pg_backend_pid() ORDER BY pid"
+STANDBY_WAIT_SECONDS = 2
+WAITING_BACKENDS_SQL = "SELECT pid FROM pg_stat_activity WHERE query = 'COMMIT' AND wait_event = 'SyncRep'"
 
 
 def signal_backends(admin_url: str, kind: str, duration_seconds: float, generator: random.Random) -> int:
@@ -23,16 +26,41 @@ def signal_backends(admin_url: str, kind: str, duration_seconds: float, generato
     while True:
         application_name = "rowship-agent" if generator.random() < AGENT_PROBABILITY else "torture"
         try:
-            cursor = open_cursor(admin_url)
-            try:
+            with connect_cursor(admin_url) as cursor:
                 cursor.execute(BACKENDS_SQL, (application_name,))
                 if rows := cursor.fetchall():
                     os.kill(generator.choice(rows)[0], SIGNALS[kind])
                     signal_count += 1
-            finally:
-                cursor.connection.close()
         except (psycopg2.Error, ProcessLookupError):  # The server is recovering, or the backend has exited.
             pass
         time.sleep(max(0.0, min(generator.expovariate(1 / MEAN_GAP_SECONDS[kind]), deadline - time.monotonic())))
         if time.monotonic() >= deadline:
             return signal_count
+
+
+def hold_commits(admin_url: str, duration_seconds: float) -> int:
+    """Keeps commits flushed but invisible for duration_seconds, and returns their count.
+
+    All commits wait for an absent synchronous standby. Every second waiting backend is then suspended, and the
+    standby is removed, so that the other sessions continue.
+    """
+    try:
+        with connect_cursor(admin_url) as cursor, contextlib.ExitStack() as resumptions:
+
+            def set_standby_names(names: str) -> None:
+                cursor.execute("ALTER SYSTEM SET synchronous_standby_names = %s", (names,))
+                cursor.execute("SELECT pg_reload_conf()")
+
+            cursor.execute("SET synchronous_commit = local")
+            set_standby_names("absent")
+            time.sleep(STANDBY_WAIT_SECONDS)
+            cursor.execute(WAITING_BACKENDS_SQL)
+            process_ids = [row[0] for row in cursor.fetchall()[::2]]
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGSTOP)
+                resumptions.callback(os.kill, process_id, signal.SIGCONT)
+            set_standby_names("")
+            time.sleep(max(0.0, duration_seconds - STANDBY_WAIT_SECONDS))
+            return len(process_ids)
+    except psycopg2.OperationalError:  # The server is still recovering from the previous fault.
+        return 0

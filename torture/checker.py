@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection
 
-from .checks import conflicts, delivery, order, tokens
+from .checks import conflicts, delivery, merges, order, reads, tokens
 from .checks.history import History, Violation
 from .schema import build_parents
 from .token_timeouts import attribute_timeouts, summarize_timeouts
@@ -18,14 +18,23 @@ def find_violations(history: History, seeded_item_keys: Collection[int], counter
         *delivery.check_final_entries(history),
         *delivery.check_exactly_once(history),
         *delivery.check_no_echo(history),
+        *delivery.check_no_repair(history),
         *order.check_snapshots(history),
         *order.check_trigger_order(history),
+        *reads.check_final_cells(history),
+        *reads.check_scans(history, seeded_item_keys),
+        *reads.check_freshness(history),
+        *reads.check_errors(history),
         *tokens.check_single_writer(history),
+        *tokens.check_holds(history),
         *tokens.check_increments(history, counter_row_count),
         *tokens.check_editable(history, counter_row_count),
         *conflicts.check_items(history, seeded_item_keys),
         *conflicts.check_labels(history),
         *conflicts.check_losing_offices(history),
+        *merges.check_parcels(history),
+        *merges.check_tags(history),
+        *merges.check_resolutions(history),
     ]
 
 
@@ -57,7 +66,12 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
         "token_requests": Counter(request.error or "granted" for request in requests),
         "token_requests_per_second": round(len(requests) / seconds),
         "token_timeouts": summarize_timeouts(timeouts),
+        "table_token_holds": len(record.token_holds),
+        "receipts": len(record.receipts),
         "snapshots": len(record.snapshots),
+        "snapshots_across_exchanges": sum(bool(snapshot.scan and snapshot.scan.spans_exchange) for snapshot in record.snapshots),
+        "snapshot_transfers": record.agent_logs.transfer_counts,
+        "resolved_conflicts": Counter(conflict.table for conflict in logged_conflicts if conflict.state == "resolved"),
         "open_conflicts": Counter(conflict.kind for conflict in logged_conflicts if conflict.state == "open"),
         "convergence_seconds": None if convergence_seconds is None else round(convergence_seconds, 1),
         "violations": {

@@ -10,10 +10,11 @@ from typing import TypeVar
 import psycopg2
 from psycopg2.extensions import cursor as Cursor
 
-from .connection import open_cursor
+from .connection import connect_cursor
 from .operations import increment_counter
 from .record import Conflict, Contents, RecordWriter, Settlement, write_results
-from .schema import COUNTER_ROW_COUNT, REPLICATED_TABLES
+from .scanner import QUERIES
+from .schema import COUNTER_ROW_COUNT, REPLICATED_TABLES, SEED_EDIT_ID, SEEDED_TAG_COUNT
 from .stream import Stream
 
 T = TypeVar("T")
@@ -28,13 +29,19 @@ PROBE_STREAMS_PER_OFFICE = 4
 FIRST_PROBE_STREAM_ID = 10**9
 PROBED_TABLES = ("stream", "counter")
 
+IS_UNEDITED_COLD_ITEM = f"(id < 0 AND edit_id = {SEED_EDIT_ID})"
 DIGEST_SOURCES = {
     "stream": ("stream", "id, sequence"),
     "entry": ("entry", "stream_id, entry_index, transaction_id, payload"),
-    "item": ("item", "id, edit_id, base_id, _version"),
+    "item": (f"item WHERE NOT {IS_UNEDITED_COLD_ITEM}", "id, edit_id, base_id, _version"),
+    "cold_item": (f"(SELECT count(*), sum(id) FROM item WHERE {IS_UNEDITED_COLD_ITEM}) totals", "count, sum"),
     "label": ("label", "id, edit_id, code"),
     "counter": ("counter", "id, edit_id, base_id, value, _token_holder"),
     "event": ("event", "id"),
+    "cell": ("cell", "stream_id, cell_index, value, padded_value"),
+    "parcel": ("parcel", "id, edit_ids, total"),
+    "movement": ("movement", "id, parcel_id"),
+    "tag": ("tag", "id, name"),
     "conflict": ("rowship.conflict WHERE state = 'open'", "conflict_id, table_name, row_key, losing_row"),
 }
 DIGEST_QUERIES = {
@@ -53,11 +60,8 @@ def query_offices(urls: dict[str, str], query: Callable[[Cursor], T]) -> dict[st
 
     def query_office(url: str) -> T | None:
         try:
-            cursor = open_cursor(url)
-            try:
+            with connect_cursor(url) as cursor:
                 return query(cursor)
-            finally:
-                cursor.connection.close()
         except psycopg2.Error:
             return None
 
@@ -134,15 +138,24 @@ def read_contents(cursor: Cursor) -> Contents:
         (losing_row ->> 'edit_id')::bigint FROM rowship.conflict"""
     entry_sql = "SELECT stream_id, count(*), sum(transaction_id) FROM entry GROUP BY 1"
     received_sql = "SELECT DISTINCT stream_id FROM entry WHERE _source <> _origin >> 48"
+    cold_item_sql = f"SELECT count(*), coalesce(sum(id), 0)::bigint FROM item WHERE {IS_UNEDITED_COLD_ITEM}"
+    parcel_sql = "SELECT id, edit_ids, total, (SELECT count(*) FROM movement WHERE parcel_id = parcel.id) FROM parcel"
+    tag_sql = f"""SELECT id FROM tag WHERE id >= 0
+        UNION ALL (SELECT generate_series({-SEEDED_TAG_COUNT}, -1) EXCEPT SELECT id FROM tag)"""
+    is_audited = query_rows(cursor, "SELECT 1 FROM pg_trigger WHERE tgname = 'record_event'")
     return Contents(
         streams=query_rows(cursor, "SELECT id, sequence FROM stream"),
         entries=[(stream_id, count, int(total)) for stream_id, count, total in query_rows(cursor, entry_sql)],
         received_streams=[row[0] for row in query_rows(cursor, received_sql)],
-        items=query_rows(cursor, "SELECT id, edit_id FROM item"),
+        items=query_rows(cursor, f"SELECT id, edit_id FROM item WHERE NOT {IS_UNEDITED_COLD_ITEM}"),
+        cold_items=query_rows(cursor, cold_item_sql)[0],
         labels=query_rows(cursor, "SELECT id, edit_id, code FROM label"),
         counters=query_rows(cursor, "SELECT id, edit_id, value FROM counter"),
         events=[row[0] for row in query_rows(cursor, "SELECT id FROM event")],
-        audit=query_rows(cursor, "SELECT event_id, xact_id FROM audit ORDER BY position"),
+        audit=query_rows(cursor, "SELECT event_id, xact_id FROM audit ORDER BY position") if is_audited else None,
+        cells=[(stream_id, int(checksum)) for stream_id, checksum in query_rows(cursor, QUERIES["toasted_cells"])],
+        parcels=query_rows(cursor, parcel_sql),
+        edited_tags=[row[0] for row in query_rows(cursor, tag_sql)],
         conflicts=[Conflict(*row) for row in query_rows(cursor, conflict_sql)],
     )
 
@@ -161,7 +174,7 @@ def get_convergence_time(
     return last_equal_at
 
 
-def collect_results(urls: dict[str, str], record_directory: Path) -> None:
+def collect_results(urls: dict[str, str], record_directory: Path, cold_item_count: int) -> None:
     LOG.info("Waiting for equal copies")
     converged_at, digests = wait_until_equal(urls, QUIET_SECONDS)
     rewriting_offices = find_rewriting_offices(urls) if converged_at else []
@@ -175,4 +188,5 @@ def collect_results(urls: dict[str, str], record_directory: Path) -> None:
         converged_at = get_convergence_time(converged_at, first_digests, last_equal_at, digests)
     LOG.info("Reading the final contents")
     contents = {office: rows for office, rows in query_offices(urls, read_contents).items() if rows}
-    write_results(record_directory, Settlement(converged_at, digests, rewriting_offices, probe_started_at), contents)
+    settlement = Settlement(converged_at, digests, rewriting_offices, probe_started_at)
+    write_results(record_directory, settlement, contents, cold_item_count)

@@ -1,6 +1,8 @@
 """Database connections that detect a dead host."""
 
+import contextlib
 import json
+from collections.abc import Iterator
 from pathlib import Path
 
 import psycopg2
@@ -29,6 +31,13 @@ def open_cursor(url: str) -> Cursor:
     )
     connection.autocommit = True
     return connection.cursor()
+
+
+@contextlib.contextmanager
+def connect_cursor(url: str) -> Iterator[Cursor]:
+    cursor = open_cursor(url)
+    with contextlib.closing(cursor.connection):
+        yield cursor
 
 
 def get_error_code(error: psycopg2.Error) -> str:

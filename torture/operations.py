@@ -5,24 +5,37 @@ import time
 
 from .record import Edit, Outcome
 from .schema import COUNTER_ROW_COUNT
-from .stream import Stream
+from .stream import ISOLATION_LEVELS, Stream
 
 KEY_WINDOW_SECONDS = 5
 ITEMS_PER_WINDOW = 400
 CODES_PER_WINDOW = 600
 TOKEN_TIMEOUT_SECONDS = 1
+TABLE_TOKEN_TIMEOUT_SECONDS = 4
+HELD_COUNTER_COUNT = 8
 BULK_ENTRY_COUNT = 2000
+RECENT_WINDOW_COUNT = 6
 
 
 def choose_skewed_index(generator: random.Random, count: int) -> int:
     return int(count * generator.random() ** 3)
 
 
+def get_window(started_at: float) -> int:
+    return int((time.time() - started_at) / KEY_WINDOW_SECONDS)
+
+
+def choose_recent_item_keys(generator: random.Random, started_at: float, count: int) -> list[int]:
+    windows = [max(0, get_window(started_at) - choose_skewed_index(generator, RECENT_WINDOW_COUNT)) for _ in range(count)]
+    return sorted({window * ITEMS_PER_WINDOW + choose_skewed_index(generator, ITEMS_PER_WINDOW) for window in windows})
+
+
 class MixedWriter:
     """Runs multi-row transactions. The contended keys move with time, so that new rows keep diverging."""
 
-    def __init__(self, generator: random.Random, started_at: float) -> None:
+    def __init__(self, generator: random.Random, started_at: float, cold_item_count: int) -> None:
         self._generator = generator
+        self._cold_item_count = cold_item_count
         self._started_at = started_at
         self._label_keys: list[int] = []
         self._label_stream: Stream | None = None
@@ -30,30 +43,33 @@ class MixedWriter:
     def run_transaction(self, stream: Stream) -> int:
         is_bulk = self._generator.random() < 0.0002
         entry_count = BULK_ENTRY_COUNT if is_bulk else self._generator.randint(0, 4)
-        stream.run_transaction(entry_count, lambda: self._write_rows(stream))
+        isolation_level = self._generator.choices(ISOLATION_LEVELS, (8, 1, 1))[0]
+        stream.run_transaction(entry_count, lambda: self._write_rows(stream), isolation_level)
         return 1 + entry_count + len(stream.edits)
 
     def _write_rows(self, stream: Stream) -> bool:
         draw = self._generator.random()
         if draw < 0.35:
-            self._write_item(stream)
+            index = choose_skewed_index(self._generator, ITEMS_PER_WINDOW)
+            self._write_item(stream, self._choose_window() * ITEMS_PER_WINDOW + index)
         elif draw < 0.45:
             self._write_label(stream)
         elif draw < 0.47:
             edit_id = stream.get_next_edit_id()
             stream.cursor.execute("INSERT INTO event (id) VALUES (%s)", (edit_id,))
             stream.edits.append(Edit("event", "insert", edit_id, edit_id))
+        elif draw < 0.67 and self._cold_item_count:
+            self._write_item(stream, -self._generator.randint(1, self._cold_item_count))
         # Late commits and rollbacks leave gaps in the change counter.
         if self._generator.random() < 0.005:
             time.sleep(self._generator.random())
         return self._generator.random() > 0.02
 
     def _choose_window(self) -> int:
-        window = int((time.time() - self._started_at) / KEY_WINDOW_SECONDS)
+        window = get_window(self._started_at)
         return self._generator.randint(0, window) if self._generator.random() < 0.1 else window
 
-    def _write_item(self, stream: Stream) -> None:
-        key = self._choose_window() * ITEMS_PER_WINDOW + choose_skewed_index(self._generator, ITEMS_PER_WINDOW)
+    def _write_item(self, stream: Stream, key: int) -> None:
         for _ in range(self._generator.choice((1, 1, 1, 2, 3))):
             write = delete_item if self._generator.random() < 0.15 else update_item
             if edit := write(stream, key) or insert_item(stream, key):
@@ -76,9 +92,15 @@ class MixedWriter:
         else:
             edit = Edit("label", "delete", self._generator.choice(self._label_keys[-5:]), edit_id)
             sql = "DELETE FROM label WHERE id = %(key)s"
-        stream.cursor.execute(sql, edit._asdict())
-        if stream.cursor.rowcount:
-            stream.edits.append(edit)
+        write_row(stream, edit, sql)
+
+
+def write_row(stream: Stream, edit: Edit, sql: str) -> bool:
+    """Runs sql with the fields of edit as parameters, and returns whether it wrote a row."""
+    stream.cursor.execute(sql, edit._asdict())
+    if stream.cursor.rowcount:
+        stream.edits.append(edit)
+    return stream.cursor.rowcount > 0
 
 
 def update_item(stream: Stream, key: int) -> Edit | None:
@@ -104,16 +126,17 @@ def insert_item(stream: Stream, key: int) -> Edit | None:
     return Edit("item", "insert", key, edit_id, version=row[0]) if row else None
 
 
-def increment_counter(stream: Stream, key: int) -> Outcome:
+def increment_counter(stream: Stream, key: int, row_count: int = 1) -> Outcome:
+    """Increments row_count consecutive counters from key on, in one statement."""
+
     def write_counter() -> bool:
-        edit_id = stream.get_next_edit_id()
-        row = stream.query_row(
-            "UPDATE counter SET base_id = edit_id, edit_id = %s, value = value + 1 WHERE id = %s RETURNING base_id, value",
-            edit_id, key,
+        stream.cursor.execute(
+            """UPDATE counter SET base_id = edit_id, edit_id = id + %s, value = value + 1 WHERE id >= %s AND id < %s
+            RETURNING id, edit_id, base_id, value""",
+            (stream.get_next_edit_id() - key, key, key + row_count),
         )
-        if row:
-            stream.edits.append(Edit("counter", "update", key, edit_id, base_id=row[0], value=row[1]))
-        return row is not None
+        stream.edits += [Edit("counter", "update", *ids, value=value) for *ids, value in stream.cursor.fetchall()]
+        return bool(stream.edits)
 
     return stream.run_transaction(0, write_counter)
 
@@ -135,6 +158,21 @@ class TokenWriter:
         if stream.is_open() and self._generator.random() < 0.5:
             increment_counter(stream, self._generator.choice(self._held_keys))
         return 1
+
+
+def increment_held_counters(generator: random.Random, stream: Stream) -> int:
+    """Holds a range of counters or the whole table, and writes for longer than the second that a single token stays."""
+    key = choose_skewed_index(generator, COUNTER_ROW_COUNT - HELD_COUNTER_COUNT)
+
+    def write_twice() -> None:
+        increment_counter(stream, key, HELD_COUNTER_COUNT)
+        time.sleep(2 * generator.random())
+        if stream.is_open():
+            increment_counter(stream, key, HELD_COUNTER_COUNT)
+
+    condition = None if generator.random() < 0.1 else f"id >= {key} AND id < {key + HELD_COUNTER_COUNT}"
+    stream.hold_table_tokens(condition, TABLE_TOKEN_TIMEOUT_SECONDS, write_twice)
+    return 1
 
 
 def insert_backlog(stream: Stream) -> int:

@@ -1,11 +1,13 @@
 """Samples snapshots of one office."""
 
 import time
+from collections.abc import Callable
 
 import psycopg2
+from psycopg2.extensions import cursor as Cursor
 
-from .connection import RECONNECT_DELAY_SECONDS, open_cursor
-from .record import RecordWriter, Snapshot
+from .connection import RECONNECT_DELAY_SECONDS, connect_cursor, get_error_code
+from .record import ReadError, RecordWriter, Snapshot
 
 INTERVAL_SECONDS = 0.5
 
@@ -15,25 +17,33 @@ SELECT id, coalesce(s.sequence, 0), coalesce(seen.entry_count, 0) + (
   SELECT count(*) FROM entry e WHERE e.stream_id = id AND e.entry_index > coalesce(seen.entry_count, 0))
 FROM stream s FULL JOIN unnest(%s::bigint[], %s::int[]) seen (id, entry_count) USING (id)"""
 
+# Fills in an empty snapshot. The last argument has the latest row that the connection has seen of each stream.
+SnapshotQuery = Callable[[Cursor, Snapshot, dict[int, tuple]], Snapshot]
 
-def sample_snapshots(office: str, url: str, writer: RecordWriter, deadline: float) -> None:
+
+def count_entries(cursor: Cursor, snapshot: Snapshot, seen: dict[int, tuple]) -> Snapshot:
+    time.sleep(INTERVAL_SECONDS)
+    started_at = time.time()
+    cursor.execute(SNAPSHOT_SQL, (list(seen), [row[2] for row in seen.values()]))
+    return snapshot._replace(started_at=started_at, streams=cursor.fetchall())
+
+
+def sample_snapshots(office: str, url: str, query: SnapshotQuery, writer: RecordWriter, deadline: float) -> None:
     while time.time() < deadline:
         try:
-            sample_connection(office, url, writer, deadline)
-        except psycopg2.Error:
+            sample_connection(office, url, query, writer, deadline)
+        except psycopg2.Error as error:
+            if error.pgcode:
+                writer.append(ReadError(office, time.time(), get_error_code(error), error.diag.message_primary))
             time.sleep(RECONNECT_DELAY_SECONDS)
 
 
-def sample_connection(office: str, url: str, writer: RecordWriter, deadline: float) -> None:
-    connected_at = time.time()
-    cursor = open_cursor(url)
-    seen: dict[int, tuple[int, int, int]] = {}
-    try:
+def sample_connection(office: str, url: str, query: SnapshotQuery, writer: RecordWriter, deadline: float) -> None:
+    empty_snapshot = Snapshot(office, time.time(), 0.0, [])
+    seen: dict[int, tuple] = {}
+    with connect_cursor(url) as cursor:
         while time.time() < deadline:
-            cursor.execute(SNAPSHOT_SQL, (list(seen), [row[2] for row in seen.values()]))
-            changed_rows = [row for row in cursor.fetchall() if seen.get(row[0]) != row]
-            writer.append(Snapshot(office, connected_at, time.time(), changed_rows))
+            snapshot = query(cursor, empty_snapshot, seen)
+            changed_rows = [row for row in snapshot.streams if seen.get(row[0]) != row]
+            writer.append(snapshot._replace(finished_at=time.time(), streams=changed_rows))
             seen.update((row[0], row) for row in changed_rows)
-            time.sleep(INTERVAL_SECONDS)
-    finally:
-        cursor.connection.close()

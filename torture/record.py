@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from .agent_logs import AgentLogs, read_agent_logs
 from .fault_events import FaultEvent, read_fault_events
 
 Outcome = Literal["committed", "refused", "unknown"]
@@ -16,7 +17,7 @@ TOKEN_TIMEOUT_CODE = "RS002"
 
 
 class Edit(NamedTuple):
-    """A write of item, label, counter or event. value is a label's code or a counter's value."""
+    """A write of one row. value is a label's code or a counter's value."""
 
     table: str
     operation: Literal["insert", "update", "delete"]
@@ -28,7 +29,10 @@ class Edit(NamedTuple):
 
 
 class Transaction(NamedTuple):
-    """sequence counts a stream's commits from 1. Only a stream's last outcome can be unknown."""
+    """sequence counts a stream's commits from 1. Only a stream's last outcome can be unknown.
+
+    cell_checksum is that of the stream's cells after the transaction, and message is the server's text of the error.
+    """
 
     office: str
     stream_id: int
@@ -41,6 +45,8 @@ class Transaction(NamedTuple):
     error: str | None
     entry_count: int
     edits: list[Edit]
+    cell_checksum: int = 0
+    message: str | None = None
 
 
 class TokenRequest(NamedTuple):
@@ -54,13 +60,54 @@ class TokenRequest(NamedTuple):
     message: str | None = None
 
 
+class TokenHold(NamedTuple):
+    """The stream held the tokens of all rows that it wrote in this interval."""
+
+    stream_id: int
+    acquired_at: float
+    released_at: float
+
+
+class Receipt(NamedTuple):
+    """office applied and flushed the stream up to sequence, between connected_at and finished_at."""
+
+    office: str
+    stream_id: int
+    sequence: int
+    connected_at: float
+    finished_at: float
+
+
+class ReadError(NamedTuple):
+    office: str
+    finished_at: float
+    error: str
+    message: str | None
+
+
+class Scan(NamedTuple):
+    """What a snapshot showed of other tables than stream and entry."""
+
+    isolation_level: str
+    cells: list[tuple[int, int]]  # stream ID, checksum
+    items: list[tuple[int, int | None]]  # sampled key, edit ID
+    counters: list[tuple[int, int]]  # sampled key, edit ID
+    is_repeatable: bool
+    spans_exchange: bool
+
+
 class Snapshot(NamedTuple):
-    """streams has (stream ID, sequence, entry count) of what changed since this connection's last snapshot."""
+    """streams has (stream ID, sequence, entry count) of what changed since this connection's last snapshot.
+
+    With a scan, the entry counts are None.
+    """
 
     office: str
     connected_at: float
     finished_at: float
-    streams: list[tuple[int, int, int]]
+    streams: list[tuple[int, int, int | None]]
+    started_at: float = 0.0
+    scan: Scan | None = None
 
 
 class Conflict(NamedTuple):
@@ -80,11 +127,15 @@ class Contents(NamedTuple):
     streams: list[tuple[int, int]]  # ID, sequence
     entries: list[tuple[int, int, int]]  # stream ID, row count, sum of transaction IDs
     received_streams: list[int]  # streams with an entry whose stamp says that it came over a link
-    items: list[tuple[int, int]]  # key, edit ID
+    items: list[tuple[int, int]]  # key, edit ID; without the unedited cold rows
+    cold_items: tuple[int, int]  # count and key sum of the unedited cold rows
     labels: list[tuple[int, int, int]]  # key, edit ID, code
     counters: list[tuple[int, int, int]]  # key, edit ID, value
     events: list[int]
-    audit: list[tuple[int, int]]  # event ID and local transaction ID, in the order of the writes
+    audit: list[tuple[int, int]] | None  # event ID and local transaction ID, in the order of the writes
+    cells: list[tuple[int, int]]  # stream ID, checksum
+    parcels: list[tuple[int, list[int], int, int]]  # key, edit IDs, total, movement count
+    edited_tags: list[int]  # inserted and deleted keys
     conflicts: list[Conflict]
 
 
@@ -102,9 +153,14 @@ class Record:
     transactions: list[Transaction] = field(default_factory=list)
     token_requests: list[TokenRequest] = field(default_factory=list)
     snapshots: list[Snapshot] = field(default_factory=list)
+    token_holds: list[TokenHold] = field(default_factory=list)
+    receipts: list[Receipt] = field(default_factory=list)
+    read_errors: list[ReadError] = field(default_factory=list)
     faults: list[FaultEvent] = field(default_factory=list)
     contents: dict[str, Contents] = field(default_factory=dict)
     settlement: Settlement = Settlement(None, {}, [], float("inf"))
+    cold_item_count: int = 0
+    agent_logs: AgentLogs = field(default_factory=AgentLogs)
 
 
 class RecordWriter:
@@ -114,7 +170,7 @@ class RecordWriter:
         self._file = (record_directory / f"{name}.jsonl").open("x")
         self._lock = threading.Lock()
 
-    def append(self, operation: Transaction | TokenRequest | Snapshot) -> None:
+    def append(self, operation: Transaction | TokenRequest | TokenHold | Receipt | Snapshot | ReadError) -> None:
         line = json.dumps([type(operation).__name__, *operation], separators=(",", ":")) + "\n"
         with self._lock:
             self._file.write(line)
@@ -123,25 +179,33 @@ class RecordWriter:
         self._file.close()
 
 
-def write_results(record_directory: Path, settlement: Settlement, contents: dict[str, Contents]) -> None:
-    (record_directory / "results.json").write_text(json.dumps({"settlement": settlement, "contents": contents}))
+def write_results(record_directory: Path, settlement: Settlement, contents: dict[str, Contents], cold_item_count: int) -> None:
+    results = {"settlement": settlement, "contents": contents, "cold_item_count": cold_item_count}
+    (record_directory / "results.json").write_text(json.dumps(results))
 
 
-def read_record(record_directory: Path, fault_file: Path) -> Record:
-    record = Record(faults=read_fault_events(fault_file))
+def read_record(record_directory: Path, fault_file: Path, log_directory: Path) -> Record:
+    record = Record(faults=read_fault_events(fault_file), agent_logs=read_agent_logs(log_directory))
     for path in sorted(record_directory.glob("*.jsonl")):
         with path.open() as lines:
             for line in lines:
                 kind, *values = json.loads(line)
                 if kind == "Transaction":
-                    values[-1] = [Edit(*edit) for edit in values[-1]]
-                    record.transactions.append(Transaction(*values))
+                    transaction = Transaction(*values)
+                    record.transactions.append(transaction._replace(edits=[Edit(*edit) for edit in transaction.edits]))
                 elif kind == "Snapshot":
-                    record.snapshots.append(Snapshot(*values))
+                    record.snapshots.append(Snapshot(*values[:-1], values[-1] and Scan(*values[-1])))
+                elif kind == "TokenHold":
+                    record.token_holds.append(TokenHold(*values))
+                elif kind == "Receipt":
+                    record.receipts.append(Receipt(*values))
+                elif kind == "ReadError":
+                    record.read_errors.append(ReadError(*values))
                 else:
                     record.token_requests.append(TokenRequest(*values))
     results = json.loads((record_directory / "results.json").read_text())
     record.settlement = Settlement(*results["settlement"])
+    record.cold_item_count = results["cold_item_count"]
     for office, values in results["contents"].items():
         values[-1] = [Conflict(*conflict) for conflict in values[-1]]
         record.contents[office] = Contents(*values)

@@ -2,7 +2,9 @@
 
 COUNTER_ROW_COUNT = 1000
 SEEDED_ITEM_LIMIT = 20000
+SEEDED_TAG_COUNT = 4000
 SEED_EDIT_ID = 0
+CELL_TABLES = ("plain_cell", "partitioned_cell")
 
 SCHEMA = """\
 -- One row for each client connection. Every transaction advances it.
@@ -11,29 +13,73 @@ CREATE TABLE stream (id bigint PRIMARY KEY, sequence int NOT NULL);
 CREATE TABLE entry (
   stream_id bigint, entry_index int, transaction_id bigint NOT NULL, payload text NOT NULL,
   PRIMARY KEY (stream_id, entry_index));
--- Contended rows. Each edit names the edit that it replaced.
+-- Each edit names the edit that it replaced. Negative keys are cold rows, and the others are contended.
 CREATE TABLE item (id bigint PRIMARY KEY, edit_id bigint NOT NULL, base_id bigint);
 -- Rows with one writer each, whose codes collide.
 CREATE TABLE label (id bigint PRIMARY KEY, edit_id bigint NOT NULL, code bigint NOT NULL UNIQUE);
 -- Token-protected rows.
 CREATE TABLE counter (id bigint PRIMARY KEY, edit_id bigint NOT NULL, base_id bigint, value bigint NOT NULL);
--- The local table audit records each write of event, at its origin and at every replica.
+-- Rows that only their stream writes, by bulk statements. A few have a TOAST value.
+CREATE TABLE cell_owner (id bigint PRIMARY KEY);
+CREATE TABLE plain_cell (
+  stream_id bigint, cell_index int, value bigint NOT NULL, padded_value text, PRIMARY KEY (stream_id, cell_index));
+ALTER TABLE plain_cell ALTER padded_value SET STORAGE EXTERNAL;
+CREATE INDEX ON plain_cell (stream_id, value, cell_index);
+CREATE TABLE partitioned_cell (LIKE plain_cell INCLUDING ALL, FOREIGN KEY (stream_id) REFERENCES cell_owner)
+  PARTITION BY RANGE (cell_index);
+CREATE TABLE negative_cell PARTITION OF partitioned_cell FOR VALUES FROM (MINVALUE) TO (0);
+CREATE TABLE positive_cell PARTITION OF partitioned_cell FOR VALUES FROM (0) TO (MAXVALUE);
+CREATE VIEW cell AS SELECT stream_id, cell_index, value, padded_value FROM plain_cell
+  UNION ALL SELECT stream_id, cell_index, value, padded_value FROM partitioned_cell;
+CREATE FUNCTION pad_value() RETURNS trigger LANGUAGE plpgsql AS $$
+  BEGIN NEW.padded_value = lpad(NEW.value::text, 5000); RETURN NEW; END $$;
+CREATE TRIGGER pad_value BEFORE INSERT OR UPDATE ON plain_cell
+  FOR EACH ROW WHEN (NEW.cell_index % 200 = 0) EXECUTE FUNCTION pad_value();
+CREATE TRIGGER pad_value BEFORE INSERT OR UPDATE ON partitioned_cell
+  FOR EACH ROW WHEN (NEW.cell_index % 200 = 0) EXECUTE FUNCTION pad_value();
+-- Rows with a merge function: a set that only grows, and the total of a table of movements.
+CREATE TABLE parcel (id bigint PRIMARY KEY, edit_ids bigint[] NOT NULL, total bigint NOT NULL);
+CREATE TABLE movement (id bigint PRIMARY KEY, parcel_id bigint NOT NULL);
+CREATE INDEX ON movement (parcel_id);
+CREATE FUNCTION rowship_merge(winner parcel, loser parcel)
+RETURNS TABLE (edit_ids bigint[], total bigint) STABLE LANGUAGE sql AS $$
+  SELECT ARRAY(SELECT DISTINCT unnest(winner.edit_ids || loser.edit_ids) ORDER BY 1), count(*)
+  FROM public.movement WHERE parcel_id = winner.id $$;
+-- Negative keys are seeded and only deleted. The others are only inserted, with equal values.
+CREATE TABLE tag (id bigint PRIMARY KEY, name text NOT NULL DEFAULT 'tag');
+-- At an audited office, the local table audit records each write of event. Its trigger prevents table exchanges.
 CREATE TABLE event (id bigint PRIMARY KEY);
 CREATE TABLE audit (
   position bigserial, event_id bigint NOT NULL, xact_id bigint NOT NULL DEFAULT txid_current());
 CREATE FUNCTION record_event() RETURNS trigger LANGUAGE plpgsql AS $$
   BEGIN INSERT INTO public.audit (event_id) VALUES (coalesce(NEW.id, OLD.id)); RETURN NULL; END $$;
-CREATE TRIGGER record_event AFTER INSERT OR UPDATE OR DELETE ON event
-  FOR EACH ROW EXECUTE FUNCTION record_event();
-ALTER TABLE event ENABLE ALWAYS TRIGGER record_event;
+DO $$ BEGIN
+  IF {audit_condition} THEN
+    CREATE TRIGGER record_event AFTER INSERT OR UPDATE OR DELETE ON event
+      FOR EACH ROW EXECUTE FUNCTION record_event();
+    ALTER TABLE event ENABLE ALWAYS TRIGGER record_event;
+  END IF;
+END $$;
 """
 
-SEED = f"""\
+REPLICATED_TABLES = (
+    "stream", "entry", "item", "label", "counter", "event", "cell_owner", *CELL_TABLES, "parcel", "movement", "tag",
+)
+
+
+def format_schema(audit_interval: int, office_index: int | None = None) -> str:
+    """Every audit_interval-th office is audited, from the first hub on. Without office_index, next_key() supplies it."""
+    index_sql = "(rowship.next_key() >> 51) - 1" if office_index is None else office_index
+    return SCHEMA.format(audit_condition=f"({index_sql} - 1) % {audit_interval} = 0")
+
+
+def format_seed(cold_item_count: int) -> str:
+    return f"""\
+INSERT INTO item (id, edit_id) SELECT generate_series({-cold_item_count}, -1), {SEED_EDIT_ID};
+INSERT INTO tag (id) SELECT generate_series({-SEEDED_TAG_COUNT}, -1);
 INSERT INTO item (id, edit_id) SELECT generate_series(0, {SEEDED_ITEM_LIMIT - 1}, 2), {SEED_EDIT_ID};
 INSERT INTO counter (id, edit_id, value) SELECT generate_series(0, {COUNTER_ROW_COUNT - 1}), {SEED_EDIT_ID}, 0;
 """
-
-REPLICATED_TABLES = ("stream", "entry", "item", "label", "counter", "event")
 
 
 def get_seeded_item_keys() -> range:

@@ -1,22 +1,25 @@
 """One client connection, and the recording of its transactions."""
 
+import contextlib
 import time
 from collections.abc import Callable
 
 import psycopg2
 
 from .connection import get_error_code, open_cursor
-from .record import TOKEN_TIMEOUT_CODE, Edit, Outcome, RecordWriter, TokenRequest, Transaction
+from .record import TOKEN_TIMEOUT_CODE, Edit, Outcome, Receipt, RecordWriter, TokenHold, TokenRequest, Transaction
 
 # The stream's row goes first. _version does not exist until the office has joined, so nothing is
 # written to a rebuilt office whose tables are not yet replicated.
-BEGIN_SQL = """BEGIN;
+BEGIN_SQL = """BEGIN ISOLATION LEVEL {};
 INSERT INTO stream (id, sequence) VALUES (%(stream_id)s, %(sequence)s)
   ON CONFLICT (id) DO UPDATE SET sequence = excluded.sequence RETURNING _version;
 INSERT INTO entry (stream_id, entry_index, transaction_id, payload)
   SELECT %(stream_id)s, n, %(transaction_id)s, md5(random()::text)
   FROM generate_series(%(first_index)s, %(last_index)s) n"""
 
+ISOLATION_LEVELS = ("READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE")
+SERIALIZATION_FAILURE_CODE = "40001"
 ATTEMPTS_PER_STREAM = 10**7
 EDITS_PER_TRANSACTION = 10
 
@@ -28,12 +31,14 @@ class Stream:
         self.connected_at = time.time()
         self.cursor = open_cursor(url)
         self.edits: list[Edit] = []
+        self.cell_checksum = 0
+        self.stream_id = stream_id
         self._office = office
-        self._stream_id = stream_id
         self._writer = writer
         self._transaction_id = stream_id * ATTEMPTS_PER_STREAM
         self._sequence = 0
         self._entry_count = 0
+        self._last_commit_sent_at = 0.0
 
     def is_open(self) -> bool:
         return not self.cursor.connection.closed
@@ -48,30 +53,33 @@ class Stream:
         self.cursor.execute(sql, parameters)
         return self.cursor.fetchone()
 
-    def run_transaction(self, entry_count: int, write: Callable[[], bool]) -> Outcome:
+    def run_transaction(self, entry_count: int, write: Callable[[], bool], isolation_level: str = "READ COMMITTED") -> Outcome:
         """Inserts entry_count entries and calls write, which adds to self.edits and returns whether to commit."""
         self._transaction_id += 1
         self.edits = []
         outcome: Outcome = "refused"
-        error_code = None
+        error_code = message = None
         commit_sent_at = time.time()
         try:
-            self._begin_transaction(entry_count)
+            self._begin_transaction(entry_count, isolation_level)
             if write():
                 outcome, commit_sent_at = "unknown", time.time()
                 self.cursor.execute("COMMIT")
                 outcome = "committed"
         except psycopg2.Error as error:
-            error_code = get_error_code(error)
+            error_code, message = get_error_code(error), error.diag.message_primary
+            if error_code == SERIALIZATION_FAILURE_CODE:
+                outcome = "refused"
         self._writer.append(
             Transaction(
-                self._office, self._stream_id, self._transaction_id, self._sequence + 1, self.connected_at,
-                commit_sent_at, time.time(), outcome, error_code, entry_count, self.edits,
+                self._office, self.stream_id, self._transaction_id, self._sequence + 1, self.connected_at,
+                commit_sent_at, time.time(), outcome, error_code, entry_count, self.edits, self.cell_checksum, message,
             )
         )
         if outcome == "committed":
             self._sequence += 1
             self._entry_count += entry_count
+            self._last_commit_sent_at = commit_sent_at
         elif outcome == "unknown":
             self.close()
         else:
@@ -92,11 +100,25 @@ class Stream:
         self._writer.append(TokenRequest(self._office, key, sent_at, time.time(), error_code, message))
         return error_code is None
 
-    def _begin_transaction(self, entry_count: int) -> None:
+    def hold_table_tokens(self, condition: str | None, timeout_seconds: float, write: Callable[[], None]) -> None:
+        """Calls write while this stream holds the counters that match condition, unless their acquisition fails."""
+        with contextlib.suppress(psycopg2.Error):
+            self.cursor.execute("CALL rowship.acquire_table_tokens('counter', %s, %s)", (condition, f"{timeout_seconds} s"))
+            acquired_at = time.time()
+            write()
+            self._writer.append(TokenHold(self.stream_id, acquired_at, time.time()))
+            self.cursor.execute("SELECT rowship.release_table_tokens('counter')")
+
+    def wait_for_head_office(self) -> None:
+        with contextlib.suppress(psycopg2.Error):
+            if self.query_row("SELECT rowship.wait_until_reached('head', '1 s')") == (True,):
+                self._writer.append(Receipt("head", self.stream_id, self._sequence, self._last_commit_sent_at, time.time()))
+
+    def _begin_transaction(self, entry_count: int, isolation_level: str) -> None:
         self.cursor.execute(
-            BEGIN_SQL,
+            BEGIN_SQL.format(isolation_level),
             {
-                "stream_id": self._stream_id,
+                "stream_id": self.stream_id,
                 "sequence": self._sequence + 1,
                 "transaction_id": self._transaction_id,
                 "first_index": self._entry_count + 1,

@@ -13,17 +13,24 @@ from typing import Literal
 
 import psycopg2
 
+from .cells import CellWriter
 from .connection import RECONNECT_DELAY_SECONDS
-from .operations import MixedWriter, TokenWriter, insert_backlog
-from .reader import sample_snapshots
+from .merges import MergeWriter
+from .operations import MixedWriter, TokenWriter, increment_held_counters, insert_backlog
+from .reader import count_entries, sample_snapshots
 from .record import RecordWriter
-from .stream import Stream
+from .scanner import Scanner, delay_exclusive_locks
+from .stream import ISOLATION_LEVELS, Stream
 
 STREAMS_PER_CLIENT = 10000
 EDIT_RATE_PER_CLIENT = 60
 TOKEN_RATE_PER_CLIENT = 3
 MAX_CLIENTS_PER_KIND = 20
 MAX_CATCH_UP_SECONDS = 10
+TABLE_TOKEN_RATE = 0.5
+MAX_SCAN_RATE = 10
+# A cell writer covers its rows about once in this time.
+CELL_CYCLE_SECONDS = 30
 
 
 @dataclass(frozen=True)
@@ -34,6 +41,9 @@ class WorkloadOptions:
     duration_seconds: float
     edit_rate: float
     token_rate: float
+    cell_rate: float
+    merge_rate: float
+    cold_item_count: int
     process_count: int
     backlog_office: str | None = None
     backlog_rows: int = 0
@@ -44,7 +54,7 @@ class Client:
     index: int
     office: str
     url: str
-    kind: Literal["mixed", "token", "backlog", "reader"]
+    kind: Literal["mixed", "token", "table_token", "cell", "merge", "backlog", "reader", "scanner", "lock_holder"]
     rate: float
 
 
@@ -52,6 +62,15 @@ def plan_clients(urls: dict[str, str], options: WorkloadOptions) -> list[Client]
     clients: list[Client] = []
     for office, url in urls.items():
         clients.append(Client(len(clients), office, url, "reader", 0))
+        clients.append(Client(len(clients), office, url, "lock_holder", 0))
+        for kind, total_rate in (
+            *[("scanner", min(len(urls), MAX_SCAN_RATE))] * len(ISOLATION_LEVELS),
+            ("table_token", TABLE_TOKEN_RATE if options.token_rate else 0),
+            ("cell", options.cell_rate),
+            ("merge", options.merge_rate),
+        ):
+            if total_rate:
+                clients.append(Client(len(clients), office, url, kind, total_rate / len(urls)))
         for kind, total_rate, rate_per_client in (
             ("mixed", options.edit_rate, EDIT_RATE_PER_CLIENT),
             ("token", options.token_rate, TOKEN_RATE_PER_CLIENT),
@@ -71,7 +90,7 @@ def plan_clients(urls: dict[str, str], options: WorkloadOptions) -> list[Client]
 def run_writer(client: Client, run_operation: Callable[[Stream], int], writer: RecordWriter, deadline: float) -> None:
     """Calls run_operation at client.rate units of work a second, on a new stream after each failure."""
     stream_id = client.index * STREAMS_PER_CLIENT
-    due_at = time.time() + client.index % 100 / 100
+    due_at = time.time() + random.Random(client.index).random() * max(1, 1 / client.rate)
     while time.time() < deadline:
         try:
             stream = Stream(client.office, client.url, stream_id + 1, writer)
@@ -91,9 +110,21 @@ def run_client(client: Client, options: WorkloadOptions, started_at: float, writ
     deadline = started_at + options.duration_seconds
     generator = random.Random(f"{options.seed}/{client.index}")
     if client.kind == "reader":
-        sample_snapshots(client.office, client.url, writer, deadline)
+        sample_snapshots(client.office, client.url, count_entries, writer, deadline)
+    elif client.kind == "scanner":
+        scanner = Scanner(generator, ISOLATION_LEVELS[client.index % len(ISOLATION_LEVELS)], 1 / client.rate, started_at)
+        sample_snapshots(client.office, client.url, scanner.read_snapshot, writer, deadline)
+    elif client.kind == "lock_holder":
+        delay_exclusive_locks(client.url, deadline)
+    elif client.kind == "table_token":
+        run_writer(client, functools.partial(increment_held_counters, generator), writer, deadline)
+    elif client.kind == "cell":
+        cell_count = max(100, round(client.rate * CELL_CYCLE_SECONDS / 2))
+        run_writer(client, CellWriter(generator, cell_count).run_transaction, writer, deadline)
+    elif client.kind == "merge":
+        run_writer(client, MergeWriter(generator, started_at).run_transaction, writer, deadline)
     elif client.kind == "mixed":
-        run_writer(client, MixedWriter(generator, started_at).run_transaction, writer, deadline)
+        run_writer(client, MixedWriter(generator, started_at, options.cold_item_count).run_transaction, writer, deadline)
     elif client.kind == "token":
         run_writer(client, TokenWriter(generator).run_request, writer, deadline)
     else:

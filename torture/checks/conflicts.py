@@ -7,7 +7,7 @@ from ..record import Conflict
 from ..schema import SEED_EDIT_ID
 from .history import History, Violation, Write, describe_transaction
 
-EXPECTED_KINDS = {("item", "concurrent_edit"), ("label", "unique_violation")}
+EXPECTED_KINDS = {("label", "unique_violation"), *((table, "concurrent_edit") for table in ("item", "parcel", "tag"))}
 
 
 class EditTree:
@@ -66,7 +66,14 @@ def check_item(tree: EditTree, stored_id: int | None, conflicts: list[Conflict])
         if write.edit.operation != "delete":
             yield "conflict_logged", f"lacks edit {edit_id} of {describe_transaction(write.transaction)}"
     logged_deletes = Counter(conflict.office for conflict in open_conflicts if conflict.edit_id is None)
-    unlogged_deletes = tree.count_deletes_by_office(tree.certain_heads) - logged_deletes
+    resolved_deletes = Counter(c.office for c in conflicts if c.edit_id is None and c.state == "resolved")
+    # The head office resolves a delete only while another delete is the winner.
+    if resolved_deletes and (
+        resolved_deletes - tree.count_deletes_by_office(tree.survivors)
+        or resolved_deletes.total() >= tree.count_deletes_by_office(set(tree.writes)).total()
+    ):
+        yield "no_false_conflict", f"has resolved conflicts for deletes of {dict(resolved_deletes)} without a winning delete"
+    unlogged_deletes = tree.count_deletes_by_office(tree.certain_heads) - logged_deletes - resolved_deletes
     if unlogged_deletes.total() > 1 or unlogged_deletes - winning_deletes:
         yield "conflict_logged", f"lacks the deletes of {dict(unlogged_deletes)}"
     if false_deletes := logged_deletes - tree.count_deletes_by_office(tree.possible_heads):
@@ -77,7 +84,7 @@ def check_item(tree: EditTree, stored_id: int | None, conflicts: list[Conflict])
         if conflict.state == "open":
             is_valid = conflict.edit_id in tree.possible_heads and conflict.edit_id != stored_id
         else:
-            is_valid = conflict.edit_id in tree.survivors and tree.has_rival(conflict.edit_id)
+            is_valid = conflict.state == "superseded" and conflict.edit_id in tree.survivors and tree.has_rival(conflict.edit_id)
         if not is_valid:
             yield "no_false_conflict", f"logs edit {conflict.edit_id} as {conflict.state}"
 
@@ -88,7 +95,11 @@ def check_items(history: History, seeded_keys: Collection[int]) -> Iterator[Viol
     for key, tree in trees.items():
         if tree.unknown_bases:
             yield Violation("atomicity", f"clients saw the refused edits {sorted(tree.unknown_bases)} of item {key}")
+    cold_count, edited_cold_keys = history.record.cold_item_count, [key for key in trees if key < 0]
+    expected_totals = (cold_count - len(edited_cold_keys), -cold_count * (cold_count + 1) // 2 - sum(edited_cold_keys))
     for office, contents in history.record.contents.items():
+        if (totals := tuple(contents.cold_items)) != expected_totals:
+            yield Violation("no_loss", f"{office} has the count and key sum {totals} of cold items, expected {expected_totals}")
         stored_ids = dict(contents.items)
         conflicts = defaultdict(list)
         for conflict in contents.conflicts:

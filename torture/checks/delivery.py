@@ -20,6 +20,9 @@ def check_no_loss(history: History) -> Iterator[Violation]:
             for stream_id, sequence, _ in snapshot.streams:
                 if sequence > required.get(stream_id, (0,))[0]:
                     required[stream_id] = (sequence, f"{snapshot.office} had it at {snapshot.finished_at:.3f}")
+    for receipt in history.record.receipts:
+        if not history.find_disk_losses(receipt) and receipt.sequence > required.get(receipt.stream_id, (0,))[0]:
+            required[receipt.stream_id] = (receipt.sequence, f"it had reached {receipt.office} at {receipt.finished_at:.3f}")
     for stream_id, sequence in history.final_sequences.items():
         if sequence > required.get(stream_id, (0,))[0]:
             required[stream_id] = (sequence, "another office has it")
@@ -60,7 +63,7 @@ def check_final_entries(history: History) -> Iterator[Violation]:
 def check_exactly_once(history: History) -> Iterator[Violation]:
     writes = {write.edit.key: write for write in history.iterate_writes("event") if write.has_survived}
     for office, contents in history.record.contents.items():
-        apply_counts = Counter(event_id for event_id, _ in contents.audit)
+        apply_counts = Counter(contents.events if contents.audit is None else (event_id for event_id, _ in contents.audit))
         for event_id in writes.keys() - set(contents.events):
             yield Violation("no_loss", f"{office} lacks the event of {describe_transaction(writes[event_id].transaction)}")
         for event_id in apply_counts.keys() | set(contents.events):
@@ -83,6 +86,12 @@ def check_no_echo(history: History) -> Iterator[Violation]:
                 yield Violation("no_echo", f"{office} received rows of its own stream {stream_id} from a neighbor")
     for office in history.record.settlement.rewriting_offices:
         yield Violation("no_echo", f"{office} still wrote rows after all copies were equal")
+
+
+def check_no_repair(history: History) -> Iterator[Violation]:
+    """No fault damages rows, so a finding of anti-entropy is a replication error that the final contents no longer show."""
+    for finding in history.record.agent_logs.findings:
+        yield Violation("no_repair", finding)
 
 
 def get_convergence_seconds(history: History) -> float | None:

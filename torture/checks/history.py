@@ -6,7 +6,7 @@ from itertools import accumulate
 from typing import NamedTuple
 
 from ..fault_events import FaultEvent
-from ..record import Edit, Record, Snapshot, Transaction
+from ..record import Edit, Receipt, Record, Snapshot, Transaction
 
 
 class Violation(NamedTuple):
@@ -34,6 +34,7 @@ class History:
             stream_id: [0, *accumulate(transaction.entry_count for transaction in transactions)]
             for stream_id, transactions in self.streams.items()
         }
+        self.cell_stream_ids = {transaction.stream_id for transaction in record.transactions if transaction.cell_checksum}
         self.final_sequences: dict[int, int] = defaultdict(int)
         for contents in record.contents.values():
             for stream_id, sequence in contents.streams:
@@ -47,13 +48,30 @@ class History:
     def has_survived(self, transaction: Transaction) -> bool:
         return transaction.sequence <= self.final_sequences[transaction.stream_id]
 
-    def find_disk_losses(self, operation: Transaction | Snapshot) -> list[FaultEvent]:
+    def find_disk_losses(self, operation: Transaction | Snapshot | Receipt) -> list[FaultEvent]:
         """Returns the restores and wipes that may have removed what the operation wrote or saw at its office."""
         return [
             fault
             for fault in self.disk_losses[operation.office]
             if operation.connected_at < fault.ended_at and fault.backup_time < operation.finished_at
         ]
+
+    def was_wiped(self, office: str, time: float) -> bool:
+        return any(fault.kind == "wipe" and fault.started_at < time for fault in self.disk_losses[office])
+
+    def is_rebuilding(self, snapshot: Snapshot, sequences: dict[int, int]) -> bool:
+        """Returns whether the snapshot follows a wipe and has no transaction of another office."""
+        return self.was_wiped(snapshot.office, snapshot.finished_at) and all(
+            self.streams[stream_id][0].office == snapshot.office for stream_id in sequences.keys() & self.streams.keys()
+        )
+
+    def iterate_snapshots(self) -> Iterator[tuple[Snapshot, dict[int, int]]]:
+        """Yields each snapshot with the sequences of all of its streams, which are valid until the next one."""
+        sequences_by_connection: dict[tuple[str, float], dict[int, int]] = defaultdict(dict)
+        for snapshot in self.snapshots:
+            sequences = sequences_by_connection[snapshot.office, snapshot.connected_at]
+            sequences.update((stream_id, sequence) for stream_id, sequence, _ in snapshot.streams)
+            yield snapshot, sequences
 
     def iterate_writes(self, table: str) -> Iterator[Write]:
         """Yields the edits of the transactions that were not refused, in order within each stream."""
@@ -68,6 +86,11 @@ class History:
         for write in self.iterate_writes(table):
             writes[write.edit.key].append(write)
         return writes
+
+
+def describe_snapshot(snapshot: Snapshot) -> str:
+    isolation_level = f"{snapshot.scan.isolation_level} " if snapshot.scan else ""
+    return f"the {isolation_level}snapshot of {snapshot.office} at {snapshot.finished_at:.3f}"
 
 
 def describe_transaction(transaction: Transaction) -> str:

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from ..record import Snapshot, Transaction
-from .history import History, Violation, describe_transaction
+from .history import History, Violation, describe_snapshot, describe_transaction
 
 
 def check_snapshots(history: History) -> Iterator[Violation]:
@@ -22,7 +22,7 @@ def check_snapshots(history: History) -> Iterator[Violation]:
                 continue
             if sequence < sequences.get(stream_id, 0):
                 yield Violation("commit_order", f"{prefix}, after {sequences[stream_id]}")
-            elif entry_count != (expected := history.entry_counts[stream_id][sequence]):
+            elif entry_count not in (None, expected := history.entry_counts[stream_id][sequence]):
                 yield Violation("atomicity", f"{prefix} with {entry_count} entries, expected {expected}")
             sequences[stream_id] = sequence
             changed_origins.add(history.streams[stream_id][0].office)
@@ -61,18 +61,14 @@ def is_separated_by_disk_loss(history: History, earlier: Transaction, later: Tra
 
 
 def check_trigger_order(history: History) -> Iterator[Violation]:
-    """A trigger sees each stream's events in order, except in the state transfers that follow a disk loss."""
+    """A trigger sees each stream's events in order, except in the snapshot transfers that follow a lost disk or log."""
     stream_ids = {write.edit.key: write.transaction.stream_id for write in history.iterate_writes("event")}
-    has_disk_loss = any(fault.destroys_disk() for fault in history.record.faults)
+    has_transfers = any(fault.destroys_disk() or fault.kind == "log_expiry" for fault in history.record.faults)
     for office, contents in history.record.contents.items():
         latest: dict[int | None, tuple[int, int]] = {}
-        for event_id, xact_id in contents.audit:
+        for event_id, xact_id in contents.audit or []:
             latest_id, latest_xact_id = latest.get(stream_ids.get(event_id), (0, 0))
             if event_id >= latest_id:
                 latest[stream_ids.get(event_id)] = (event_id, xact_id)
-            elif not (has_disk_loss and xact_id == latest_xact_id):
+            elif not (has_transfers and xact_id == latest_xact_id):
                 yield Violation("commit_order", f"{office} wrote event {event_id} after {latest_id} of the same stream")
-
-
-def describe_snapshot(snapshot: Snapshot) -> str:
-    return f"the snapshot of {snapshot.office} at {snapshot.finished_at:.3f}"

@@ -60,3 +60,14 @@ def check_editable(history: History, row_count: int) -> Iterator[Violation]:
     }
     for key in sorted(set(range(row_count)) - edited_keys):
         yield Violation("editable", f"counter {key} could not be edited after the network had converged")
+
+
+def check_holds(history: History) -> Iterator[Violation]:
+    holds_by_stream = defaultdict(list)
+    for hold in history.record.token_holds:
+        holds_by_stream[hold.stream_id].append(hold)
+    for transaction in history.record.transactions:
+        if transaction.error == "RS001":
+            for hold in holds_by_stream[transaction.stream_id]:
+                if hold.acquired_at < transaction.finished_at <= hold.released_at:
+                    yield Violation("token_hold", f"{describe_transaction(transaction)} held its tokens: {transaction.message}")

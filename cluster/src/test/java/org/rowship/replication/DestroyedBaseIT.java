@@ -46,8 +46,10 @@ class DestroyedBaseIT {
 
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(TestCluster.CHAIN, "item: {}\nevent: {}\nlabel: {}\nrate: {token: true}", SCHEMA)
-          .withSeed("INSERT INTO item VALUES (1, 0), (2, 0); INSERT INTO rate SELECT generate_series(1, 20), 0");
+      new TestCluster(
+              TestCluster.CHAIN, "item: {}\nevent: {}\nlabel: {}\nrate: {token: true}", SCHEMA)
+          .withSeed(
+              "INSERT INTO item VALUES (1, 0), (2, 0); INSERT INTO rate SELECT generate_series(1, 20), 0");
 
   /** Item 1 has a concurrent loser. The other head of item 2 is its seed, which is an ancestor. */
   @Test
@@ -95,7 +97,9 @@ class DestroyedBaseIT {
     }
   }
 
-  /** Each grant has another base, and together they must not block the head office's later changes. */
+  /**
+   * Each grant has another base, and together they must not block the head office's later changes.
+   */
   @Test
   @Order(Order.DEFAULT + 1)
   void grantsWithDestroyedReleasesAreApplied() throws Exception {
@@ -112,11 +116,13 @@ class DestroyedBaseIT {
       String selectHolder = "SELECT _token_holder FROM rate WHERE id = " + id;
       Waits.waitUntilAsserted(
           () -> {
-            assertThatThrownBy(() -> cluster.execute("depot-1", call)).hasMessageContaining("timed out");
+            assertThatThrownBy(() -> cluster.execute("depot-1", call))
+                .hasMessageContaining("timed out");
             assertThat(cluster.queryLong("head", selectHolder)).isEqualTo(3);
           });
     }
-    Waits.waitUntilAsserted(() -> assertThat(cluster.readAgentLog("depot-1")).contains("a token transfer waits"));
+    Waits.waitUntilAsserted(
+        () -> assertThat(cluster.readAgentLog("depot-1")).contains("a token transfer waits"));
 
     cluster.restoreDisk("head", headDisk);
     cluster.restoreDisk("hub-1", hubDisk);

@@ -35,11 +35,12 @@ class TortureIT {
     String report =
         runPython(
             "torture local --seed 1 --offices 5 --seconds 45 --fault-gap 2.5 --edit-rate 300"
-                + " --token-rate 30 --processes 2 --rowship",
+                + " --token-rate 30 --cell-rate 500 --audit-interval 1 --processes 2 --rowship",
             rowshipCommand,
             directory.resolve("run").toString());
     assertThat(report)
-        .contains("\"restore\":", "\"wipe\":", "\"granted\":", "\"concurrent_edit\":");
+        .contains(
+            "\"restore\":", "\"wipe\":", "\"granted\":", "\"concurrent_edit\":", "\"in_place\":");
   }
 
   /** Returns the output of a module that exits with 0. */

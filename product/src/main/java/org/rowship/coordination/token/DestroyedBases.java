@@ -1,8 +1,8 @@
 package org.rowship.coordination.token;
 
 import java.time.Duration;
-import org.rowship.core.topology.Office;
 import org.rowship.core.token.RecoveryReport;
+import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.routing.RpcException;
 import org.rowship.replication.progress.Replication;
@@ -44,7 +44,8 @@ final class DestroyedBases {
           if (surviving.containsAll(missing)) {
             return;
           }
-          RecoveryReport report = context.rpc().call(office.id(), RecoveryCheck.REPORT, true, REQUEST_TIMEOUT);
+          RecoveryReport report =
+              context.rpc().call(office.id(), RecoveryCheck.REPORT, true, REQUEST_TIMEOUT);
           surviving = surviving.union(report.versionVector());
         }
       }

@@ -71,7 +71,10 @@ public final class TokenService {
       Thread.sleep(START_POLL_INTERVAL.toMillis());
     }
     context.tasks().start("token-requests", this::listenForRequests);
-    context.tasks().startPeriodic("token-bases", DestroyedBases.INTERVAL, new DestroyedBases(context)::checkAwaitedBases);
+    context
+        .tasks()
+        .startPeriodic(
+            "token-bases", DestroyedBases.INTERVAL, new DestroyedBases(context)::checkAwaitedBases);
     new TokenWorker(context, node, suspension, maintenance).run(signal);
   }
 

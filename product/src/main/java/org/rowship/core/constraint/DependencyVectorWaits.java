@@ -38,9 +38,16 @@ public final class DependencyVectorWaits {
   }
 
   private record Wait(
-      DependencyVector dependencyVector, long missingCount, long startNanos, long progressNanos, VersionVector appliedAtProgress) {}
+      DependencyVector dependencyVector,
+      long missingCount,
+      long startNanos,
+      long progressNanos,
+      VersionVector appliedAtProgress) {}
 
-  /** {@code applied} is from the start of a wait that timed out. Destroyed changes would otherwise cost each later collision that timeout too. */
+  /**
+   * {@code applied} is from the start of a wait that timed out. Destroyed changes would otherwise
+   * cost each later collision that timeout too.
+   */
   private record Stall(VersionVector applied, long lastEvictionNanos) {}
 
   private final Map<Integer, Wait> waitsByChannel = new HashMap<>();
@@ -62,8 +69,12 @@ public final class DependencyVectorWaits {
     if (missingCount == 0) {
       return Decision.EVICT;
     }
-    if (stall != null && nowNanos - stall.lastEvictionNanos() < INTERLEAVED_LIFETIME.toNanos()
-        && dependencyVector.getMissingCounts(stall.applied()).entrySet().containsAll(missingCounts.entrySet())) {
+    if (stall != null
+        && nowNanos - stall.lastEvictionNanos() < INTERLEAVED_LIFETIME.toNanos()
+        && dependencyVector
+            .getMissingCounts(stall.applied())
+            .entrySet()
+            .containsAll(missingCounts.entrySet())) {
       stall = new Stall(stall.applied(), nowNanos);
       return Decision.EVICT;
     }
@@ -76,7 +87,8 @@ public final class DependencyVectorWaits {
     }
     long startNanos = previous == null ? nowNanos : previous.startNanos();
     waitsByChannel.put(
-        channel, new Wait(dependencyVector, missingCount, startNanos, progressNanos, appliedAtProgress));
+        channel,
+        new Wait(dependencyVector, missingCount, startNanos, progressNanos, appliedAtProgress));
     if (isUrgent.test(channel)
         && (isInterleaved(channel, nowNanos) || nowNanos - startNanos >= CYCLE_TIMEOUT.toNanos())) {
       interleavedAtNanosByChannel.put(channel, nowNanos);

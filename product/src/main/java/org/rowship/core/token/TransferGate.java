@@ -31,7 +31,8 @@ public final class TransferGate {
    */
   public VersionVector findMissingBases(
       int channel, VersionVector changes, VersionVector bases, VersionVector applied) {
-    VersionVector destroyed = loggedBeforeProbe.containsAll(changes) ? bases.subtract(surviving) : VersionVector.EMPTY;
+    VersionVector destroyed =
+        loggedBeforeProbe.containsAll(changes) ? bases.subtract(surviving) : VersionVector.EMPTY;
     VersionVector missing = bases.subtract(applied).subtract(destroyed);
     if (missing.isEmpty() || isInCycle(channel, missing, applied)) {
       awaitedByChannel.remove(channel);

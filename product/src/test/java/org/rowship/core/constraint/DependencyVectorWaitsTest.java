@@ -71,11 +71,13 @@ class DependencyVectorWaitsTest {
   void laterCollisionsDoNotWaitAgainForAStalledChannel() {
     VersionVector none = VersionVector.EMPTY;
     assertThat(waits.decide(1, createDependencyVector(2, 1), none, 0)).isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(1, createDependencyVector(2, 1), none, STALL_NANOS)).isEqualTo(Decision.EVICT);
+    assertThat(waits.decide(1, createDependencyVector(2, 1), none, STALL_NANOS))
+        .isEqualTo(Decision.EVICT);
     waits.recordCommit(1);
     DependencyVector later = createDependencyVector(2, 1, 2);
     assertThat(waits.decide(1, later, none, STALL_NANOS + 1)).isEqualTo(Decision.EVICT);
-    assertThat(waits.decide(1, later, createVersionVector(2, 1), STALL_NANOS + 2)).isEqualTo(Decision.WAIT);
+    assertThat(waits.decide(1, later, createVersionVector(2, 1), STALL_NANOS + 2))
+        .isEqualTo(Decision.WAIT);
     assertThat(waits.decide(3, later, none, 2 * STALL_NANOS)).isEqualTo(Decision.WAIT);
   }
 

@@ -44,9 +44,13 @@ class TransferGateTest {
   void destroyedBaseEndsTheWait() {
     assertThat(gate.findMissingBases(MANAGER_ID, SECOND_GRANT, RELEASE, NONE)).isEqualTo(RELEASE);
     gate.recordProbe(FIRST_GRANT, FIRST_GRANT);
-    assertThat(gate.findMissingBases(MANAGER_ID, SECOND_GRANT, RELEASE, NONE)).as("a grant that was logged after the probe").isEqualTo(RELEASE);
+    assertThat(gate.findMissingBases(MANAGER_ID, SECOND_GRANT, RELEASE, NONE))
+        .as("a grant that was logged after the probe")
+        .isEqualTo(RELEASE);
     gate.recordProbe(SECOND_GRANT, RELEASE);
-    assertThat(gate.findMissingBases(MANAGER_ID, SECOND_GRANT, RELEASE, NONE)).as("a base that an office has").isEqualTo(RELEASE);
+    assertThat(gate.findMissingBases(MANAGER_ID, SECOND_GRANT, RELEASE, NONE))
+        .as("a base that an office has")
+        .isEqualTo(RELEASE);
     gate.recordProbe(SECOND_GRANT, SECOND_GRANT);
     assertThat(gate.findMissingBases(MANAGER_ID, SECOND_GRANT, RELEASE, NONE)).isEqualTo(NONE);
   }

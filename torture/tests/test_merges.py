@@ -1,0 +1,39 @@
+from ..record import Conflict, Edit
+from .record_case import RecordTestCase
+
+
+class MergesTest(RecordTestCase):
+    def test_catches_merge_that_drops_an_edit_or_a_movement(self) -> None:
+        self.add_surviving_transaction(1, 6, Edit("parcel", "update", 0, 15))
+        self.add_surviving_transaction(3, 6, Edit("parcel", "update", 0, 34))
+        self.replace_contents(parcels=[(0, [15, 34], 2, 2)])
+        self.assert_violated()
+        for row in ((0, [15], 2, 2), (0, [15, 34], 1, 2), (0, [15, 34], 3, 2), (0, [15, 34], 2, 1)):
+            with self.subTest(row):
+                self.replace_contents(parcels=[row])
+                self.assert_violated("merged")
+
+    def test_requires_resolved_loser_of_equal_inserts(self) -> None:
+        self.add_surviving_transaction(1, 6, Edit("tag", "insert", 0, 15))
+        self.add_surviving_transaction(3, 6, Edit("tag", "insert", 0, 34))
+        self.assert_violated("winner", "conflict_logged")
+        self.replace_contents(edited_tags=[0])
+        loser = Conflict("tag", 0, "concurrent_edit", "resolved", "b", None)
+        self.add_conflict(loser)
+        self.assert_violated()
+        self.record.contents["a"].conflicts[-1] = loser._replace(state="open")
+        self.assert_violated("merged")
+
+    def test_accepts_resolved_delete_only_beside_another_delete(self) -> None:
+        self.record.transactions[3].edits[0] = Edit("item", "delete", 0, 31, 0, 2)
+        for contents in self.record.contents.values():
+            contents.conflicts[0] = Conflict("item", 0, "concurrent_edit", "resolved", "b", None)
+        self.assert_violated("no_false_conflict")
+        self.add_surviving_transaction(1, 6, Edit("item", "delete", 0, 15, 13, 4))
+        self.replace_contents(items=[])
+        self.assert_violated()
+
+    def test_catches_resolved_update(self) -> None:
+        conflicts = self.record.contents["a"].conflicts
+        conflicts[0] = conflicts[0]._replace(state="resolved")
+        self.assert_violated("conflict_logged", "no_false_conflict")
