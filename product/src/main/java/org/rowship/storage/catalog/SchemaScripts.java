@@ -52,10 +52,8 @@ public final class SchemaScripts {
 
   /** What these scripts create belongs to the superuser unless they change its owner. */
   public static void runSuperuserScripts(Connection connection, int officeId) throws SQLException {
-    try (var unused = DefaultPrivileges.suspend(connection)) {
-      executeSuperuserScripts(connection, officeId);
-      recordSuperuserScripts(connection);
-    }
+    executeSuperuserScripts(connection, officeId);
+    recordSuperuserScripts(connection);
   }
 
   /** Leaves {@link #recordSuperuserScripts} to the caller. */
@@ -63,8 +61,10 @@ public final class SchemaScripts {
       throws SQLException {
     Map<String, Object> variables = getVariables(officeId);
     variables.putAll(AgentRole.getScriptVariables(superuser));
-    for (String name : ScriptDirectory.listScripts(SUPERUSER)) {
-      Sql.execute(superuser, SqlTemplate.render(name, variables));
+    try (var unused = DefaultPrivileges.suspend(superuser)) {
+      for (String name : ScriptDirectory.listScripts(SUPERUSER)) {
+        Sql.execute(superuser, SqlTemplate.render(name, variables));
+      }
     }
   }
 
