@@ -1,22 +1,27 @@
 // Local storage belongs to one origin, port included, so other servers on this host cannot read it.
 const TOKEN_KEY = "rowship-token";
+const DEFAULT_TIMEOUT_MILLIS = 10000;
+export const DATABASE_TIMEOUT_MILLIS = 35000;
 
 export const isLoggedIn = () => localStorage.getItem(TOKEN_KEY) !== null;
 
-export async function callApi(name, request = {}) {
+const createFailure = (message, isUnavailable) => Object.assign(new Error(message), { isUnavailable });
+
+export async function callApi(name, request = {}, timeoutMillis = DEFAULT_TIMEOUT_MILLIS) {
   const token = localStorage.getItem(TOKEN_KEY);
-  const response = await fetch(`api/v1/${name}`, {
-    method: "POST",
-    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
-    body: JSON.stringify(request),
-  }).catch(() => {
-    throw new Error("The agent does not respond.");
-  });
-  const body = await response.json();
+  const signal = AbortSignal.timeout(timeoutMillis);
+  let response, body;
+  try {
+    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+    response = await fetch(`api/v1/${name}`, { method: "POST", headers, body: JSON.stringify(request), signal });
+    body = await response.json();
+  } catch {
+    throw createFailure(signal.aborted ? `the agent did not answer within ${timeoutMillis / 1000} s` : "the agent is not reachable", true);
+  }
   if (response.status === 401 && name !== "console/login" && token === localStorage.getItem(TOKEN_KEY)) {
     localStorage.removeItem(TOKEN_KEY);
   }
-  if (!response.ok) throw new Error(body.error);
+  if (!response.ok) throw createFailure(body.error, response.status === 503);
   return body;
 }
 

@@ -1,5 +1,9 @@
 // Strings become text nodes, never markup. The content security policy also forbids innerHTML.
 
+import { formatSentence } from "./format.js";
+
+const COMMAND_PATTERN = /['"](rowship [^'"]+)['"]|(SELECT pg_\w+\(\w+\))/;
+
 export const getElement = (id) => document.getElementById(id);
 
 export function createElement(tag, properties = {}, ...children) {
@@ -12,9 +16,36 @@ export const createNote = (text) => createElement("span", { className: "muted" }
 
 export const createValue = (text) => createElement("span", { className: "value" }, text);
 
+export const createNullable = (text) => (text === null ? createNote("NULL") : createValue(text));
+
+export const createPill = (tone, text) => createElement("span", { className: `pill ${tone}` }, text);
+
+export const createNotice = (...children) => createElement("p", { className: "notice" }, ...children);
+
+export const createError = (error) => createElement("p", { className: "message failed", role: "alert" }, formatSentence(error.message));
+
+/** Marks the commands in `text`, so that one click selects each. */
+export const createAdvice = (text) =>
+  text.split(COMMAND_PATTERN).filter((part) => part !== undefined).map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+
+/** Replaces only the nodes that differ, so that a selection survives each poll. They must have no listeners. */
+export function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (current.cloneNode().isEqualNode(child.cloneNode())) updateChildren(current, [...child.childNodes]);
+    else current.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
 export function createTable(headings, rows) {
-  const createRow = (tag, cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  const createCell = (tag, content, index) => {
+    const cell = createElement(tag, {}, content);
+    cell.dataset.heading = headings[index];
+    return cell;
+  };
+  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((content, index) => createCell(tag, content, index)));
   return createElement("table", {}, createRow("th", headings), ...rows.map((row) => createRow("td", row)));
 }
 

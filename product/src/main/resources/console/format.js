@@ -1,9 +1,24 @@
-export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
+const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
+
+export const formatCount = (count) => (count == null ? "unknown" : Math.round(count).toLocaleString("en-US"));
+
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 
 export const formatCompact = new Intl.NumberFormat("en-US", { notation: "compact" }).format;
 
-export const formatBytes = (bytes) =>
-  bytes < 1000 ? `${bytes} B` : `${formatCompact(bytes).replace("B", "G").replace(/([A-Z])/, " $1").replace("K", "k")}B`;
+export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
+
+export const formatSentence = (text) => text.replace(/^./, (letter) => letter.toUpperCase()).replace(/\.?$/, ".");
+
+export const formatTime = (time) => (time ? new Date(time).toLocaleString() : "");
+
+export const formatAge = (epochMillis) => formatSeconds(Math.floor((Date.now() - epochMillis) / 1000)).replace(".0", "");
+
+export function formatBytes(bytes) {
+  if (bytes == null) return "unknown";
+  const exponent = Math.max(0, BYTE_UNITS.findLastIndex((unit, index) => bytes >= 1000 ** index));
+  return `${(bytes / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${BYTE_UNITS[exponent]}`;
+}
 
 export function formatSeconds(seconds) {
   if (seconds == null) return "unknown";

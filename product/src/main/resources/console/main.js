@@ -1,10 +1,11 @@
 import { callApi, isLoggedIn, logIn, logOut } from "./api.js";
 import { loadConflicts } from "./conflicts.js";
-import { getElement, reportErrors } from "./dom.js";
+import { getElement, reportErrors, showMessage } from "./dom.js";
 import { formatCompact } from "./format.js";
+import { recordFailure, recordResponse } from "./freshness.js";
 import { addPoints, getLastPointMillis } from "./history.js";
 import { renderOverview } from "./overview.js";
-import { renderTokens } from "./tokens.js";
+import { clearTokens, renderTokens } from "./tokens.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 const VIEWS = ["overview", "conflicts", "tokens"];
@@ -19,6 +20,7 @@ function showView() {
   document.querySelectorAll("nav a").forEach((link) => (link.ariaCurrent = link.hash === `#${view}` ? "page" : null));
   document.querySelector("nav").hidden = getElement("logout").hidden = view === "login";
   if (view === "conflicts") loadConflicts();
+  if (view === "tokens") clearTokens();
 }
 
 async function updateStatus() {
@@ -26,22 +28,19 @@ async function updateStatus() {
   const status = response.status;
   addPoints(response.history);
   document.title = `${status.office} – Rowship`;
-  getElement("own-office").textContent = `Office: ${status.office}`;
-  getElement("conflict-count").hidden = !status.open_conflicts;
-  getElement("conflict-count").textContent = formatCompact(status.open_conflicts);
-  renderOverview(status, response.link_controls);
-  if (currentView === "tokens") await renderTokens(status);
+  getElement("own-office").textContent = status.office;
+  getElement("conflict-count").hidden = status.open_conflicts === 0;
+  getElement("conflict-count").textContent = status.open_conflicts === null ? "?" : formatCompact(status.open_conflicts);
+  renderOverview(response);
+  recordResponse();
+  if (currentView === "tokens") renderTokens(status);
 }
 
 // A hidden tab asks for nothing, so it causes no traffic on the links.
 async function pollStatus() {
-  const banner = getElement("connection-error");
-  try {
-    if (isLoggedIn() && !document.hidden) await updateStatus();
-    banner.hidden = true;
-  } catch (error) {
-    banner.textContent = `This page is not up to date. ${error.message}`;
-    banner.hidden = !isLoggedIn();
+  if (isLoggedIn() && !document.hidden) {
+    await updateStatus().catch(recordFailure);
+    if (!isLoggedIn()) showMessage("login-message", "The login has ended, because it expired or the agent restarted.", true);
   }
   showView();
   setTimeout(pollStatus, POLL_INTERVAL_MILLIS);

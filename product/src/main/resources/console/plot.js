@@ -11,15 +11,24 @@ function createSvg(tag, attributes, ...children) {
 
 const getSpanMillis = (series) => Math.max(MIN_SPAN_MILLIS, series.at(-1).millis - series[0].millis);
 
+/** An unknown value is a gap in the curve. */
+function splitAtUnknown(series, key) {
+  const runs = [[]];
+  series.forEach((sample) => (sample[key] === null ? runs.push([]) : runs.at(-1).push(sample)));
+  return runs.filter((run) => run.length);
+}
+
 function createCurve(series, key, maxValue, box) {
   const span = getSpanMillis(series);
   const getX = (sample) => box.right - ((series.at(-1).millis - sample.millis) / span) * (box.right - box.left);
   const getY = (sample) => box.bottom - (sample[key] / maxValue) * (box.bottom - box.top);
-  const points = series.map((sample) => `${getX(sample).toFixed(1)},${getY(sample).toFixed(1)}`).join(" ");
-  return [
-    createSvg("polygon", { class: "area", points: `${getX(series[0])},${box.bottom} ${points} ${box.right},${box.bottom}` }),
-    createSvg("polyline", { class: "line", points }),
-  ];
+  return splitAtUnknown(series, key).flatMap((run) => {
+    const points = run.map((sample) => `${getX(sample).toFixed(1)},${getY(sample).toFixed(1)}`).join(" ");
+    return [
+      createSvg("polygon", { class: "area", points: `${getX(run[0])},${box.bottom} ${points} ${getX(run.at(-1))},${box.bottom}` }),
+      createSvg("polyline", { class: "line", points }),
+    ];
+  });
 }
 
 export function createSparkline(series) {
@@ -45,8 +54,8 @@ export function createPlot(series, key, minScale, formatValue) {
     );
   }
   plot.append(
-    createSvg("text", { x: box.left, y: 90 }, `${formatSeconds(getSpanMillis(series) / 1000)} ago`),
-    createSvg("text", { x: box.right, y: 90, "text-anchor": "end" }, "now"),
+    createSvg("text", { x: box.left, y: 90 }, `${formatSeconds(getSpanMillis(series) / 1000)} earlier`),
+    createSvg("text", { x: box.right, y: 90, "text-anchor": "end" }, "last update"),
     ...createCurve(series, key, maxValue, box),
   );
   return plot;

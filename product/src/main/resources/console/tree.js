@@ -1,55 +1,57 @@
-import { createElement, getElement } from "./dom.js";
-import { formatCompact, formatSeconds } from "./format.js";
+import { createElement, createNote, getElement } from "./dom.js";
+import { formatCompact } from "./format.js";
 import { getSeries } from "./history.js";
+import { classifyOffice, formatBacklog, formatLag, formatLastContact } from "./office.js";
 import { createSparkline } from "./plot.js";
 
+const TONES_BY_URGENCY = ["down", "behind", "unknown", "healthy"];
 const nodesByName = new Map();
-let renderedTopology = "";
+let renderedLayout = "";
 
-export const countBacklogRows = (office) =>
-  office.apply_backlog_rows + (office.link ? office.link.from_parent.backlog_rows + office.link.to_parent.backlog_rows : 0);
-
-/** Returns the office's CSS class and a label that says the same without color. */
-export function classifyOffice(office) {
-  if (office.link?.state === "disconnected") return { tone: "down", label: "link down" };
-  if (!office.reachable) return { tone: "unknown", label: "unreachable" };
-  if (office.bottleneck === "blocked") return { tone: "down", label: "blocked" };
-  if (office.has_rows === null) return { tone: "unknown", label: "no report" };
-  if (!office.has_rows) return { tone: "behind", label: "joining" };
-  if (office.bottleneck !== "none") return { tone: "behind", label: "catching up" };
-  return { tone: "healthy", label: "up to date" };
+/** Returns the subtrees with a name that contains `query`, the most urgent first. */
+function createLayout(offices, status, query) {
+  const layouts = offices.flatMap((office) => {
+    const children = createLayout(status.offices.filter((child) => child.parent === office.name), status, query);
+    if (!children.length && !office.name.toLowerCase().includes(query)) return [];
+    const ownRank = TONES_BY_URGENCY.indexOf(classifyOffice(office, status.problems).tone);
+    return [{ name: office.name, children, rank: Math.min(ownRank, ...children.map((child) => child.rank)) }];
+  });
+  return layouts.sort((left, right) => left.rank - right.rank);
 }
 
-// The elements are kept between updates, so that they keep the focus and lose no click.
-function buildTree(offices, selectOffice) {
-  const root = createElement("ul", { className: "root" });
-  nodesByName.clear();
-  for (const office of offices) {
-    const button = createElement(
-      "button",
-      { className: "office", title: office.name, onclick: () => selectOffice(office.name) },
-      createElement("strong", {}, office.name), createElement("span"), createElement("small"));
-    const node = createElement("li", {}, button);
-    const parent = nodesByName.get(office.parent) ?? nodesByName.get(offices[0].name);
-    const list = parent ? (parent.children[1] ?? parent.appendChild(createElement("ul"))) : root;
-    list.append(node);
-    nodesByName.set(office.name, node);
+function createList(layouts) {
+  return createElement("ul", {}, ...layouts.map(({ name, children }) => {
+    const button = createElement("button", { className: "office", name: "office", value: name },
+      createElement("strong", {}, name), createElement("small"), createElement("span"));
+    nodesByName.set(name, createElement("li", {}, button, children.length ? createList(children) : null));
+    return nodesByName.get(name);
+  }));
+}
+
+function describeOffice(office, { tone, label }) {
+  if (!office.current) return `${label} · backlog ${formatBacklog([office], formatCompact)} · last contact ${formatLastContact(office)}`;
+  if (["network", "apply", "blocked"].includes(office.bottleneck)) return `${label} · ${formatBacklog([office], formatCompact)}`;
+  return tone === "healthy" ? `lag ${formatLag([office])}` : label;
+}
+
+export function renderTree(status, selectedName) {
+  const names = new Set(status.offices.map((office) => office.name));
+  const roots = status.offices.filter((office) => !names.has(office.parent));
+  const layouts = createLayout(roots, status, getElement("office-search").value.trim().toLowerCase());
+  const layout = JSON.stringify(layouts, ["name", "children"]);
+  // The elements are kept between updates, so that they keep the focus and lose no click.
+  if (layout !== renderedLayout) {
+    nodesByName.clear();
+    getElement("tree").replaceChildren(layouts.length ? createList(layouts) : createNote("No office matches."));
+    renderedLayout = layout;
   }
-  getElement("tree").replaceChildren(root);
-}
-
-export function renderTree(offices, selectedName, selectOffice) {
-  const topology = JSON.stringify(offices.map((office) => [office.name, office.parent]));
-  if (topology !== renderedTopology) buildTree(offices, selectOffice);
-  renderedTopology = topology;
-  for (const office of offices) {
+  for (const office of status.offices.filter(({ name }) => nodesByName.has(name))) {
     const node = nodesByName.get(office.name);
-    const { tone, label } = classifyOffice(office);
-    const [, sparkline, caption] = node.firstChild.children;
-    node.className = tone;
+    const state = classifyOffice(office, status.problems);
+    const [, caption, sparkline] = node.firstChild.children;
+    node.className = state.tone;
     node.firstChild.ariaPressed = office.name === selectedName;
+    caption.textContent = describeOffice(office, state);
     sparkline.replaceChildren(createSparkline(getSeries(office.id)));
-    caption.textContent =
-      tone === "healthy" ? `lag ${formatSeconds(office.lag_seconds)}` : `${label} · ${formatCompact(countBacklogRows(office))}`;
   }
 }

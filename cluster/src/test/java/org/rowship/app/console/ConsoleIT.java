@@ -1,5 +1,6 @@
 package org.rowship.app.console;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -22,11 +23,13 @@ class ConsoleIT {
   static final TestCluster cluster =
       new TestCluster(
               TestCluster.CHAIN,
-              "shipment: {}\ncustomer: {}\nrate: {token: true}",
+              "shipment: {}\ncustomer: {}\ntruck: {}\ntrip: {}\nrate: {token: true}",
               """
               CREATE TABLE shipment (id bigint PRIMARY KEY, note text, weight numeric DEFAULT 1.50);
               CREATE TABLE customer (id bigint PRIMARY KEY, note text);
               CREATE TABLE rate (id int PRIMARY KEY);
+              CREATE TABLE truck (id int PRIMARY KEY, plate text UNIQUE);
+              CREATE TABLE trip (id int PRIMARY KEY, truck_id int REFERENCES truck ON DELETE CASCADE);
               CREATE TABLE audit (role_name text);
               CREATE FUNCTION write_audit() RETURNS trigger LANGUAGE plpgsql
                 AS 'BEGIN INSERT INTO audit VALUES (current_user); RETURN NULL; END';
@@ -37,96 +40,185 @@ class ConsoleIT {
               INSERT INTO shipment (id) SELECT generate_series(%d, %d);
               INSERT INTO customer SELECT generate_series(1, 1200);
               INSERT INTO rate VALUES (7), (8);
+              INSERT INTO truck VALUES (9, 'MB-9');
               """
                   .formatted(LARGE_KEY, LARGE_KEY + 59));
 
+  @RegisterExtension final ConsoleExtension console = new ConsoleExtension();
+
   @Test
-  void resolvesConflictsInBrowser() throws Exception {
-    assumeTrue(Browser.findExecutable().isPresent(), "Chromium is not installed");
-    String url =
-        cluster.runCommand("console", "--json").assertSuccess().parseJson().get("url").asText();
-    String baseUrl = url.substring(0, url.indexOf('#'));
-    try (Browser browser =
-        new Browser(Files.createDirectory(cluster.getDirectory().resolve("_browser")))) {
-      browser.openUrl(baseUrl);
-      browser.waitForText("#login", "rowship console");
-      browser.openUrl(url);
-      browser.clickElement(".office", "depot-1");
-      browser.clickElement("button", "Cut");
-      browser.waitForText("#problems", "the link to hub-1 is down");
-      editOnBothSides("shipment", MARKUP);
-      browser.saveScreenshot(Path.of("target/console-overview.png"));
-      browser.clickElement("button", "Heal");
-      browser.waitForText("#conflict-count", "60");
-
-      resolveShipmentConflicts(browser);
-
-      followTokenRequest(browser);
-      assertThat(
-              browser.getEventValues(
-                  "Runtime.exceptionThrown", "/params/exceptionDetails/exception/description"))
-          .isEmpty();
-      assertThat(browser.getEventValues("Network.requestWillBeSent", "/params/request/url"))
-          .isNotEmpty()
-          .allMatch(requestUrl -> requestUrl.startsWith(baseUrl));
-
-      browser.clickElement("button", "Log out");
-      browser.waitForText("#login", "rowship console");
-      browser.openUrl(url);
-      browser.waitForText("#login-message", "used or expired");
-    }
-  }
-
-  private static void followTokenRequest(Browser browser) throws Exception {
-    browser.clickElement("nav a", "Tokens");
-    browser.waitForText("#token-holders tr", "{\"id\": 8}head");
-    FutureTask<Boolean> request =
-        new FutureTask<>(
-            () -> {
-              cluster.execute(
-                  "depot-1", "CALL rowship.acquire_token('rate', '{\"id\": 8}', '2 min')");
-              return true;
-            });
-    try (Connection holder = cluster.connect("head")) {
-      holder.setAutoCommit(false);
-      Sql.execute(holder, "SELECT FROM rate WHERE id = 8 FOR UPDATE");
-      new Thread(request).start();
-      browser.waitForText("#token-queues tr", "{\"id\": 8}headdepot-1");
-      browser.saveScreenshot(Path.of("target/console-tokens.png"));
-    }
-    assertThat(request.get()).isTrue();
-    browser.waitForText("#token-holders tr", "{\"id\": 8}depot-1");
-  }
-
-  private static void resolveShipmentConflicts(Browser browser) throws Exception {
-    browser.clickElement("nav a", "Conflicts");
+  void resolvesConcurrentEdits() throws Exception {
+    cluster.cutLink("depot-1");
+    editOnBothSides("shipment", MARKUP);
+    cluster.healLink("depot-1");
+    Browser browser = openConflicts("public.shipment");
+    browser.waitForText("#conflict-total", "1–50 of 60");
     browser.waitForText("#conflict-detail .different", MARKUP);
     browser.waitForText("#conflict-detail", "1.50");
     assertThat(browser.evaluate("document.querySelectorAll('main img').length").asInt()).isZero();
-    browser.saveScreenshot(Path.of("target/console-conflicts.png"));
-    String key =
-        browser
-            .evaluate("document.querySelector('#conflict-detail h2 .value').textContent")
-            .asText();
+    browser.saveScreenshot("conflicts");
+
+    filterAndSort(browser);
+    keepLoserOfEditedRow(browser);
+    mergeSides(browser);
+    resolveInBulk(browser);
+    cluster.runCommand("wait").assertSuccess();
+    assertThat(cluster.queryStrings("depot-1", "SELECT note || count(*) FROM shipment GROUP BY note"))
+        .containsExactlyInAnyOrder(MARKUP + 51, "winner8", "later1");
+  }
+
+  private static void filterAndSort(Browser browser) throws Exception {
+    browser.setValue("#conflict-office", "hub-1");
+    browser.waitForText("#conflict-total", "Total: 0");
+    browser.setValue("#conflict-office", "depot-1");
+    browser.setValue("#conflict-order", "KEY_DESCENDING");
+    browser.waitForText("#conflict-rows tr:first-child", String.valueOf(LARGE_KEY + 59));
+    for (String key : List.of("1017", "{\"id\": 9007199254741017}")) {
+      browser.setValue("#conflict-key", "' OR {?}%\\");
+      browser.waitForText("#conflict-total", "Total: 0");
+      browser.setValue("#conflict-key", key);
+      browser.waitForText("#conflict-rows tr:only-child", "9007199254741017");
+    }
+    browser.setValue("#conflict-key", "");
+    browser.setValue("#conflict-order", "KEY");
+    browser.waitForText("#conflict-detail h2", String.valueOf(LARGE_KEY));
+  }
+
+  private static void keepLoserOfEditedRow(Browser browser) throws Exception {
+    browser.doubleClickElement("#keep-loser", "");
+    browser.waitForText("#dialog tr", "notewinner" + MARKUP);
+    cluster.execute("head", "UPDATE shipment SET weight = 7.25 WHERE id = " + LARGE_KEY);
+    browser.clickElement("#dialog-confirm", "");
+    browser.waitUntilOnScreen("#dialog-confirm + .failed", "has changed");
+    browser.clickElement("#dialog-cancel", "Close");
+    browser.waitForText("#conflict-detail", "edited again");
+
     browser.clickElement("#keep-loser", "");
-    browser.waitForText("#conflict-message", "Resolved 1, keeping the loser");
-    browser.waitForText("#conflict-count", "59");
+    browser.waitForText("#dialog tr", "weight7.251.50");
+    browser.waitForText("#dialog", "overwrites that later edit");
+    browser.doubleClickElement("#dialog-confirm", "");
+    browser.waitForText("#conflict-detail", "kept the loser");
+    browser.waitForText("#conflict-detail tr", "weight7.251.50");
+    browser.waitForText("#conflict-total", "of 59");
+  }
+
+  private static void mergeSides(Browser browser) throws Exception {
+    long key = LARGE_KEY + 1;
+    cluster.execute("head", "UPDATE shipment SET weight = 3 WHERE id = " + key);
+    browser.clickElement("#conflict-rows button", String.valueOf(key));
+    browser.waitForText("#conflict-detail h2", String.valueOf(key));
+    browser.clickElement("#conflict-detail label", MARKUP);
+    browser.clickElement("#conflict-detail label", "3");
+    browser.clickElement("#merge", "");
+    browser.clickElement("#dialog-confirm", "Merge");
+    browser.waitForText("#conflict-detail", "merged both sides");
+    assertThat(cluster.queryString("head", "SELECT note || weight FROM shipment WHERE id = ?", key)).isEqualTo(MARKUP + 3);
+  }
+
+  private static void resolveInBulk(Browser browser) throws Exception {
     browser.clickElement("button", "Next");
-    browser.waitForText("#conflict-rows tr:nth-child(9):last-child", "shipment");
+    browser.waitForText("#conflict-total", "51–58 of 58");
     browser.clickElement("#conflict-select-page", "");
     browser.clickElement("button", "Keep winners");
-    browser.waitForText("#conflict-message", "Resolved 9, keeping the winner");
+    browser.clickElement("#dialog-confirm", "");
+    browser.waitForText("#conflict-message", "Resolved 8, keeping the winner");
+    browser.waitForText("#conflict-total", "1–50 of 50");
+    cluster.execute("head", "UPDATE shipment SET note = 'later' WHERE id = " + (LARGE_KEY + 2));
     browser.setValue("#bulk-scope", "all");
-    browser.evaluate("void (window.confirm = () => true)");
-    browser.clickElement("button", "Keep winners");
-    browser.waitForText("#conflict-message", "Resolved 50, keeping the winner");
-    cluster.runCommand("wait").assertSuccess();
-    assertThat(
-            cluster.queryStrings(
-                "depot-1",
-                "SELECT jsonb_build_object('id', id) FROM shipment WHERE note = ?",
-                MARKUP))
-        .containsExactly(key);
+    browser.clickElement("button", "Keep losers");
+    browser.waitForText("#dialog", "overwrites up to 50 rows");
+    browser.clickElement("#dialog-confirm", "");
+    browser.waitForText("#conflict-message", "Resolved 49, keeping the loser. Left 1");
+  }
+
+  @Test
+  void explainsOrphanAndPreviewsCollisionOnPhone() throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute("depot-1", "INSERT INTO truck VALUES (1, 'LJ-1'); INSERT INTO trip VALUES (90, 9)");
+    cluster.execute("head", "INSERT INTO truck VALUES (2, 'LJ-2'); UPDATE truck SET plate = 'LJ-1' WHERE id = 2;"
+        + " INSERT INTO trip VALUES (20, 2); DELETE FROM truck WHERE id = 9");
+    cluster.healLink("depot-1");
+    Browser browser = openConflicts("");
+    browser.setWidth(360);
+    browser.setValue("#conflict-kind", "foreign_key_violation");
+    browser.waitForText("#conflict-detail", "Missing parent: public.truck {\"id\": 9} (trip_truck_id_fkey)");
+    browser.assertNoOverflow("#conflict-detail");
+    browser.saveScreenshot("phone-orphan");
+
+    browser.setValue("#conflict-kind", "unique_violation");
+    browser.clickElement("#keep-loser", "");
+    browser.waitForText("#dialog", "deleted public.truck {\"id\": 2}");
+    browser.waitForText("#dialog", "deleted public.trip {\"id\": 20}");
+    browser.waitForText("#dialog", "restored public.truck {\"id\": 1}");
+    cluster.execute("head", "INSERT INTO trip VALUES (21, 2)");
+    browser.clickElement("#dialog-confirm", "");
+    browser.waitUntilOnScreen("#dialog-confirm + .failed", "changed since the preview");
+    browser.saveScreenshot("phone-preview");
+    assertThat(cluster.queryStrings("head", "SELECT id FROM truck")).containsExactly("2");
+
+    browser.clickElement("#dialog-cancel", "Close");
+    browser.clickElement("#conflict-reload", "");
+    browser.clickElement("#keep-loser", "");
+    browser.waitForText("#dialog", "deleted public.trip {\"id\": 21}");
+    browser.clickElement("#dialog-confirm", "");
+    browser.waitForText("#conflict-detail tr", "public.trip{\"id\": 21");
+    assertThat(cluster.queryStrings("head", "SELECT id FROM truck")).containsExactly("1");
+  }
+
+  @Test
+  void explainsStuckTokenRequests() throws Exception {
+    Browser browser = console.openConsole(cluster, "depot-1");
+    browser.clickElement("nav a", "Tokens");
+    browser.waitForText("#token-holders tr", "{\"id\": 8}head");
+    List<FutureTask<Boolean>> requests;
+    try (Connection holder = cluster.connect("head")) {
+      Sql.execute(holder, "CALL rowship.acquire_table_tokens('rate', NULL, '1 min')");
+      requests = List.of(startTokenRequest(8), startTokenRequest(99));
+      browser.waitForText("#token-queues tr", "{\"id\": 8}headdepot-1a session at head holds it");
+      browser.waitForText("#token-calls tr", "{\"id\": 8}head");
+      browser.waitForText("#token-calls tr", "{\"id\": 99}head");
+      browser.saveScreenshot("tokens");
+      browser.setWidth(360);
+      browser.assertNoOverflow("#tokens .panel");
+      browser.saveScreenshot("phone-tokens");
+    }
+    for (FutureTask<Boolean> request : requests) {
+      assertThat(request.get()).isTrue();
+    }
+    browser.waitForText("#token-holders tr", "{\"id\": 8}depot-1");
+    lookUpKey(browser, "7", "tr:last-child", "{\"id\": 7}head");
+    lookUpKey(browser, "99", "tr:last-child", "{\"id\": 99}depot-1");
+    lookUpKey(browser, "seven", ".failed", "'seven' is not a key of public.rate");
+
+    browser.clickElement("button", "Log out");
+    browser.waitForText("#login", "rowship console");
+    browser.openUrl(console.getLoginUrl());
+    browser.waitForText("#login-message", "used or expired");
+  }
+
+  private static void lookUpKey(Browser browser, String key, String selector, String expectedText) throws Exception {
+    browser.setValue("#token-key", key);
+    browser.clickElement("button", "Look up");
+    browser.waitForText("#token-holders " + selector, expectedText);
+  }
+
+  private static FutureTask<Boolean> startTokenRequest(int key) {
+    FutureTask<Boolean> request =
+        new FutureTask<>(
+            () -> {
+              cluster.execute("depot-1", "CALL rowship.acquire_token('rate', '{\"id\": " + key + "}', '2 min')");
+              return true;
+            });
+    new Thread(request).start();
+    return request;
+  }
+
+  private Browser openConflicts(String table) throws Exception {
+    Browser browser = console.openConsole(cluster, "head");
+    browser.clickElement("nav a", "Conflicts");
+    browser.waitForText("#conflict-total", " of ");
+    browser.setValue("#conflict-table", table);
+    return browser;
   }
 
   @Test
@@ -177,6 +269,6 @@ class ConsoleIT {
     cluster.execute("depot-1", "UPDATE " + table + " SET note = " + Sql.quoteLiteral(losingNote));
     cluster.execute(
         "head",
-        "UPDATE " + table + " SET note = 'winner'; UPDATE " + table + " SET note = 'winner'");
+        "UPDATE " + table + " SET note = 'first'; UPDATE " + table + " SET note = 'winner'");
   }
 }

@@ -78,9 +78,12 @@ final class FirstCopyProgress {
       printLine(1, "the first copy is complete");
       return true;
     }
-    printLine(
-        status.snapshotTransfers().isEmpty() ? 0 : getFraction(status.snapshotTransfers().get(0)),
-        DelayText.describeDelay(status));
+    if (status.snapshotTransfers().isEmpty() || !status.blockedChannels().isEmpty()) {
+      printLine(0, DelayText.describeDelay(status));
+    } else {
+      OfficeStatus.SnapshotTransfer transfer = status.snapshotTransfers().get(0);
+      printLine(getFraction(transfer), DelayText.describeTransferProgress(transfer));
+    }
     return false;
   }
 

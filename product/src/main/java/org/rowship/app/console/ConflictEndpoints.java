@@ -2,70 +2,83 @@ package org.rowship.app.console;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.rowship.operations.conflict.Conflict;
 import org.rowship.operations.conflict.ConflictReader;
-import org.rowship.operations.conflict.ConflictResolver;
-import org.rowship.platform.admin.Access;
+import org.rowship.operations.conflict.MissingParent;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
 import org.rowship.platform.routing.Endpoint;
 
-/** The console's conflict browser. Each request has its own connection, so none is kept open. */
+/** The console's conflict browser. */
 public final class ConflictEndpoints {
   private static final int PAGE_SIZE = 50;
   private static final Endpoint<ListRequest, ListResponse> LIST =
       new Endpoint<>("console/conflicts", ListRequest.class, ListResponse.class);
-  private static final Endpoint<Long, Conflict.Comparison> SHOW =
-      new Endpoint<>("console/conflict", Long.class, Conflict.Comparison.class);
-  private static final Endpoint<ResolveRequest, ConflictResolver.Result> RESOLVE =
-      new Endpoint<>("console/resolve", ResolveRequest.class, ConflictResolver.Result.class);
+  private static final Endpoint<Long, Detail> SHOW =
+      new Endpoint<>("console/conflict", Long.class, Detail.class);
 
-  private final Database database;
+  record ListRequest(Conflict.Filter filter, Conflict.Order order, long offset) {}
 
-  record ListRequest(Conflict.Filter filter, @Nullable Long after) {}
+  /**
+   * @param offset the requested one, or that of the last page if resolutions have shortened the
+   *     list
+   * @param readAt by the database's clock
+   */
+  record ListResponse(
+      List<Conflict> conflicts,
+      long offset,
+      int pageSize,
+      long totalCount,
+      Instant readAt,
+      List<String> tables,
+      List<String> offices) {}
 
-  record ListResponse(Conflict.Page page, List<String> tables) {}
+  record Detail(
+      Conflict.Comparison comparison,
+      List<MissingParent> missingParents,
+      List<Conflict.ReplacedRow> otherReplacedRows) {}
 
-  /** Without {@code ids}, it selects the next batch that matches {@code filter}. */
-  record ResolveRequest(
-      ConflictResolver.Keep keep,
-      @Nullable List<Long> ids,
-      Conflict.Filter filter,
-      @Nullable Long after) {}
-
-  private ConflictEndpoints(Database database) {
-    this.database = database;
-  }
+  private ConflictEndpoints() {}
 
   public static void register(AdminServer admin, Database database) {
-    ConflictEndpoints endpoints = new ConflictEndpoints(database);
-    admin.register(LIST, Access.CONSOLE, endpoints::listConflicts);
-    admin.register(SHOW, Access.CONSOLE, endpoints::showConflict);
-    admin.register(RESOLVE, Access.CONSOLE, endpoints::resolveConflicts);
+    ConsoleDatabase console = new ConsoleDatabase(admin, database);
+    console.register(LIST, ConflictEndpoints::listConflicts);
+    console.register(SHOW, ConflictEndpoints::showConflict);
+    ResolutionEndpoints.register(console);
   }
 
-  private ListResponse listConflicts(ListRequest request) throws SQLException {
-    try (Connection connection = database.connect()) {
-      ConflictReader reader = new ConflictReader(connection);
-      return new ListResponse(
-          reader.readPage(request.filter(), request.after(), PAGE_SIZE), reader.listTables());
-    }
+  private static ListResponse listConflicts(Connection connection, ListRequest request)
+      throws SQLException {
+    ConflictReader reader = new ConflictReader(connection);
+    Instant readAt =
+        Sql.queryOne(connection, "SELECT now()", row -> row.getTimestamp(1).toInstant());
+    long totalCount =
+        reader.countByTable(request.filter()).values().stream().mapToLong(Long::longValue).sum();
+    long offset = Math.max(0, Math.min(request.offset(), (totalCount - 1) / PAGE_SIZE * PAGE_SIZE));
+    return new ListResponse(
+        reader.readSorted(request.filter(), request.order(), offset, PAGE_SIZE),
+        offset,
+        PAGE_SIZE,
+        totalCount,
+        readAt,
+        reader.listTables(),
+        Sql.query(
+            connection,
+            "SELECT DISTINCT name FROM rowship.office ORDER BY 1",
+            row -> row.getString(1)));
   }
 
-  private Conflict.Comparison showConflict(long conflictId) throws SQLException {
-    try (Connection connection = database.connect()) {
-      return new ConflictReader(connection).readComparison(conflictId);
-    }
-  }
-
-  private ConflictResolver.Result resolveConflicts(ResolveRequest request) throws SQLException {
-    try (Connection connection = database.connect()) {
-      ConflictResolver resolver = new ConflictResolver(connection);
-      return request.ids() == null
-          ? resolver.resolveMatching(request.filter(), request.after(), request.keep())
-          : resolver.resolveIds(request.ids(), request.keep());
-    }
+  private static Detail showConflict(Connection connection, long conflictId) throws SQLException {
+    ConflictReader reader = new ConflictReader(connection);
+    Conflict.Comparison comparison = reader.readComparison(conflictId);
+    return new Detail(
+        comparison,
+        comparison.conflict().kind().equals("foreign_key_violation")
+            ? MissingParent.findParents(connection, comparison.conflict())
+            : List.of(),
+        reader.readOtherReplacedRows(conflictId));
   }
 }

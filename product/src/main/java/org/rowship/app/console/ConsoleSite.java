@@ -30,13 +30,8 @@ public final class ConsoleSite {
           "base.css",
           "views.css",
           "api.js",
-          "conflicts.js",
-          "dom.js",
-          "format.js",
-          "history.js",
-          "main.js",
-          "overview.js",
-          "plot.js",
+"catch-up.js", "conflict-detail.js", "conflicts.js", "dialog.js", "dom.js", "format.js", "freshness.js", "history.js", "main.js", "office-detail.js", "office.js",          "overview.js",
+          "plot.js", "resolution.js",
           "tokens.js",
           "tree.js");
   private static final Map<String, String> TYPES_BY_EXTENSION =

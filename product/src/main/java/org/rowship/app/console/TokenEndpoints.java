@@ -7,7 +7,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenKeys;
 import org.rowship.coordination.token.TokenStatus;
-import org.rowship.platform.admin.Access;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
@@ -19,8 +18,6 @@ public final class TokenEndpoints {
   private static final Endpoint<HolderRequest, Holders> HOLDERS =
       new Endpoint<>("console/token-holders", HolderRequest.class, Holders.class);
 
-  private final Database database;
-
   /**
    * Without {@code table}, it selects the first protected one; without {@code key}, the first rows.
    */
@@ -30,30 +27,27 @@ public final class TokenEndpoints {
 
   record Holder(String rowKey, @Nullable String office, long epoch) {}
 
-  private TokenEndpoints(Database database) {
-    this.database = database;
-  }
+  private TokenEndpoints() {}
 
   public static void register(AdminServer admin, Database database) {
-    admin.register(HOLDERS, Access.CONSOLE, new TokenEndpoints(database)::listHolders);
+    new ConsoleDatabase(admin, database).register(HOLDERS, TokenEndpoints::listHolders);
   }
 
-  private Holders listHolders(HolderRequest request) throws SQLException {
-    try (Connection connection = database.connect()) {
-      List<String> tables =
-          Sql.query(
-              connection,
-              "SELECT relation::text FROM rowship.replicated_table WHERE token ORDER BY 1",
-              row -> row.getString(1));
-      if (tables.isEmpty()) {
-        return new Holders(tables, List.of());
-      }
-      String table = request.table() == null ? tables.get(0) : request.table();
-      if (!tables.contains(table)) {
-        throw new IllegalArgumentException("table " + table + " is not protected by tokens");
-      }
-      return new Holders(tables, readHolders(connection, table, request.key()));
+  private static Holders listHolders(Connection connection, HolderRequest request)
+      throws SQLException {
+    List<String> tables =
+        Sql.query(
+            connection,
+            "SELECT relation::text FROM rowship.replicated_table WHERE token ORDER BY 1",
+            row -> row.getString(1));
+    if (tables.isEmpty()) {
+      return new Holders(tables, List.of());
     }
+    String table = request.table() == null ? tables.get(0) : request.table();
+    if (!tables.contains(table)) {
+      throw new IllegalArgumentException("table " + table + " is not protected by tokens");
+    }
+    return new Holders(tables, readHolders(connection, table, request.key()));
   }
 
   private static List<Holder> readHolders(Connection connection, String table, @Nullable String key)

@@ -84,13 +84,11 @@ public final class DelayText {
   }
 
   static String describeWait(double seconds, String cause) {
-    boolean lacksCommand = seconds >= LONG_WAIT_SECONDS && !COMMAND.matcher(cause).find();
-    return formatSeconds(seconds)
-        + ": "
-        + cause
-        + (lacksCommand
-            ? "; it resumes when that cause ends: resolve the other problems, or " + DIAGNOSIS
-            : "");
+    return formatSeconds(seconds) + ": " + (seconds >= LONG_WAIT_SECONDS ? appendCommand(cause) : cause);
+  }
+
+  private static String appendCommand(String cause) {
+    return COMMAND.matcher(cause).find() ? cause : cause + "; it resumes when that cause ends: resolve the other problems, or " + DIAGNOSIS;
   }
 
   static String describeSuspension(String subject, OfficeStatus office) {
@@ -117,13 +115,22 @@ public final class DelayText {
   }
 
   static String describeTransfer(OfficeStatus.SnapshotTransfer transfer) {
-    String prefix = "state transfer from " + transfer.source() + ": ";
+    return "state transfer from " + transfer.source() + ": " + describeTransferProgress(transfer);
+  }
+
+  /** The phase and the time left are first, because a progress bar truncates the text. */
+  public static String describeTransferProgress(OfficeStatus.SnapshotTransfer transfer) {
     if (transfer.totalBytes() == 0) {
-      return prefix + "the sender is reading its snapshot";
+      return "the sender is reading its snapshot";
     }
     List<String> parts = new ArrayList<>();
     if (transfer.phase() != null) {
       parts.add(transfer.phase().replace('_', ' '));
+    }
+    if (transfer.waitingFor() != null) {
+      parts.add(appendCommand("waiting for " + transfer.waitingFor()));
+    } else if (transfer.secondsLeft() != null) {
+      parts.add("about " + formatSeconds(transfer.secondsLeft()) + " left");
     }
     if (transfer.receivedBytes() < transfer.totalBytes()) {
       parts.add(
@@ -136,15 +143,10 @@ public final class DelayText {
           "merged %s of %s rows"
               .formatted(formatCount(transfer.mergedRows()), formatCount(transfer.totalRows())));
     }
-    if (transfer.waitingFor() != null) {
-      parts.add("waiting for " + transfer.waitingFor());
-    } else if (transfer.secondsLeft() != null) {
-      parts.add("about " + formatSeconds(transfer.secondsLeft()) + " left");
-    }
     if (transfer.inPlaceReason() != null) {
       parts.add("in place because " + transfer.inPlaceReason());
     }
-    return prefix + String.join(", ", parts);
+    return String.join(", ", parts);
   }
 
   private static String describeBacklog(OfficeStatus office) {

@@ -19,7 +19,7 @@ import org.rowship.platform.text.Units;
 final class ProblemFinder {
   private static final int STUCK_TOKEN_CALL_SECONDS = 5;
   private static final int REPORTED_WAIT_SECONDS = 20;
-  private static final Duration MIN_CERTIFICATE_VALIDITY = Duration.ofDays(14);
+  private static final Duration MIN_CERTIFICATE_VALIDITY = Duration.ofDays(30);
 
   private final OfficeStatus office;
   private final List<Problem> problems = new ArrayList<>();

@@ -1,5 +1,6 @@
 package org.rowship.app.console;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
@@ -25,6 +26,16 @@ import org.rowship.platform.config.Json;
 /** One page of a headless Chromium, driven through the DevTools protocol. */
 final class Browser implements AutoCloseable, WebSocket.Listener {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration DOUBLE_CLICK_INTERVAL = Duration.ofMillis(300);
+
+  /** Returns an element's center if a click there would reach it. */
+  private static final String FIND_CENTER =
+      """
+      (element => {
+        const box = element?.getBoundingClientRect();
+        const point = box && {x: box.x + box.width / 2, y: box.y + box.height / 2};
+        return box && element.contains(document.elementFromPoint(point.x, point.y)) && point;
+      })""";
 
   private final Process process;
   private final WebSocket socket;
@@ -79,9 +90,11 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
             .asText();
     call("Runtime.enable", Map.of());
     call("Network.enable", Map.of());
-    call(
-        "Emulation.setDeviceMetricsOverride",
-        Map.of("width", 1440, "height", 900, "deviceScaleFactor", 1, "mobile", false));
+    setWidth(1440);
+  }
+
+  void setWidth(int width) throws Exception {
+    call("Emulation.setDeviceMetricsOverride", Map.of("width", width, "height", 900, "deviceScaleFactor", 1, "mobile", false));
   }
 
   void openUrl(String url) throws Exception {
@@ -101,23 +114,42 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
     waitUntil(findElement(selector, text) + " !== undefined");
   }
 
+  /** Like {@link #waitForText}, for an element that is inside the viewport and not covered. */
+  void waitUntilOnScreen(String selector, String text) throws Exception {
+    waitUntil(FIND_CENTER + "(" + findElement(selector, text) + ")");
+  }
+
   /** Clicks the first visible element that matches {@code selector} and contains {@code text}. */
   void clickElement(String selector, String text) throws Exception {
-    waitUntil(
-        "(element => element && !element.disabled && !element.click())("
-            + findElement(selector, text)
-            + ")");
+    clickPoint(scrollToElement(selector, text), 1);
+  }
+
+  /** The second click has the same position, whatever the first one has put there. */
+  void doubleClickElement(String selector, String text) throws Exception {
+    JsonNode point = scrollToElement(selector, text);
+    clickPoint(point, 1);
+    Thread.sleep(DOUBLE_CLICK_INTERVAL.toMillis());
+    clickPoint(point, 2);
   }
 
   void setValue(String selector, String value) throws Exception {
     evaluate(
-        "Object.assign(document.querySelector(%s), {value: %s}).dispatchEvent(new Event('change'))"
+        "(e => e.dispatchEvent(new Event(e.options ? 'change' : 'input')))(Object.assign(document.querySelector(%s), {value: %s}))"
             .formatted(quoteString(selector), quoteString(value)));
   }
 
-  void saveScreenshot(Path file) throws Exception {
+  String getVisibleText(String selector) throws Exception {
+    return evaluate(findElement(selector, "") + ".innerText").asText();
+  }
+
+  /** Fails if the page or an element that matches {@code selector} is narrower than its content. */
+  void assertNoOverflow(String selector) throws Exception {
+    assertThat(evaluate("[...document.querySelectorAll(%s)].filter(e => e.scrollWidth > e.clientWidth + 1).map(e => e.tagName)".formatted(quoteString("html, " + selector)))).isEmpty();
+  }
+
+  void saveScreenshot(String name) throws Exception {
     Files.write(
-        file,
+        Path.of("target", "console-" + name + ".png"),
         Base64.getDecoder().decode(call("Page.captureScreenshot", Map.of()).get("data").asText()));
   }
 
@@ -154,14 +186,30 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
     descendants.forEach(ProcessHandle::destroyForcibly);
   }
 
-  private void waitUntil(String condition) throws Exception {
+  /** Returns the first value of {@code condition} that is true or an object. */
+  JsonNode waitUntil(String condition) throws Exception {
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
-    while (!evaluate(condition).asBoolean()) {
+    while (true) {
+      JsonNode value = evaluate(condition);
+      if (value.asBoolean() || value.isObject()) {
+        return value;
+      }
       if (System.nanoTime() - deadline > 0) {
         throw new AssertionError(
             "timeout for " + condition + " on: " + evaluate("document.body.innerText").asText());
       }
       Thread.sleep(50);
+    }
+  }
+
+  private JsonNode scrollToElement(String selector, String text) throws Exception {
+    return waitUntil(
+        "(e => e && !e.matches(':disabled') && (e.scrollIntoView({block: 'center'}), %s(e)))(%s)".formatted(FIND_CENTER, findElement(selector, text)));
+  }
+
+  private void clickPoint(JsonNode point, int clickCount) throws Exception {
+    for (String type : List.of("mousePressed", "mouseReleased")) {
+      call("Input.dispatchMouseEvent", Map.of("type", type, "x", point.get("x"), "y", point.get("y"), "button", "left", "clickCount", clickCount));
     }
   }
 

@@ -1,0 +1,73 @@
+import { callApi } from "./api.js";
+import { createElement, createPill, getElement, reportErrors, showMessage, updateChildren } from "./dom.js";
+import { formatBytes, formatCompact, formatCount, formatIdentifier, formatSeconds } from "./format.js";
+import { getSeries } from "./history.js";
+import { classifyOffice, formatBacklog, formatLag, formatLastContact } from "./office.js";
+import { createPlot } from "./plot.js";
+
+let officeName = null;
+
+const formatRows = (rows) => (rows === null ? "unknown" : `${formatCount(rows)} rows`);
+
+const formatVolume = (rows, bytes, unit = "") => (rows === null ? "unknown" : `${formatRows(rows)}${unit}, ${formatBytes(bytes)}${unit}`);
+
+function listLinkFacts(office) {
+  const { state, last_error, from_parent, to_parent } = office.link;
+  return [
+    ["Parent", office.parent],
+    ["Link", state],
+    ["Last contact", formatLastContact(office)],
+    last_error && ["Last error", last_error],
+    ["Backlog from parent", formatVolume(from_parent.backlog_rows, from_parent.backlog_bytes)],
+    ["Backlog to parent", formatVolume(to_parent.backlog_rows, to_parent.backlog_bytes)],
+    ["Receiving", formatVolume(from_parent.rows_per_second, from_parent.bytes_per_second, "/s")],
+    ["Sending", formatVolume(to_parent.rows_per_second, to_parent.bytes_per_second, "/s")],
+  ];
+}
+
+const listFacts = (office) => [
+  ["Last report", office.report_age_seconds === null ? "none" : `${formatSeconds(office.report_age_seconds)} ago`],
+  ["Database", office.database],
+  ...(office.link ? listLinkFacts(office) : []),
+  ["To apply", formatRows(office.apply_backlog_rows)],
+  ["Bottleneck", formatIdentifier(office.bottleneck)],
+  ["Retained WAL", formatBytes(office.health?.retained_wal_bytes)],
+  ["Certificate valid for", formatSeconds(office.health?.certificate_seconds_left)],
+  ["Release", office.release ?? "unknown"],
+].filter(Boolean);
+
+export function renderOffice(office, problems, hasLinkControls) {
+  const { tone, label } = classifyOffice(office, problems);
+  const series = getSeries(office.id);
+  const createHeading = (title, value) => createElement("h3", {}, title, createElement("span", {}, value));
+  if (office.name !== officeName) showMessage("link-message", "");
+  officeName = office.name;
+  getElement("link-controls").hidden = !hasLinkControls || !office.link;
+  updateChildren(getElement("office-detail"), [
+    createElement("h2", { className: "polled" }, office.name, createPill(tone, label)),
+    createElement("dl", {}, ...listFacts(office).flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)])),
+    createHeading("Lag", formatLag([office])),
+    createPlot(series, "lag", 2, formatSeconds),
+    createHeading("Backlog", formatBacklog([office], formatRows)),
+    createPlot(series, "rows", 10, formatCompact),
+  ]);
+}
+
+function changeLink(action, confirmation) {
+  return reportErrors("link-message", async () => {
+    await callApi("console/link", {
+      office: officeName,
+      action,
+      delay_ms: getElement("link-delay").valueAsNumber,
+      bandwidth_mbit: getElement("link-rate").valueAsNumber,
+    });
+    showMessage("link-message", confirmation);
+  });
+}
+
+getElement("link-cut").onclick = () => changeLink("CUT", "Cut.");
+getElement("link-heal").onclick = () => changeLink("HEAL", "Healed.");
+getElement("link-controls").onsubmit = (event) => {
+  event.preventDefault();
+  changeLink("SLOW", "Slowed.");
+};
