@@ -44,7 +44,7 @@ export function renderOffice(office, problems, hasLinkControls) {
   officeName = office.name;
   getElement("link-controls").hidden = !hasLinkControls || !office.link;
   updateChildren(getElement("office-detail"), [
-    createElement("h2", { className: "polled" }, office.name, createPill(tone, label)),
+    createElement("h2", { className: "polled" }, office.name, createPill(`${tone} if-current`, label)),
     createElement("dl", {}, ...listFacts(office).flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)])),
     createHeading("Lag", formatLag([office])),
     createPlot(series, "lag", 2, formatSeconds),

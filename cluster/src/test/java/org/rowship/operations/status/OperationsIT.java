@@ -28,7 +28,7 @@ class OperationsIT {
               TestCluster.CHAIN, "item: {}\naccount: {}", """
               CREATE TABLE item (id int PRIMARY KEY, value int);
               CREATE TABLE account (id int PRIMARY KEY, balance int);
-              CREATE FUNCTION rowship_merge(winner account, loser account) RETURNS account LANGUAGE plpgsql IMMUTABLE
+              CREATE FUNCTION rowship_merge(winner account, loser account) RETURNS TABLE (balance int) LANGUAGE plpgsql IMMUTABLE
                 AS 'BEGIN RAISE ''no rule for this''; END';
               """)
           .withSeed("INSERT INTO item VALUES (0, 0); INSERT INTO account VALUES (1, 0)");

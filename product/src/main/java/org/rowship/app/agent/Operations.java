@@ -75,11 +75,11 @@ final class Operations implements AutoCloseable {
             tokens::getWaitingCalls,
             releases::getReleases,
             antiEntropy::getStatus);
-    status.start(pool, session.getDirectory().getTlsDirectory(), tasks);
+    Merger merger = ConflictWiring.startMerger(session.getContext(), replication);
+    status.start(pool, session.getDirectory().getTlsDirectory(), merger::getFailures, tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
     tasks.register(monitoring.attachSession(status, replication));
-    Merger merger = ConflictWiring.startMerger(session.getContext(), replication);
     LossDetector lossDetector = new LossDetector(replication, merger);
     ProbeService probes =
         new ProbeService(

@@ -1,5 +1,7 @@
 package org.rowship.operations.doctor;
 
+import org.rowship.operations.status.DatabaseProbes;
+import java.util.Optional;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -122,19 +124,12 @@ final class SchemaChecks {
   }
 
   private static Check checkRetainedWal(Connection connection) throws SQLException {
-    long bytes =
-        Sql.queryOne(
-            connection,
-            """
-            SELECT coalesce(max(pg_current_wal_lsn() - restart_lsn), 0)::bigint
-            FROM pg_replication_slots JOIN rowship.local_state s ON s.slot_name = pg_replication_slots.slot_name
-            """,
-            row -> row.getLong(1));
+    Optional<Long> bytes = DatabaseProbes.readRetainedWalBytes(connection);
     return Check.recommend(
         "WAL retained for the agent",
-        bytes < MAX_RETAINED_WAL_BYTES,
+        bytes.orElse(0L) < MAX_RETAINED_WAL_BYTES,
         "less than " + Units.formatBytes(MAX_RETAINED_WAL_BYTES),
-        Units.formatBytes(bytes),
+        bytes.map(Units::formatBytes).orElse("no valid slot"),
         "start the agent, and end transactions that have been open for long");
   }
 }

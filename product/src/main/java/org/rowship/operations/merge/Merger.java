@@ -42,6 +42,7 @@ public final class Merger {
   private final Queue<Drain> drains = new ConcurrentLinkedQueue<>();
   private volatile long destroyedSequenceNumber;
   private volatile boolean isWaitingForBase;
+  private volatile String lastFailure = "";
 
   /** Completes with a vector that has the last merge. Null if there may be a later one. */
   private volatile @Nullable CompletableFuture<VersionVector> capturedMerges;
@@ -78,6 +79,12 @@ public final class Merger {
     return drain.result;
   }
 
+  /** Returns the cause of the last pass's failure, if it failed. */
+  public List<String> getFailures() {
+    String cause = lastFailure;
+    return cause.isEmpty() ? List.of() : List.of("merging conflicts fails: " + cause);
+  }
+
   public boolean isWaitingForBase() {
     return isWaitingForBase;
   }
@@ -90,7 +97,6 @@ public final class Merger {
 
   /** Returns at once at any other office than the head office. */
   public void run() throws InterruptedException {
-    String lastFailure = "";
     while (isHeadOffice()) {
       try {
         boolean hasProgress = replication.hasRows() && new Pass().examineLosers();

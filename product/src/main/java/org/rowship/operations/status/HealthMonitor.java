@@ -1,5 +1,6 @@
 package org.rowship.operations.status;
 
+import java.util.function.Supplier;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -47,8 +48,8 @@ final class HealthMonitor {
     this.replication = replication;
   }
 
-  void run(ConnectionPool pool) throws SQLException, InterruptedException {
-    loop.run(INTERVAL, isRequested -> measureDatabase(pool));
+  void run(ConnectionPool pool, Supplier<List<String>> taskFailures) throws SQLException, InterruptedException {
+    loop.run(INTERVAL, isRequested -> measureDatabase(pool, taskFailures.get()));
   }
 
   void readCertificates(Path tlsDirectory) throws IOException {
@@ -81,8 +82,8 @@ final class HealthMonitor {
             .toList());
   }
 
-  private void measureDatabase(ConnectionPool pool) throws SQLException {
-    List<String> causes = new ArrayList<>();
+  private void measureDatabase(ConnectionPool pool, List<String> taskFailures) throws SQLException {
+    List<String> causes = new ArrayList<>(taskFailures);
     tryQuery(pool, DatabaseProbes::findServerWaits).ifPresent(causes::addAll);
     tryQuery(pool, DatabaseProbes::findMigrationWaits).ifPresent(causes::addAll);
     waitsByCause =

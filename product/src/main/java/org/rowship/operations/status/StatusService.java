@@ -70,7 +70,8 @@ public final class StatusService {
     exchange = new ReportExchange(replication, rpc, reporter, StatusService::getMonotonicMillis);
   }
 
-  public void start(ConnectionPool pool, Path tlsDirectory, TaskGroup tasks) {
+  /** {@code taskFailures} returns why background tasks are being retried. */
+  public void start(ConnectionPool pool, Path tlsDirectory, Supplier<List<String>> taskFailures, TaskGroup tasks) {
     tasks.startPeriodic(
         "status-sampler",
         ReportSampler.INTERVAL,
@@ -87,7 +88,7 @@ public final class StatusService {
                     pool,
                     exchange,
                     () -> createStatus(StatusRequest.ONCE, exchange.getMaxBackgroundAge()))));
-    tasks.start("status-health", tasks.isolateFailures(() -> health.run(pool)));
+    tasks.start("status-health", tasks.isolateFailures(() -> health.run(pool, taskFailures)));
     tasks.startPeriodic(
         "status-certificates",
         CERTIFICATE_INTERVAL,

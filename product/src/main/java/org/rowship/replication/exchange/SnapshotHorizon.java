@@ -16,7 +16,7 @@ record SnapshotHorizon(Connection connection, List<String> lockHolders) {
   private static final String BLOCKER =
       """
       SELECT description FROM (
-        SELECT format('%s %s (application %L, database %s)', backend_type, pid, application_name, datname),
+        SELECT format('%s %s (application %L, database %s; end its transaction, or run SELECT pg_terminate_backend(%2$s))', backend_type, pid, application_name, datname),
           CASE WHEN pid IN (SELECT pid FROM pg_locks WHERE virtualtransaction = ANY (?)) THEN 2147483647
             ELSE greatest(age(backend_xmin) - 0.5, age(backend_xid)) END
         FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND backend_type <> 'autovacuum worker'
