@@ -10,7 +10,10 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.testing.TestCluster;
 
-/** Opens an office's console in Chromium, and fails a test after a script error or a foreign request. */
+/**
+ * Opens an office's console in Chromium, and fails a test after a script error or a foreign
+ * request.
+ */
 final class ConsoleExtension implements AfterEachCallback {
   private static final AtomicInteger PROFILE_COUNT = new AtomicInteger();
 
@@ -20,8 +23,12 @@ final class ConsoleExtension implements AfterEachCallback {
   Browser openConsole(TestCluster cluster, String office) throws Exception {
     assumeTrue(Browser.findExecutable().isPresent(), "Chromium is not installed");
     cluster.runCommand("wait").assertSuccess();
-    loginUrl = ConsoleSite.createLoginUrl(OfficeDirectory.open(cluster.getOffice(office).getDirectory()));
-    browser = new Browser(Files.createDirectory(cluster.getDirectory().resolve("_browser" + PROFILE_COUNT.incrementAndGet())));
+    loginUrl =
+        ConsoleSite.createLoginUrl(OfficeDirectory.open(cluster.getOffice(office).getDirectory()));
+    browser =
+        new Browser(
+            Files.createDirectory(
+                cluster.getDirectory().resolve("_browser" + PROFILE_COUNT.incrementAndGet())));
     browser.openUrl(loginUrl);
     browser.waitForText("#own-office", office);
     return browser;
@@ -35,7 +42,10 @@ final class ConsoleExtension implements AfterEachCallback {
   public void afterEach(ExtensionContext context) {
     if (browser != null) {
       browser.close();
-      assertThat(browser.getEventValues("Runtime.exceptionThrown", "/params/exceptionDetails/exception/description")).isEmpty();
+      assertThat(
+              browser.getEventValues(
+                  "Runtime.exceptionThrown", "/params/exceptionDetails/exception/description"))
+          .isEmpty();
       assertThat(browser.getEventValues("Network.requestWillBeSent", "/params/request/url"))
           .isNotEmpty()
           .allMatch(url -> url.startsWith(loginUrl.substring(0, loginUrl.indexOf('#'))));

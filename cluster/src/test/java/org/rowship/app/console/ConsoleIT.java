@@ -1,13 +1,10 @@
 package org.rowship.app.console;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -63,7 +60,8 @@ class ConsoleIT {
     mergeSides(browser);
     resolveInBulk(browser);
     cluster.runCommand("wait").assertSuccess();
-    assertThat(cluster.queryStrings("depot-1", "SELECT note || count(*) FROM shipment GROUP BY note"))
+    assertThat(
+            cluster.queryStrings("depot-1", "SELECT note || count(*) FROM shipment GROUP BY note"))
         .containsExactlyInAnyOrder(MARKUP + 51, "winner8", "later1");
   }
 
@@ -112,7 +110,8 @@ class ConsoleIT {
     browser.clickElement("#merge", "");
     browser.clickElement("#dialog-confirm", "Merge");
     browser.waitForText("#conflict-detail", "merged both sides");
-    assertThat(cluster.queryString("head", "SELECT note || weight FROM shipment WHERE id = ?", key)).isEqualTo(MARKUP + 3);
+    assertThat(cluster.queryString("head", "SELECT note || weight FROM shipment WHERE id = ?", key))
+        .isEqualTo(MARKUP + 3);
   }
 
   private static void resolveInBulk(Browser browser) throws Exception {
@@ -134,14 +133,18 @@ class ConsoleIT {
   @Test
   void explainsOrphanAndPreviewsCollisionOnPhone() throws Exception {
     cluster.cutLink("depot-1");
-    cluster.execute("depot-1", "INSERT INTO truck VALUES (1, 'LJ-1'); INSERT INTO trip VALUES (90, 9)");
-    cluster.execute("head", "INSERT INTO truck VALUES (2, 'LJ-2'); UPDATE truck SET plate = 'LJ-1' WHERE id = 2;"
-        + " INSERT INTO trip VALUES (20, 2); DELETE FROM truck WHERE id = 9");
+    cluster.execute(
+        "depot-1", "INSERT INTO truck VALUES (1, 'LJ-1'); INSERT INTO trip VALUES (90, 9)");
+    cluster.execute(
+        "head",
+        "INSERT INTO truck VALUES (2, 'LJ-2'); UPDATE truck SET plate = 'LJ-1' WHERE id = 2;"
+            + " INSERT INTO trip VALUES (20, 2); DELETE FROM truck WHERE id = 9");
     cluster.healLink("depot-1");
     Browser browser = openConflicts("");
     browser.setWidth(360);
     browser.setValue("#conflict-kind", "foreign_key_violation");
-    browser.waitForText("#conflict-detail", "Missing parent: public.truck {\"id\": 9} (trip_truck_id_fkey)");
+    browser.waitForText(
+        "#conflict-detail", "Missing parent: public.truck {\"id\": 9} (trip_truck_id_fkey)");
     browser.assertNoOverflow("#conflict-detail");
     browser.saveScreenshot("phone-orphan");
 
@@ -196,7 +199,8 @@ class ConsoleIT {
     browser.waitForText("#login-message", "used or expired");
   }
 
-  private static void lookUpKey(Browser browser, String key, String selector, String expectedText) throws Exception {
+  private static void lookUpKey(Browser browser, String key, String selector, String expectedText)
+      throws Exception {
     browser.setValue("#token-key", key);
     browser.clickElement("button", "Look up");
     browser.waitForText("#token-holders " + selector, expectedText);
@@ -206,7 +210,9 @@ class ConsoleIT {
     FutureTask<Boolean> request =
         new FutureTask<>(
             () -> {
-              cluster.execute("depot-1", "CALL rowship.acquire_token('rate', '{\"id\": " + key + "}', '2 min')");
+              cluster.execute(
+                  "depot-1",
+                  "CALL rowship.acquire_token('rate', '{\"id\": " + key + "}', '2 min')");
               return true;
             });
     new Thread(request).start();

@@ -11,7 +11,8 @@ import org.rowship.testing.TestCluster;
 class ConsoleIncidentIT {
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(TestCluster.CHAIN, "item: {}", "CREATE TABLE item (id int PRIMARY KEY, note text)");
+      new TestCluster(
+          TestCluster.CHAIN, "item: {}", "CREATE TABLE item (id int PRIMARY KEY, note text)");
 
   @RegisterExtension final ConsoleExtension console = new ConsoleExtension();
 
@@ -24,7 +25,9 @@ class ConsoleIncidentIT {
     browser.waitForText("#stale-banner", "The agent did not answer within 10 s");
     browser.clickElement(".office", "depot-1");
     browser.waitForText(".stale #office-detail", "depot-1");
-    assertThat(browser.getVisibleText("#summary")).contains("unknown").doesNotContain("OK", "Up to date");
+    assertThat(browser.getVisibleText("#summary"))
+        .contains("unknown")
+        .doesNotContain("OK", "Up to date");
     browser.saveScreenshot("stale");
     cluster.resume("head", ProcessKind.AGENT);
     browser.waitForText("#summary strong", "OK");
@@ -63,7 +66,8 @@ class ConsoleIncidentIT {
     browser.clickElement(".office", "depot-1");
     browser.clickElement("button", "Cut");
     browser.waitForText("#link-message", "Cut.");
-    cluster.execute("depot-1", "INSERT INTO item SELECT n, md5(n::text) FROM generate_series(1, 100000) n");
+    cluster.execute(
+        "depot-1", "INSERT INTO item SELECT n, md5(n::text) FROM generate_series(1, 100000) n");
     browser.waitForText("#problems", "the link to hub-1 is down, last contact");
     browser.waitForText("#office-detail", "Backlog to parentunknown");
     browser.waitForText(".office", "backlog unknown · last contact");
@@ -86,8 +90,10 @@ class ConsoleIncidentIT {
     browser.waitUntil("document.querySelector('progress').value > 0.05");
     browser.clickElement("button", "Heal");
     browser.waitForText("#catch-up li:first-child", "One transaction of depot-1: applying");
-    browser.waitUntil("(value => value > 0.4 && value < 1)(document.querySelector('progress[aria-label=head]')?.value)");
-    assertThat(cluster.runCommand("status").stdout()).contains("applying a transaction of depot-1", "of 100,000 rows");
+    browser.waitUntil(
+        "(value => value > 0.4 && value < 1)(document.querySelector('progress[aria-label=head]')?.value)");
+    assertThat(cluster.runCommand("status").stdout())
+        .contains("applying a transaction of depot-1", "of 100,000 rows");
     cluster.executeAsAdmin("head", "DELETE FROM public.delay");
     browser.waitForText("#summary strong", "Up to date");
   }
@@ -103,7 +109,9 @@ class ConsoleIncidentIT {
         """);
     try {
       browser.waitForText("#summary", "3 of 40");
-      assertThat(browser.getVisibleText("#problems")).contains("rowship join").doesNotContain("retire");
+      assertThat(browser.getVisibleText("#problems"))
+          .contains("rowship join")
+          .doesNotContain("retire");
       browser.waitForText("#tree > ul > li > ul > li:last-child > .office", "hub-1");
       for (int width : new int[] {1440, 800, 360}) {
         browser.setWidth(width);

@@ -25,7 +25,9 @@ class OperationsIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
-              TestCluster.CHAIN, "item: {}\naccount: {}", """
+              TestCluster.CHAIN,
+              "item: {}\naccount: {}",
+              """
               CREATE TABLE item (id int PRIMARY KEY, value int);
               CREATE TABLE account (id int PRIMARY KEY, balance int);
               CREATE FUNCTION rowship_merge(winner account, loser account) RETURNS TABLE (balance int) LANGUAGE plpgsql IMMUTABLE
@@ -47,7 +49,7 @@ class OperationsIT {
           JsonNode link = result.parseJson().at("/offices/2/link");
           assertThat(link.get("state").asText()).isEqualTo("disconnected");
           assertThat(link.at("/from_parent/backlog_rows").asLong()).isEqualTo(100);
- assertThat(link.at("/to_parent/backlog_rows").isNull()).isTrue();
+          assertThat(link.at("/to_parent/backlog_rows").isNull()).isTrue();
         });
     assertThat(cluster.runCommand("status", "--critical-lag", "1ms").exitCode()).isEqualTo(2);
     cluster.waitUntilValue(
@@ -56,8 +58,17 @@ class OperationsIT {
         "depot-1",
         "SELECT to_parent_rows FROM rowship.office_status WHERE office = 'depot-1'",
         19900);
-    assertThat(sendGet("/metrics").body()).contains("rowship_link_connected{office=\"depot-1\"} 0", "rowship_table_open_conflicts{table=\"public.item\"} 0", "rowship_office_retained_wal_bytes{office=\"hub-1\"}", "rowship_office_certificate_expiry_seconds{certificate=\"office\",office=\"hub-1\"}", "rowship_office_release{office=\"depot-1\"")
- .doesNotContain("{direction=\"to_parent\",office=\"depot-1\"}", "rowship_office_apply_backlog_rows{office=\"depot-1\"}", "rowship_office_database_up{office=\"depot-1\"}");
+    assertThat(sendGet("/metrics").body())
+        .contains(
+            "rowship_link_connected{office=\"depot-1\"} 0",
+            "rowship_table_open_conflicts{table=\"public.item\"} 0",
+            "rowship_office_retained_wal_bytes{office=\"hub-1\"}",
+            "rowship_office_certificate_expiry_seconds{certificate=\"office\",office=\"hub-1\"}",
+            "rowship_office_release{office=\"depot-1\"")
+        .doesNotContain(
+            "{direction=\"to_parent\",office=\"depot-1\"}",
+            "rowship_office_apply_backlog_rows{office=\"depot-1\"}",
+            "rowship_office_database_up{office=\"depot-1\"}");
     cluster
         .runCommand("wait", "--timeout", "1s")
         .assertFailure("depot-1: the link to hub-1 is down");
@@ -79,7 +90,10 @@ class OperationsIT {
                   .runCommand("wait", "--timeout", "1s")
                   .assertFailure("depot-1: the changes of head have been blocked"));
       int pid = Sql.queryOne(connection, "SELECT pg_backend_pid()", row -> row.getInt(1));
-      waitUntilAsserted(() -> assertThat(cluster.runCommand("status").stdout()).contains("run SELECT pg_terminate_backend(" + pid + ")"));
+      waitUntilAsserted(
+          () ->
+              assertThat(cluster.runCommand("status").stdout())
+                  .contains("run SELECT pg_terminate_backend(" + pid + ")"));
     }
     cluster.runCommand("wait").assertSuccess();
     assertThat(cluster.queryLong("depot-1", "SELECT value FROM item WHERE id = 0")).isEqualTo(1);
@@ -96,8 +110,12 @@ class OperationsIT {
         """);
     try {
       cluster.execute("head", "INSERT INTO item VALUES (-1)");
-      waitUntilAsserted(() -> assertThat(cluster.runCommand("status").stdout()).contains("not accepted here", "run 'rowship conflict set-aside' there"));
-      assertThat(cluster.runCommand("doctor", "--office", "depot-1").stdout()).contains("rowship conflict set-aside");
+      waitUntilAsserted(
+          () ->
+              assertThat(cluster.runCommand("status").stdout())
+                  .contains("not accepted here", "run 'rowship conflict set-aside' there"));
+      assertThat(cluster.runCommand("doctor", "--office", "depot-1").stdout())
+          .contains("rowship conflict set-aside");
     } finally {
       cluster.executeAsAdmin("depot-1", "DROP FUNCTION public.reject_row CASCADE");
     }
@@ -112,8 +130,14 @@ class OperationsIT {
       Sql.execute(connection, "LOCK TABLE rowship.segment IN SHARE MODE");
       int pid = Sql.queryOne(connection, "SELECT pg_backend_pid()", row -> row.getInt(1));
       cluster.execute("depot-1", "INSERT INTO item VALUES (-2)");
-      waitUntilAsserted(() -> assertThat(cluster.queryStrings("head", "SELECT message FROM rowship.status_problem").toString())
-          .contains("needs a lock on rowship.segment", "pg_terminate_backend(" + pid + ")"));
+      waitUntilAsserted(
+          () ->
+              assertThat(
+                      cluster
+                          .queryStrings("head", "SELECT message FROM rowship.status_problem")
+                          .toString())
+                  .contains(
+                      "needs a lock on rowship.segment", "pg_terminate_backend(" + pid + ")"));
     }
     cluster.runCommand("wait").assertSuccess();
   }
@@ -125,18 +149,30 @@ class OperationsIT {
     cluster.execute("depot-1", "UPDATE account SET balance = 1");
     cluster.execute("head", "UPDATE account SET balance = 2");
     cluster.execute("head", "UPDATE account SET balance = 3");
-    String definition = cluster.queryString("head", "SELECT pg_get_functiondef('rowship.are_tokens_resumed'::regproc)");
+    String definition =
+        cluster.queryString(
+            "head", "SELECT pg_get_functiondef('rowship.are_tokens_resumed'::regproc)");
     // A real suspension needs a link that is down, for which wait would wait first.
-    cluster.executeAsAdmin("head", "CREATE OR REPLACE FUNCTION rowship.are_tokens_resumed() RETURNS boolean RETURN false");
+    cluster.executeAsAdmin(
+        "head",
+        "CREATE OR REPLACE FUNCTION rowship.are_tokens_resumed() RETURNS boolean RETURN false");
     try {
       cluster.healLink("depot-1");
-      waitUntilAsserted(() -> cluster.runCommand("wait", "--timeout", "5s", "--office", "depot-1").assertFailure("head: its merger has not examined 1 conflicts"));
-      assertThat(cluster.runCommand("status", "--office", "depot-1").stdout()).contains("head: merging conflicts is suspended");
+      waitUntilAsserted(
+          () ->
+              cluster
+                  .runCommand("wait", "--timeout", "5s", "--office", "depot-1")
+                  .assertFailure("head: its merger has not examined 1 conflicts"));
+      assertThat(cluster.runCommand("status", "--office", "depot-1").stdout())
+          .contains("head: merging conflicts is suspended");
     } finally {
       cluster.executeAsAdmin("head", definition);
     }
     cluster.runCommand("wait").assertSuccess();
-    waitUntilAsserted(() -> assertThat(cluster.runCommand("status", "--office", "depot-1").stdout()).contains("head: merge functions have left 1 conflicts open", "no rule for this"));
+    waitUntilAsserted(
+        () ->
+            assertThat(cluster.runCommand("status", "--office", "depot-1").stdout())
+                .contains("head: merge functions have left 1 conflicts open", "no rule for this"));
     cluster.runCommand("conflict", "resolve", "--all", "--keep", "winner").assertSuccess();
     waitUntilAsserted(() -> cluster.runCommand("status", "--office", "depot-1").assertSuccess());
   }
@@ -147,7 +183,8 @@ class OperationsIT {
     cluster.kill("head", ProcessKind.DATABASE);
     waitUntilAsserted(() -> assertThat(sendGet("/health/ready").statusCode()).isEqualTo(503));
     assertThat(sendGet("/health/live").statusCode()).isEqualTo(200);
-    assertThat(sendGet("/metrics").body()).contains("rowship_ready 0", "rowship_office_database_up{office=\"head\"} 0");
+    assertThat(sendGet("/metrics").body())
+        .contains("rowship_ready 0", "rowship_office_database_up{office=\"head\"} 0");
     assertThat(cluster.runCommand("status").assertFailure("no database session").exitCode())
         .isEqualTo(2);
     assertThat(cluster.runCommand("doctor").exitCode()).isEqualTo(1);

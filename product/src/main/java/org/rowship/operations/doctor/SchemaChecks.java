@@ -1,13 +1,13 @@
 package org.rowship.operations.doctor;
 
-import org.rowship.operations.status.DatabaseProbes;
-import java.util.Optional;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.rowship.coordination.upgrade.SuperuserUpgrade;
 import org.rowship.core.version.FormatVersion;
+import org.rowship.operations.status.DatabaseProbes;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.text.Units;
 import org.rowship.storage.catalog.SchemaScripts;

@@ -84,11 +84,15 @@ public final class DelayText {
   }
 
   static String describeWait(double seconds, String cause) {
-    return formatSeconds(seconds) + ": " + (seconds >= LONG_WAIT_SECONDS ? appendCommand(cause) : cause);
+    return formatSeconds(seconds)
+        + ": "
+        + (seconds >= LONG_WAIT_SECONDS ? appendCommand(cause) : cause);
   }
 
   private static String appendCommand(String cause) {
-    return COMMAND.matcher(cause).find() ? cause : cause + "; it resumes when that cause ends: resolve the other problems, or " + DIAGNOSIS;
+    return COMMAND.matcher(cause).find()
+        ? cause
+        : cause + "; it resumes when that cause ends: resolve the other problems, or " + DIAGNOSIS;
   }
 
   static String describeSuspension(String subject, OfficeStatus office) {

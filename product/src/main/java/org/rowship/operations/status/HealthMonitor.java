@@ -1,6 +1,5 @@
 package org.rowship.operations.status;
 
-import java.util.function.Supplier;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.operations.merge.MergeStatus;
 import org.rowship.platform.database.ConnectionPool;
@@ -48,7 +48,8 @@ final class HealthMonitor {
     this.replication = replication;
   }
 
-  void run(ConnectionPool pool, Supplier<List<String>> taskFailures) throws SQLException, InterruptedException {
+  void run(ConnectionPool pool, Supplier<List<String>> taskFailures)
+      throws SQLException, InterruptedException {
     loop.run(INTERVAL, isRequested -> measureDatabase(pool, taskFailures.get()));
   }
 

@@ -71,7 +71,11 @@ public final class StatusService {
   }
 
   /** {@code taskFailures} returns why background tasks are being retried. */
-  public void start(ConnectionPool pool, Path tlsDirectory, Supplier<List<String>> taskFailures, TaskGroup tasks) {
+  public void start(
+      ConnectionPool pool,
+      Path tlsDirectory,
+      Supplier<List<String>> taskFailures,
+      TaskGroup tasks) {
     tasks.startPeriodic(
         "status-sampler",
         ReportSampler.INTERVAL,

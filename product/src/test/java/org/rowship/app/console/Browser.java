@@ -1,6 +1,7 @@
 package org.rowship.app.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
@@ -94,7 +95,9 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
   }
 
   void setWidth(int width) throws Exception {
-    call("Emulation.setDeviceMetricsOverride", Map.of("width", width, "height", 900, "deviceScaleFactor", 1, "mobile", false));
+    call(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", 900, "deviceScaleFactor", 1, "mobile", false));
   }
 
   void openUrl(String url) throws Exception {
@@ -144,7 +147,11 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
 
   /** Fails if the page or an element that matches {@code selector} is narrower than its content. */
   void assertNoOverflow(String selector) throws Exception {
-    assertThat(evaluate("[...document.querySelectorAll(%s)].filter(e => e.scrollWidth > e.clientWidth + 1).map(e => e.tagName)".formatted(quoteString("html, " + selector)))).isEmpty();
+    assertThat(
+            evaluate(
+                "[...document.querySelectorAll(%s)].filter(e => e.scrollWidth > e.clientWidth + 1).map(e => e.tagName)"
+                    .formatted(quoteString("html, " + selector))))
+        .isEmpty();
   }
 
   void saveScreenshot(String name) throws Exception {
@@ -204,12 +211,25 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
 
   private JsonNode scrollToElement(String selector, String text) throws Exception {
     return waitUntil(
-        "(e => e && !e.matches(':disabled') && (e.scrollIntoView({block: 'center'}), %s(e)))(%s)".formatted(FIND_CENTER, findElement(selector, text)));
+        "(e => e && !e.matches(':disabled') && (e.scrollIntoView({block: 'center'}), %s(e)))(%s)"
+            .formatted(FIND_CENTER, findElement(selector, text)));
   }
 
   private void clickPoint(JsonNode point, int clickCount) throws Exception {
     for (String type : List.of("mousePressed", "mouseReleased")) {
-      call("Input.dispatchMouseEvent", Map.of("type", type, "x", point.get("x"), "y", point.get("y"), "button", "left", "clickCount", clickCount));
+      call(
+          "Input.dispatchMouseEvent",
+          Map.of(
+              "type",
+              type,
+              "x",
+              point.get("x"),
+              "y",
+              point.get("y"),
+              "button",
+              "left",
+              "clickCount",
+              clickCount));
     }
   }
 
