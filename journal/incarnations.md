@@ -58,3 +58,20 @@ A state transfer of 20,000 rows took 1.5 s with 10 incarnations, 6.1 s with 20,0
 A draft that read the stored change IDs before each merge statement, and gave the sender two arrays instead of a `VALUES` list, took
 12 s instead of 29 s at 100,000 incarnations and 3.9 s instead of 6.1 s at 20,000 (`experiments/many_incarnations.patch`). It was not
 adopted: it adds a second merge path and changes the sender's plan, which was not timed on a large table.
+
+## What still grows with database starts
+
+Each start of any office's database adds about 17 bytes to the knowledge, which an office stores a few times, one row to
+`rowship.confirmed_change` at that office and its ancestors, and up to 200 bytes to each agent's heap. Forty offices that
+restart weekly reach 20,000 starts in ten years.
+
+| Operation | Cost |
+|---|---|
+| Shipping, apply, progress reports, stored marks, a reconnection | No more bytes, and a lookup that grows with the logarithm of the count |
+| The first connection of two neighbors, or the first after a restore | The whole knowledge in each direction |
+| A state transfer | The whole knowledge up to three times. The sender reads it each second, and it is in each statement of the merge |
+| `wait`, `verify`, a migration | The whole knowledge for each office |
+| Suspended tokens; a conflict that has waited 20 s for a missing base | The whole knowledge of each office that is asked, every 1 or 5 seconds |
+
+A control message holds 4 MiB, which is about 250,000 starts. `ManyIncarnationsIT` runs two offices with 100,000, where an agent's
+peak memory is 210 MiB instead of 145, and a state transfer of 20,000 rows takes 29 s instead of 1.5.

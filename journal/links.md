@@ -36,3 +36,13 @@ in 35 s, without losing the link (one run).
   attempts are closed below TLS.
 - The log throttle belonged to the link manager, so an agent whose session restarted in a loop logged two lines on each
   restart. It now lasts as long as the process.
+
+## The resulting timing
+
+| Event | Timing |
+|---|---|
+| Heartbeat on an idle link | About every second |
+| The child starts dialing beside a silent link | After 3 s |
+| A silent link is closed | After 15 s without a byte. A frame may take any time |
+| A new attempt while there is no link | About twice a second; ten times a second for the first minute if the parent refuses the connection |
+| The same connection failure is logged again | After 6 hours. `rowship status` shows the current cause |

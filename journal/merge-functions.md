@@ -28,7 +28,10 @@ Single runs on a busy machine, from `pg_stat_statements`, for each loser:
 | Inlining the privilege check of the two inserts, which I expected to matter | 0.18 ms | 0.14 to 0.19 ms |
 
 The rest was 0.22 to 0.34 ms on one backend, so two pages of 1,000 are merged at a time. That change and statement-level capture
-were not timed separately. [The manual](../docs/merging.md#speed) has the result.
+were not timed separately.
+
+`taskset -c 0-3 rowship bench merge` runs two offices on the same 4 cores of an AMD EPYC. From the heal until both had all 200,000
+merges took 47, 39 and 41 s. The p99 delay of the head office's live edits meanwhile was 169, 341 and 259 ms.
 
 A run of 20,000 took 84 s although its SQL took 8 s. I suspected the hash of composite keys; the cause was the WAL sender's TCP
 window, 12,420 bytes against a segment size of 14,822.

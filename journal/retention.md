@@ -7,7 +7,7 @@ handled a peer behind the log, so the budget is one more bound on the same delet
 the disk is the limit. An office's own segments are exempt until some neighbor has them: they may be its only witness of a
 rollback, and a retired office can hand over nothing else.
 
-In the soak in `docs/retention.md`, the hub logged about 26 MB a minute, and would have reached 200 MB. With a budget of
+In the soak below, the hub logged about 26 MB a minute, and would have reached 200 MB. With a budget of
 32 MB, it levelled off between 50 and 67 MB. The difference is about one autovacuum interval of traffic.
 `rowship.knowledge`, which gets a row for each apply transaction, stayed at or below 1.2 MB.
 
@@ -33,3 +33,15 @@ Tried with a hub's data directory on a 200 MB tmpfs, filled to the last byte, un
 The agent reported the error, resumed when the filler was deleted, and `verify` found the three copies identical. The
 write-ahead log had a preallocated file, so a PostgreSQL panic was not exercised. `RetentionIT` injects the same error with a
 trigger, because mounting needs root.
+
+## A soak of release 0.1.0
+
+Four offices on one 32-core machine ran 2,900 updates a second for 8 minutes, on 20,000 rows of about 200 bytes, with
+`pgbench --rate`. One depot was cut off throughout. `recent_log_bytes` was 8 MB and `max_log_bytes` 32 MB.
+
+| Size of the schema `rowship` | 1 min | 2 min | 3 min | 4 min | 5 min | 6 min | 7 min | 8 min |
+|---|---|---|---|---|---|---|---|---|
+| The absent depot's hub, MB | 27 | 53 | 62 | 66 | 67 | 63 | 63 | 54 |
+| A connected depot, MB | 31 | 40 | 40 | 42 | 39 | 41 | 34 | 32 |
+
+After the link healed, the absent depot took a state transfer, and `rowship verify` found all copies identical.

@@ -142,7 +142,7 @@ spreads the tokens first, and keeps its clients running from the warm-up on. Wit
 55 ms a call, the closed loop alone also limited it to about 1,000 calls/s. The hold time is no bound, since a turn
 ends with the write. The hottest of 100,000 keys gets 0.3% of the calls, and one turn serves all calls of an office.
 
-**40 offices on an idle machine.** `docs/tokens.md` has the runs. 1,721 handoffs/s on 32 busy cores is 18 ms of CPU
+**40 offices on an idle machine.** The last section has the final run. 1,721 handoffs/s on 32 busy cores is 18 ms of CPU
 time for each handoff, across all offices and clients. A run with the default JIT compilers met the script's timeout of
 115 s during its load; opening 1,280 connections one at a time took about 30 s of that. Ten keys for each call gave a
 p99 of 12.5 s. The likely cause, not confirmed, is that calls pin hot keys while they wait for others, and then stall.
@@ -156,3 +156,30 @@ with a p99 of 12.5 s. The machine was 97% busy.
 
 With the default compilers, a run of 12 s gave 1,000 a second. A run of 60 s gave 2,034, on later code whose calls also wait for
 a flush. That flush was not timed alone.
+
+## The benchmark of release 0.1.0
+
+`rowship token bench` starts a local cluster and spreads the tokens evenly over its offices. Clients at all offices
+acquire and increment skewed keys, and then one row passes between two depots below different hubs. The command fails
+if an increment is repeated or lost. A handoff is a release and a grant, so a move to or from the head office counts half.
+
+The goals are 2,000 handoffs/s on 40 offices, and an uncontended p99 of the network path's delay plus 100 ms.
+With all 40 offices on one machine, the latency goal is met, and the rate goal narrowly. A run of 12 s gives about half
+that rate, because 40 newly started agents are still compiling.
+
+This is one run on a 32-core AMD EPYC virtual machine, with PostgreSQL 15, 100,000 keys, skew 2 and no link delay.
+
+```sh
+rowship token bench --offices 40 --clients 32 --duration 60s
+```
+
+| Handoffs/s | Loaded p50 | Loaded p99 | Uncontended p50 | Uncontended p99 |
+|---|---|---|---|---|
+| 2,034 | 549 ms | 1,077 ms | 26 ms | 37 ms |
+
+What bounds the rate:
+
+- The machine's CPUs. Every office logs and applies each handoff's release,
+  grant and write, so this run does not show the manager's own limit.
+- Each client waits for its call, so the rate is at most the number of waiting keys divided by the latency.
+  2,000 handoffs/s at 200 ms need 400 waiting keys.

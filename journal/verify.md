@@ -43,3 +43,9 @@ load average of 60 to 90. They are upper bounds; an idle machine and 40 offices 
 | Equal copies | 25, 26 |
 | Three rows changed at one office, all named | 23 |
 | The same with `--repair`, including the second comparison | 28 |
+
+## The speed of release 0.1.0
+
+On one 32-core machine that was also running other work (load average about 60), with PostgreSQL 15 and three offices
+of 12 million six-column rows each, two runs of `rowship verify` on equal copies took 25 s and 26 s. Offices scan at the
+same time, each with up to 8 parallel workers where its server allows them.
