@@ -18,8 +18,12 @@ import org.rowship.platform.database.Sql;
 final class ResultChecker {
   private ResultChecker() {}
 
+  /** Leaves out the table in which only the demo makes a conflict, after the scenario. */
   static long countConflicts(Connection connection) throws SQLException {
-    return Sql.queryOne(connection, "SELECT count(*) FROM rowship.conflict", row -> row.getLong(1));
+    return Sql.queryOne(
+        connection,
+        "SELECT count(*) FROM rowship.conflict WHERE table_name <> 'parcel'",
+        row -> row.getLong(1));
   }
 
   /** Returns a description of each difference from the expected result. */

@@ -27,7 +27,8 @@ class ManyIncarnationsIT {
 
   @BeforeAll
   static void addIncarnations() throws Exception {
-    // A background comparison sends whole version vectors, which would count as the reconnection's bytes.
+    // A background comparison sends whole version vectors, which would count as the reconnection's
+    // bytes.
     for (String office : cluster.getOfficeNames()) {
       cluster.executeAsAdmin(office, "UPDATE rowship.anti_entropy SET run_interval = NULL");
     }

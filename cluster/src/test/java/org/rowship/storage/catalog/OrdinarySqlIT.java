@@ -277,6 +277,8 @@ final class OrdinarySqlIT {
     cluster.execute(
         "depot-1",
         "INSERT INTO pair VALUES ('a  ', 1.500, 'ok', '2020-01-01 00:00+00', '10.0.0.1/32', 1.00)");
+    // Two equal inserts would be resolved without an operator.
+    cluster.execute("head", "SET rowship.force_edit = on; UPDATE pair SET c = c");
     cluster.healLink("depot-1");
     cluster.waitUntilConverged();
     String openConflicts =

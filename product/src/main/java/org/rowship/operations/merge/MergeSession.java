@@ -56,7 +56,10 @@ final class MergeSession implements AutoCloseable {
     this.connector = connector;
     this.pool = pool;
     this.function = function;
-    call = function.refusal() == null ? pool.call(function::createCall) : new MergeFunction.Call("", List.of());
+    call =
+        function.refusal() == null
+            ? pool.call(function::createCall)
+            : new MergeFunction.Call("", List.of());
     timeZone = pool.call(ApplicationSettings::readDefaultTimeZone);
   }
 
