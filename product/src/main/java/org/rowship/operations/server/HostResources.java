@@ -25,7 +25,7 @@ public record HostResources(long memoryBytes, long freeDiskBytes) {
   /** Returns the size in MiB for each setting that depends on the host. */
   public ImmutableMap<String, Long> computeSizesMib() {
     long bufferMib = Longs.constrainToRange((memoryBytes >> 20) / 4, 16, MAX_BUFFER_MIB);
-    long walMib = Longs.constrainToRange((freeDiskBytes >> 20) / 4, 96, MAX_WAL_MIB);
+    long walMib = Longs.constrainToRange((freeDiskBytes >> 20) * 2 / 5, 96, MAX_WAL_MIB);
     // Recycled WAL files spare the commits during a catch-up the creation of new ones.
     return ImmutableMap.of(
         "shared_buffers", bufferMib, "max_wal_size", walMib, "min_wal_size", walMib / 2);
