@@ -1,5 +1,9 @@
 package org.rowship.coordination.token;
 
+import com.google.common.base.Ticker;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.rowship.replication.progress.OfficeProgress;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -18,54 +22,55 @@ import org.rowship.platform.routing.Rpc;
 import org.rowship.replication.progress.Replication;
 
 /**
- * Asks the offices of a {@link RecoveryScope} for their version vector, and answers such requests.
+ * Asks the offices of a {@link RecoveryScope} for their version vector.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed request is repeated.
 final class RecoveryCheck {
   static final Endpoint<Boolean, RecoveryReport> REPORT =
       new Endpoint<>("token/recovery", Boolean.class, RecoveryReport.class);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
+  static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration REQUEST_INTERVAL = Duration.ofSeconds(1);
 
-  private final Replication replication;
-  private final Rpc rpc;
+  private final OfficeProgress office;
+  private final IntFunction<CompletableFuture<RecoveryReport>> reportRequester;
+private final Ticker ticker;
   private final Supplier<RecoveryReport> localReport;
   private final RecoveryReports reports = new RecoveryReports();
   private final Map<Integer, Long> requestedAtNanos = new HashMap<>();
   private Set<Integer> requiredIds = Set.of();
 
-  RecoveryCheck(Replication replication, Rpc rpc, Supplier<RecoveryReport> localReport) {
-    this.replication = replication;
-    this.rpc = rpc;
+  RecoveryCheck(OfficeProgress office, IntFunction<CompletableFuture<RecoveryReport>> reportRequester, Supplier<RecoveryReport> localReport, Ticker ticker) {
+    this.office = office;
+    this.reportRequester = reportRequester;
     this.localReport = localReport;
-    rpc.register(REPORT, (senderId, request) -> localReport.get());
+    this.ticker = ticker;
   }
 
   /** Returns the progress by the reports so far, and sends due requests. */
-  RecoveryProgress readProgress(Connection connection) throws SQLException {
+  RecoveryProgress readProgress(ResumptionStore store) throws SQLException {
     // The membership is read second, so it includes each move in this version vector.
-    VersionVector applied = replication.getAppliedVersionVector();
+    VersionVector applied = office.getAppliedVersionVector();
     RecoveryScope scope =
         new RecoveryScope(
-            OfficeTable.readTopology(connection).orElseThrow(), OfficeTable.readMoves(connection));
+            store.readTopology().orElseThrow(), store.readMoves());
     synchronized (this) {
       Map<Integer, RecoveryReport> known = new HashMap<>(reports.getReports());
-      known.put(replication.getOfficeId(), localReport.get());
-      requiredIds = scope.findRequiredIds(replication.getOfficeId(), known);
+      known.put(office.getOfficeId(), localReport.get());
+      requiredIds = scope.findRequiredIds(office.getOfficeId(), known);
       sendDueRequests();
-      return scope.getProgress(replication.getOfficeId(), known, applied);
+      return scope.getProgress(office.getOfficeId(), known, applied);
     }
   }
 
   /** An office that has answered is asked again too, since it can restart or resume. */
   private void sendDueRequests() {
     for (int officeId : requiredIds) {
-      long nowNanos = System.nanoTime();
+      long nowNanos = ticker.read();
       Long previousNanos = requestedAtNanos.get(officeId);
       if (previousNanos == null || nowNanos - previousNanos >= REQUEST_INTERVAL.toNanos()) {
         requestedAtNanos.put(officeId, nowNanos);
         int generation = reports.getGeneration();
-        rpc.callAsync(officeId, REPORT, true, REQUEST_TIMEOUT)
+        reportRequester.apply(officeId)
             .thenAccept(report -> recordReport(officeId, generation, report));
       }
     }

@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import org.rowship.replication.progress.OfficeProgress;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -14,16 +15,15 @@ import org.rowship.replication.progress.Replication;
 
 /** Maintains {@code rowship.settled_move}, so that a former neighbor delays no later start. */
 final class SettledMoves {
-  private final Replication replication;
+  private final OfficeProgress office;
   private final Set<Long> initialIds;
   private @Nullable Topology settledTopology;
 
-  SettledMoves(Connection connection, Replication replication) throws SQLException {
-    this.replication = replication;
+  SettledMoves(ResumptionStore store, OfficeProgress office) throws SQLException {
+    this.office = office;
     initialIds =
-        Set.copyOf(
-            Sql.query(connection, "SELECT id FROM rowship.settled_move", row -> row.getLong(1)));
-  }
+        store.readSettledMoveIds();
+}
 
   /** Returns the settled moves as of the agent's start. They are constant during a suspension. */
   Set<Long> getInitialIds() {
@@ -31,22 +31,19 @@ final class SettledMoves {
   }
 
   /** Stores the known moves once the links that they ended are closed. Needs resumed tokens. */
-  void storeMoves(Connection connection) throws SQLException {
-    Topology topology = replication.getTopology();
+  void storeMoves(ResumptionStore store) throws SQLException {
+    Topology topology = office.getTopology();
     if (topology.equals(settledTopology)) {
       return;
     }
-    List<OfficeMove> moves = OfficeTable.readMoves(connection);
-    if (OfficeTable.readTopology(connection).equals(Optional.of(topology))
+    List<OfficeMove> moves = store.readMoves();
+    if (store.readTopology().equals(Optional.of(topology))
         && topology
-            .getNeighborIds(replication.getOfficeId())
-            .containsAll(replication.getConnectedIds())) {
+            .getNeighborIds(office.getOfficeId())
+            .containsAll(office.getConnectedIds())) {
       for (OfficeMove move : moves) {
-        Sql.update(
-            connection,
-            "INSERT INTO rowship.settled_move VALUES (?) ON CONFLICT DO NOTHING",
-            move.id());
-      }
+        store.writeSettledMoveId(move.id());
+}
       settledTopology = topology;
     }
   }

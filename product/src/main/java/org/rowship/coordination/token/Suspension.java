@@ -1,5 +1,10 @@
 package org.rowship.coordination.token;
 
+import com.google.common.base.Ticker;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.rowship.core.token.ContinuityProof;
+import org.rowship.replication.progress.OfficeProgress;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -16,11 +21,11 @@ import org.rowship.storage.catalog.TokenSql;
 import org.rowship.storage.log.LogFlusher;
 
 /** Tells the database's guard which tokens are usable after a database start. */
-final class Suspension {
-  private final TokenContext context;
-  private final Replication replication;
+public final class Suspension {
+  private final ContinuityProof continuity;
+  private final OfficeProgress office;
   private final Set<Watermark> storedWatermarks = new HashSet<>();
-  private final long sessionId = ThreadLocalRandom.current().nextLong();
+  private final long sessionId;
   private final SettledMoves settledMoves;
   private final RecoveryCheck recoveryCheck;
   private volatile List<Integer> pendingIds = List.of();
@@ -28,28 +33,25 @@ final class Suspension {
   private volatile ResumptionState state;
   private boolean isRetirementStored;
 
-  Suspension(Connection connection, TokenContext context) throws SQLException {
-    this.context = context;
-    replication = context.replication();
-    Sql.update(
-        connection,
-        "DELETE FROM rowship.token_resumption WHERE origin <> ?",
-        replication.getOrigin());
-    Sql.update(
-        connection,
-        "DELETE FROM rowship.token_watermark WHERE local_origin <> ?",
-        replication.getOrigin());
-    settledMoves = new SettledMoves(connection, replication);
-    state = readState(connection);
-    recoveryCheck = new RecoveryCheck(replication, context.rpc(), this::createReport);
-    updateState(connection, List.of());
+  /**
+   * @param reportRequester asks an office for the result of its {@link #createReport}
+   * @param sessionId differs for each session of the agent
+   */
+  public Suspension(ResumptionStore store, OfficeProgress office, ContinuityProof continuity, IntFunction<CompletableFuture<RecoveryReport>> reportRequester, Ticker ticker, long sessionId) throws SQLException {
+    this.office = office;
+    this.continuity = continuity;
+    this.sessionId = sessionId;
+    store.deleteEarlierStates();
+    settledMoves = new SettledMoves(store, office);
+    state = store.readState();
+    recoveryCheck = new RecoveryCheck(office, reportRequester, this::createReport, ticker);
   }
 
-  boolean isSuspended() {
+  public boolean isSuspended() {
     return state == ResumptionState.SUSPENDED;
   }
 
-  boolean isCaughtUp() {
+  public boolean isCaughtUp() {
     return state == ResumptionState.CAUGHT_UP;
   }
 
@@ -59,77 +61,53 @@ final class Suspension {
   }
 
   /** The version vector is read last, so that it includes all that a resumption has recovered. */
-  private RecoveryReport createReport() {
+  public RecoveryReport createReport() {
     return new RecoveryReport(
         sessionId,
         state == ResumptionState.CAUGHT_UP,
         settledMoves.getInitialIds(),
-        replication.getLoggedVersionVector().union(replication.getAppliedVersionVector()));
+        office.getLoggedVersionVector().union(office.getAppliedVersionVector()));
   }
 
   /** Resumes the tokens once no office is pending, and notices {@code office vouch}. */
-  void updateState(Connection connection, List<Watermark> watermarks) throws SQLException {
-    context.continuity().recordState(state);
+  public void updateState(ResumptionStore store, List<Watermark> watermarks) throws SQLException {
+    continuity.recordState(state);
     if (isCaughtUp()) {
-      settledMoves.storeMoves(connection);
+      settledMoves.storeMoves(store);
       return;
     }
     for (Watermark watermark : watermarks) {
       if (storedWatermarks.add(watermark)) {
-        Sql.update(
-            connection,
-            "INSERT INTO rowship.token_watermark AS w VALUES (?, ?, ?) ON CONFLICT (local_origin, author_origin)"
-                + " DO UPDATE SET counter = least(w.counter, excluded.counter)",
-            watermark.localOrigin(),
-            watermark.authorOrigin(),
-            watermark.counter());
-      }
+        store.writeWatermark(watermark);
+}
     }
-    if (replication.hasRows()) {
-      storeProgress(connection);
+    if (office.hasRows()) {
+      storeProgress(store);
     }
-    state = readState(connection);
-    context.continuity().recordState(state);
+    state = store.readState();
+    continuity.recordState(state);
   }
 
-  private void storeProgress(Connection connection) throws SQLException {
+  private void storeProgress(ResumptionStore store) throws SQLException {
     ResumptionState proven =
-        context
-            .continuity()
-            .getProvenState(replication.getOfficeId(), replication.getAppliedVersionVector());
-    RecoveryProgress progress = recoveryCheck.readProgress(connection);
+        continuity
+            .getProvenState(office.getOfficeId(), office.getAppliedVersionVector());
+    RecoveryProgress progress = recoveryCheck.readProgress(store);
     pendingIds = proven == ResumptionState.SUSPENDED ? progress.pendingIds() : List.of();
     if (progress.isCaughtUp() || proven == ResumptionState.CAUGHT_UP) {
-      TokenSql.resumeTokens(connection);
+      store.writeCaughtUp();
     } else if (!pendingIds.equals(storedPendingIds)) {
-      Sql.update(
-          connection,
-          "INSERT INTO rowship.token_resumption AS r VALUES (?, ?, false) ON CONFLICT (origin)"
-              + " DO UPDATE SET pending_ids = excluded.pending_ids WHERE r.pending_ids <> '{}'",
-          replication.getOrigin(),
-          pendingIds.toArray(Integer[]::new));
-      storedPendingIds = pendingIds;
+      store.writePendingIds(pendingIds);
+storedPendingIds = pendingIds;
     }
   }
 
-  private ResumptionState readState(Connection connection) throws SQLException {
-    return Sql.query(
-            connection,
-            "SELECT is_caught_up FROM rowship.token_resumption WHERE origin = ? AND pending_ids = '{}'",
-            row -> row.getBoolean(1) ? ResumptionState.CAUGHT_UP : ResumptionState.RESUMED,
-            replication.getOrigin())
-        .stream()
-        .findFirst()
-        .orElse(ResumptionState.SUSPENDED);
-  }
-
-  /** Makes the guard refuse each protected write for good, once the office is retired. */
-  void storeRetirement(Connection connection) throws SQLException {
-    if (!isRetirementStored && context.isRetired().getAsBoolean()) {
-      context.continuity().recordRetirement();
-      Sql.execute(connection, "SELECT setval('rowship.retirement', 1)");
-      LogFlusher.flushWal(connection);
-      isRetirementStored = true;
+  /** Makes the guard refuse each protected write for good. The office must be retired. */
+  void storeRetirement(ResumptionStore store) throws SQLException {
+    if (!isRetirementStored ) {
+      continuity.recordRetirement();
+      store.writeRetirement();
+isRetirementStored = true;
     }
   }
 }

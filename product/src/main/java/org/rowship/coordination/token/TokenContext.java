@@ -1,5 +1,8 @@
 package org.rowship.coordination.token;
 
+import com.google.common.base.Ticker;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.function.BooleanSupplier;
@@ -35,6 +38,20 @@ public record TokenContext(
   /** Opens a connection that closes with the session. */
   Connection openConnection() throws SQLException {
     return database.connect(tasks);
+  }
+
+  ResumptionStore createResumptionStore(Connection connection) {
+    return new PostgresResumptionStore(connection, replication.getOrigin());
+  }
+
+  /** Returns this session's suspension, which asks and answers other offices by RPC. */
+  Suspension startSuspension(Connection connection) throws SQLException {
+    ResumptionStore store = createResumptionStore(connection);
+    Suspension suspension = new Suspension(store, replication, continuity,
+        officeId -> rpc.callAsync(officeId, RecoveryCheck.REPORT, true, RecoveryCheck.REQUEST_TIMEOUT), Ticker.systemTicker(), ThreadLocalRandom.current().nextLong());
+    rpc.register(RecoveryCheck.REPORT, (senderId, request) -> suspension.createReport());
+    suspension.updateState(store, List.of());
+    return suspension;
   }
 
   Catalog getCatalog() {

@@ -65,7 +65,9 @@ final class TokenMaintenance {
   }
 
   void runOnce(Connection connection) throws SQLException {
-    suspension.storeRetirement(connection);
+    if (context.isRetired().getAsBoolean()) {
+suspension.storeRetirement(context.createResumptionStore(connection));
+}
     if (!TokenService.hasProtectedTables(context.getCatalog())
         || !context.replication().hasRows()) {
       waitingCalls = List.of();

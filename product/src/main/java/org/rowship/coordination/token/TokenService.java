@@ -25,7 +25,7 @@ public final class TokenService {
   public TokenService(TokenContext context, AdminServer admin) throws SQLException {
     this.context = context;
     node = new TokenNode(context.replication().getOrigin(), context.getManagerId());
-    suspension = context.pool().call(connection -> new Suspension(connection, context));
+    suspension = context.pool().call(context::startSuspension);
     maintenance = new TokenMaintenance(context, suspension, signal::notifyWaiter);
     context.tasks().start("tokens", this::run);
     context
@@ -67,7 +67,7 @@ public final class TokenService {
 
   private void run() throws SQLException, InterruptedException {
     while (!hasProtectedTables(context.getCatalog()) || !context.replication().hasRows()) {
-      context.pool().run(connection -> suspension.updateState(connection, List.of()));
+      context.pool().run(connection -> suspension.updateState(context.createResumptionStore(connection), List.of()));
       Thread.sleep(START_POLL_INTERVAL.toMillis());
     }
     context.tasks().start("token-requests", this::listenForRequests);

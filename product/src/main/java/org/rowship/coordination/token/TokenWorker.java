@@ -115,7 +115,7 @@ final class TokenWorker {
       for (Delivery delivery = inbox.poll(); delivery != null; delivery = inbox.poll()) {
         node.receive(delivery.senderId(), delivery.messages(), getMonotonicMillis());
       }
-      suspension.updateState(connection, node.takeWatermarks());
+      suspension.updateState(context.createResumptionStore(connection), node.takeWatermarks());
       Map<Long, List<RowKey>> waiting = requests.readRequests();
       Set<RowKey> keys = node.getKeys();
       waiting.values().forEach(keys::addAll);

@@ -10,20 +10,7 @@ import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.TransactionProgress;
 
 /** The progress of one office's replication. All methods are thread-safe and do not block. */
-public interface Replication {
-  int getOfficeId();
-
-  /** Returns the origin that this office's new changes carry. */
-  long getOrigin();
-
-  Topology getTopology();
-
-  /** Returns what this office has received or captured. A crash can lose the newest part. */
-  VersionVector getLoggedVersionVector();
-
-  /** Returns what is visible in this office's tables, uncaptured local changes aside. */
-  VersionVector getAppliedVersionVector();
-
+public interface Replication extends OfficeProgress {
   /** Returns the applied changes whose effects on constraint violations are visible too. */
   default VersionVector getCheckedVersionVector() {
     return getAppliedVersionVector();
@@ -38,17 +25,11 @@ public interface Replication {
   /** Completes once each commit that was visible at the call would survive a crash. */
   CompletableFuture<Void> flushCommits();
 
-  /** Returns false until a new or rebuilt office has its first copy of the rows. */
-  boolean hasRows();
-
   /**
    * Returns the neighbors whose version vector this office has not yet applied since its database
    * started. While there is one, the office may be running from an old disk.
    */
   List<Integer> getUnmergedNeighborIds();
-
-  /** Returns the offices with an open link, which can briefly include a former neighbor. */
-  List<Integer> getConnectedIds();
 
   /** Returns one entry for each neighbor. */
   List<PeerStatus> getPeerStatuses();

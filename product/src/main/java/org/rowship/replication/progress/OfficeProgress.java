@@ -1,0 +1,27 @@
+package org.rowship.replication.progress;
+
+import java.util.List;
+import org.rowship.core.topology.Topology;
+import org.rowship.core.version.VersionVector;
+/** One office's identity, links and version vectors. All methods are thread-safe and do not block. */
+public interface OfficeProgress {
+int getOfficeId();
+
+  /** Returns the origin that this office's new changes carry. */
+  long getOrigin();
+
+  Topology getTopology();
+
+  /** Returns what this office has received or captured. A crash can lose the newest part. */
+  VersionVector getLoggedVersionVector();
+
+  /** Returns what is visible in this office's tables, uncaptured local changes aside. */
+  VersionVector getAppliedVersionVector();
+
+  /** Returns false until a new or rebuilt office has its first copy of the rows. */
+  boolean hasRows();
+
+  /** Returns the offices with an open link, which can briefly include a former neighbor. */
+  List<Integer> getConnectedIds();
+
+  }
