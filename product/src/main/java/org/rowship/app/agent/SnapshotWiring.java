@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import com.google.common.base.Ticker;
 import java.sql.SQLException;
 import java.time.Duration;
 import org.rowship.coordination.migration.PendingMigrations;
@@ -8,9 +9,13 @@ import org.rowship.replication.snapshot.BulkTransactionGate;
 import org.rowship.replication.snapshot.ChangeObservers;
 import org.rowship.replication.snapshot.ExchangeMaintenance;
 import org.rowship.replication.snapshot.KeyCounter;
+import org.rowship.replication.snapshot.OutgoingSnapshots;
+import org.rowship.replication.snapshot.PostgresSnapshotSource;
+import org.rowship.replication.snapshot.PostgresSnapshotTarget;
 import org.rowship.replication.snapshot.SnapshotContext;
 import org.rowship.replication.snapshot.SnapshotReceiver;
 import org.rowship.replication.snapshot.SnapshotSender;
+import org.rowship.replication.snapshot.TransferContext;
 
 /** Creates and starts both ends of snapshot transfers. */
 final class SnapshotWiring {
@@ -20,6 +25,7 @@ final class SnapshotWiring {
   final SnapshotSender sender;
   final SnapshotReceiver receiver;
   private final OfficeContext office;
+  private final PostgresSnapshotTarget target;
   private final ExchangeMaintenance maintenance;
 
   SnapshotWiring(OfficeContext office, Applier applier) throws SQLException {
@@ -38,20 +44,28 @@ final class SnapshotWiring {
             connection -> PendingMigrations.admitMerge(connection)::downgradeChanges);
     maintenance = new ExchangeMaintenance(context);
     applier.addGate(new BulkTransactionGate(context, maintenance));
-    sender = new SnapshotSender(context, office.writer);
-    receiver =
-        new SnapshotReceiver(
+    TransferContext transfers =
+        new TransferContext(
+            office.officeId,
+            office.log,
+            office.applied,
+            office.marks,
+            office.topology,
+            office.tasks,
+            Ticker.systemTicker());
+    target =
+        new PostgresSnapshotTarget(
             context,
-            sender,
             new ChangeObservers(context, office.catalogs, office.claimConnection),
-            maintenance,
-            office::getParentId);
-    receiver.checkExchangeConditions(office.claimConnection);
+            maintenance);
+    sender = new SnapshotSender(transfers, new PostgresSnapshotSource(context, office.writer));
+    receiver = new SnapshotReceiver(transfers, sender, target);
+    target.checkExchangeConditions(office.claimConnection);
   }
 
   void start() {
     office.scheduler.schedule(
-        "exchange-conditions", CONDITION_INTERVAL, receiver::checkExchangeConditions);
+        "exchange-conditions", CONDITION_INTERVAL, target::checkExchangeConditions);
     KeyCounter keyCounter = new KeyCounter(office.origin);
     office.scheduler.schedule(
         "key-counter",
@@ -62,9 +76,9 @@ final class SnapshotWiring {
         "snapshot-maintenance",
         MAINTENANCE_INTERVAL,
         connection -> {
-          sender.deleteFinishedSnapshots(connection);
-          receiver.sampleActivity(connection);
-          receiver.removeFirstCopyGuard(connection);
+          sender.deleteFinishedSnapshots(new OutgoingSnapshots(connection));
+          target.sampleActivity(connection);
+          target.removeFirstCopyGuard(connection);
           maintenance.dropShadows(connection);
         });
   }

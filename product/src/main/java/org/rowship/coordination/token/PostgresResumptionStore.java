@@ -13,8 +13,10 @@ import org.rowship.core.topology.Topology;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.TokenSql;
 import org.rowship.storage.log.LogFlusher;
+
 /** The tables that the token guard reads. {@code origin} is the database's current one. */
-public record PostgresResumptionStore(Connection connection, long origin) implements ResumptionStore {
+public record PostgresResumptionStore(Connection connection, long origin)
+    implements ResumptionStore {
   @Override
   public void deleteEarlierStates() throws SQLException {
     Sql.update(connection, "DELETE FROM rowship.token_resumption WHERE origin <> ?", origin);
@@ -54,7 +56,9 @@ public record PostgresResumptionStore(Connection connection, long origin) implem
         connection,
         "INSERT INTO rowship.token_watermark AS w VALUES (?, ?, ?) ON CONFLICT (local_origin, author_origin)"
             + " DO UPDATE SET counter = least(w.counter, excluded.counter)",
-        watermark.localOrigin(), watermark.authorOrigin(), watermark.counter());
+        watermark.localOrigin(),
+        watermark.authorOrigin(),
+        watermark.counter());
   }
 
   @Override
@@ -75,11 +79,13 @@ public record PostgresResumptionStore(Connection connection, long origin) implem
 
   @Override
   public Set<Long> readSettledMoveIds() throws SQLException {
-    return Set.copyOf(Sql.query(connection, "SELECT id FROM rowship.settled_move", row -> row.getLong(1)));
+    return Set.copyOf(
+        Sql.query(connection, "SELECT id FROM rowship.settled_move", row -> row.getLong(1)));
   }
 
   @Override
   public void writeSettledMoveId(long moveId) throws SQLException {
-    Sql.update(connection, "INSERT INTO rowship.settled_move VALUES (?) ON CONFLICT DO NOTHING", moveId);
+    Sql.update(
+        connection, "INSERT INTO rowship.settled_move VALUES (?) ON CONFLICT DO NOTHING", moveId);
   }
 }

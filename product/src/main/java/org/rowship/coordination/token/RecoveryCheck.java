@@ -1,29 +1,23 @@
 package org.rowship.coordination.token;
 
 import com.google.common.base.Ticker;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import org.rowship.replication.progress.OfficeProgress;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.core.token.RecoveryProgress;
 import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.token.RecoveryReports;
 import org.rowship.core.token.RecoveryScope;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.routing.Endpoint;
-import org.rowship.platform.routing.Rpc;
-import org.rowship.replication.progress.Replication;
+import org.rowship.replication.progress.OfficeProgress;
 
-/**
- * Asks the offices of a {@link RecoveryScope} for their version vector.
- */
+/** Asks the offices of a {@link RecoveryScope} for their version vector. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed request is repeated.
 final class RecoveryCheck {
   static final Endpoint<Boolean, RecoveryReport> REPORT =
@@ -33,13 +27,17 @@ final class RecoveryCheck {
 
   private final OfficeProgress office;
   private final IntFunction<CompletableFuture<RecoveryReport>> reportRequester;
-private final Ticker ticker;
+  private final Ticker ticker;
   private final Supplier<RecoveryReport> localReport;
   private final RecoveryReports reports = new RecoveryReports();
   private final Map<Integer, Long> requestedAtNanos = new HashMap<>();
   private Set<Integer> requiredIds = Set.of();
 
-  RecoveryCheck(OfficeProgress office, IntFunction<CompletableFuture<RecoveryReport>> reportRequester, Supplier<RecoveryReport> localReport, Ticker ticker) {
+  RecoveryCheck(
+      OfficeProgress office,
+      IntFunction<CompletableFuture<RecoveryReport>> reportRequester,
+      Supplier<RecoveryReport> localReport,
+      Ticker ticker) {
     this.office = office;
     this.reportRequester = reportRequester;
     this.localReport = localReport;
@@ -50,9 +48,7 @@ private final Ticker ticker;
   RecoveryProgress readProgress(ResumptionStore store) throws SQLException {
     // The membership is read second, so it includes each move in this version vector.
     VersionVector applied = office.getAppliedVersionVector();
-    RecoveryScope scope =
-        new RecoveryScope(
-            store.readTopology().orElseThrow(), store.readMoves());
+    RecoveryScope scope = new RecoveryScope(store.readTopology().orElseThrow(), store.readMoves());
     synchronized (this) {
       Map<Integer, RecoveryReport> known = new HashMap<>(reports.getReports());
       known.put(office.getOfficeId(), localReport.get());
@@ -70,7 +66,8 @@ private final Ticker ticker;
       if (previousNanos == null || nowNanos - previousNanos >= REQUEST_INTERVAL.toNanos()) {
         requestedAtNanos.put(officeId, nowNanos);
         int generation = reports.getGeneration();
-        reportRequester.apply(officeId)
+        reportRequester
+            .apply(officeId)
             .thenAccept(report -> recordReport(officeId, generation, report));
       }
     }

@@ -8,6 +8,7 @@ import org.rowship.core.token.ResumptionState;
 import org.rowship.core.token.TokenMessage;
 import org.rowship.core.topology.OfficeMove;
 import org.rowship.core.topology.Topology;
+
 /** The stored state of a {@link Suspension}, for the database's current incarnation. */
 public interface ResumptionStore {
   /** Deletes the states and watermarks of earlier incarnations. */

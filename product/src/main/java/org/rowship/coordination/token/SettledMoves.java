@@ -1,17 +1,13 @@
 package org.rowship.coordination.token;
 
-import org.rowship.replication.progress.OfficeProgress;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.core.topology.OfficeMove;
 import org.rowship.core.topology.Topology;
-import org.rowship.platform.database.Sql;
-import org.rowship.replication.progress.Replication;
+import org.rowship.replication.progress.OfficeProgress;
 
 /** Maintains {@code rowship.settled_move}, so that a former neighbor delays no later start. */
 final class SettledMoves {
@@ -21,9 +17,8 @@ final class SettledMoves {
 
   SettledMoves(ResumptionStore store, OfficeProgress office) throws SQLException {
     this.office = office;
-    initialIds =
-        store.readSettledMoveIds();
-}
+    initialIds = store.readSettledMoveIds();
+  }
 
   /** Returns the settled moves as of the agent's start. They are constant during a suspension. */
   Set<Long> getInitialIds() {
@@ -38,12 +33,10 @@ final class SettledMoves {
     }
     List<OfficeMove> moves = store.readMoves();
     if (store.readTopology().equals(Optional.of(topology))
-        && topology
-            .getNeighborIds(office.getOfficeId())
-            .containsAll(office.getConnectedIds())) {
+        && topology.getNeighborIds(office.getOfficeId()).containsAll(office.getConnectedIds())) {
       for (OfficeMove move : moves) {
         store.writeSettledMoveId(move.id());
-}
+      }
       settledTopology = topology;
     }
   }

@@ -1,24 +1,18 @@
 package org.rowship.coordination.token;
 
 import com.google.common.base.Ticker;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import org.rowship.core.token.ContinuityProof;
-import org.rowship.replication.progress.OfficeProgress;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.rowship.core.token.ContinuityProof;
 import org.rowship.core.token.RecoveryProgress;
 import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.token.ResumptionState;
 import org.rowship.core.token.TokenMessage.Watermark;
-import org.rowship.platform.database.Sql;
-import org.rowship.replication.progress.Replication;
-import org.rowship.storage.catalog.TokenSql;
-import org.rowship.storage.log.LogFlusher;
+import org.rowship.replication.progress.OfficeProgress;
 
 /** Tells the database's guard which tokens are usable after a database start. */
 public final class Suspension {
@@ -37,7 +31,14 @@ public final class Suspension {
    * @param reportRequester asks an office for the result of its {@link #createReport}
    * @param sessionId differs for each session of the agent
    */
-  public Suspension(ResumptionStore store, OfficeProgress office, ContinuityProof continuity, IntFunction<CompletableFuture<RecoveryReport>> reportRequester, Ticker ticker, long sessionId) throws SQLException {
+  public Suspension(
+      ResumptionStore store,
+      OfficeProgress office,
+      ContinuityProof continuity,
+      IntFunction<CompletableFuture<RecoveryReport>> reportRequester,
+      Ticker ticker,
+      long sessionId)
+      throws SQLException {
     this.office = office;
     this.continuity = continuity;
     this.sessionId = sessionId;
@@ -79,7 +80,7 @@ public final class Suspension {
     for (Watermark watermark : watermarks) {
       if (storedWatermarks.add(watermark)) {
         store.writeWatermark(watermark);
-}
+      }
     }
     if (office.hasRows()) {
       storeProgress(store);
@@ -90,24 +91,23 @@ public final class Suspension {
 
   private void storeProgress(ResumptionStore store) throws SQLException {
     ResumptionState proven =
-        continuity
-            .getProvenState(office.getOfficeId(), office.getAppliedVersionVector());
+        continuity.getProvenState(office.getOfficeId(), office.getAppliedVersionVector());
     RecoveryProgress progress = recoveryCheck.readProgress(store);
     pendingIds = proven == ResumptionState.SUSPENDED ? progress.pendingIds() : List.of();
     if (progress.isCaughtUp() || proven == ResumptionState.CAUGHT_UP) {
       store.writeCaughtUp();
     } else if (!pendingIds.equals(storedPendingIds)) {
       store.writePendingIds(pendingIds);
-storedPendingIds = pendingIds;
+      storedPendingIds = pendingIds;
     }
   }
 
   /** Makes the guard refuse each protected write for good. The office must be retired. */
   void storeRetirement(ResumptionStore store) throws SQLException {
-    if (!isRetirementStored ) {
+    if (!isRetirementStored) {
       continuity.recordRetirement();
       store.writeRetirement();
-isRetirementStored = true;
+      isRetirementStored = true;
     }
   }
 }

@@ -1,10 +1,10 @@
 package org.rowship.coordination.token;
 
 import com.google.common.base.Ticker;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.core.token.WaitCause;
@@ -47,8 +47,15 @@ public record TokenContext(
   /** Returns this session's suspension, which asks and answers other offices by RPC. */
   Suspension startSuspension(Connection connection) throws SQLException {
     ResumptionStore store = createResumptionStore(connection);
-    Suspension suspension = new Suspension(store, replication, continuity,
-        officeId -> rpc.callAsync(officeId, RecoveryCheck.REPORT, true, RecoveryCheck.REQUEST_TIMEOUT), Ticker.systemTicker(), ThreadLocalRandom.current().nextLong());
+    Suspension suspension =
+        new Suspension(
+            store,
+            replication,
+            continuity,
+            officeId ->
+                rpc.callAsync(officeId, RecoveryCheck.REPORT, true, RecoveryCheck.REQUEST_TIMEOUT),
+            Ticker.systemTicker(),
+            ThreadLocalRandom.current().nextLong());
     rpc.register(RecoveryCheck.REPORT, (senderId, request) -> suspension.createReport());
     suspension.updateState(store, List.of());
     return suspension;

@@ -66,8 +66,8 @@ final class TokenMaintenance {
 
   void runOnce(Connection connection) throws SQLException {
     if (context.isRetired().getAsBoolean()) {
-suspension.storeRetirement(context.createResumptionStore(connection));
-}
+      suspension.storeRetirement(context.createResumptionStore(connection));
+    }
     if (!TokenService.hasProtectedTables(context.getCatalog())
         || !context.replication().hasRows()) {
       waitingCalls = List.of();

@@ -67,7 +67,11 @@ public final class TokenService {
 
   private void run() throws SQLException, InterruptedException {
     while (!hasProtectedTables(context.getCatalog()) || !context.replication().hasRows()) {
-      context.pool().run(connection -> suspension.updateState(context.createResumptionStore(connection), List.of()));
+      context
+          .pool()
+          .run(
+              connection ->
+                  suspension.updateState(context.createResumptionStore(connection), List.of()));
       Thread.sleep(START_POLL_INTERVAL.toMillis());
     }
     context.tasks().start("token-requests", this::listenForRequests);

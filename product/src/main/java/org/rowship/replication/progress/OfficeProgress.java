@@ -3,9 +3,12 @@ package org.rowship.replication.progress;
 import java.util.List;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
-/** One office's identity, links and version vectors. All methods are thread-safe and do not block. */
+
+/**
+ * One office's identity, links and version vectors. All methods are thread-safe and do not block.
+ */
 public interface OfficeProgress {
-int getOfficeId();
+  int getOfficeId();
 
   /** Returns the origin that this office's new changes carry. */
   long getOrigin();
@@ -23,5 +26,4 @@ int getOfficeId();
 
   /** Returns the offices with an open link, which can briefly include a former neighbor. */
   List<Integer> getConnectedIds();
-
-  }
+}

@@ -2,7 +2,6 @@ package org.rowship.replication.progress;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.ship.PeerStatus;
 import org.rowship.storage.catalog.MigrationProgress;

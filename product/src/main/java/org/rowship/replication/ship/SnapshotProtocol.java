@@ -46,10 +46,7 @@ final class SnapshotProtocol {
   /** Runs before each round of shipping. */
   void update() throws SQLException {
     if (peerPreference != null) {
-      local
-          .snapshotReceiver()
-          .getObservers()
-          .recordNeighbor(peerId, peerPreference.observesEachChange());
+      local.snapshotReceiver().getTarget().recordPreference(peerId, peerPreference);
       if (!peerPreference.observesEachChange() && !peerPreference.blocksWriters()) {
         planner.reviseDecision(peerPreference.canExchange());
       }
@@ -58,7 +55,8 @@ final class SnapshotProtocol {
 
   /** Runs with each progress report. */
   void sendOffer() {
-    Message.SnapshotPreference preference = local.snapshotReceiver().getPreference(peerId);
+    Message.SnapshotPreference preference =
+        local.snapshotReceiver().getTarget().getPreference(peerId);
     if (peerHello.isUpgraded() && !preference.equals(sentPreference)) {
       frames.write(preference);
       sentPreference = preference;

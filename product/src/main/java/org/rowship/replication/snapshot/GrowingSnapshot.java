@@ -36,7 +36,7 @@ final class GrowingSnapshot {
 
   /** Ends this snapshot, and returns its subscribers by their IDs. */
   synchronized Map<Integer, SnapshotSender.Subscriber> takeSubscribers() {
-    Map<Integer, SnapshotSender.Subscriber> result = Map.copyOf(subscribers);
+    Map<Integer, SnapshotSender.Subscriber> result = new HashMap<>(subscribers);
     subscribers.clear();
     header = null;
     return result;

@@ -5,7 +5,7 @@ import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.SnapshotHeader;
 
 /** A snapshot whose chunks are arriving. Thread-safe. */
-final class IncomingSnapshot {
+public final class IncomingSnapshot {
   private SnapshotHeader header;
   private int chunkCount;
   private boolean isLinkClosed;
@@ -15,7 +15,7 @@ final class IncomingSnapshot {
     chunkCount = loggedChunkCount;
   }
 
-  synchronized SnapshotHeader getHeader() {
+  public synchronized SnapshotHeader getHeader() {
     return header;
   }
 
@@ -51,7 +51,7 @@ final class IncomingSnapshot {
   }
 
   /** Returns whether the link has closed before the last chunk. */
-  synchronized boolean isAbandoned() {
+  public synchronized boolean isAbandoned() {
     return isLinkClosed && !hasAllChunks();
   }
 
@@ -75,7 +75,7 @@ final class IncomingSnapshot {
     return !header.isComplete() || index < header.chunkedPayload().chunkCount();
   }
 
-  private boolean hasAllChunks() {
+  public synchronized boolean hasAllChunks() {
     return header.isComplete() && chunkCount >= header.chunkedPayload().chunkCount();
   }
 }

@@ -9,12 +9,10 @@ import org.rowship.core.codec.Encoder;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.platform.database.Sql;
 
-/**
- * The table {@code rowship.outgoing_state}: the complete snapshot that each office has yet to
- * merge. A snapshot's chunks are deleted with its last entry.
- */
-record OutgoingSnapshots(Connection connection) {
-  Map<Integer, SnapshotHeader> readHeaders() throws SQLException {
+/** The table {@code rowship.outgoing_state}. */
+public record OutgoingSnapshots(Connection connection) implements SnapshotStore {
+  @Override
+  public Map<Integer, SnapshotHeader> readHeaders() throws SQLException {
     Map<Integer, SnapshotHeader> headers = new HashMap<>();
     Sql.forEachRow(
         connection,
@@ -23,7 +21,8 @@ record OutgoingSnapshots(Connection connection) {
     return headers;
   }
 
-  void assignSnapshot(int officeId, SnapshotHeader header) throws SQLException {
+  @Override
+  public void assignSnapshot(int officeId, SnapshotHeader header) throws SQLException {
     long payloadId = header.chunkedPayload().id();
     deleteWhere("peer_id = " + officeId + " AND parcel_id <> " + payloadId);
     Sql.update(
@@ -34,7 +33,8 @@ record OutgoingSnapshots(Connection connection) {
         header.encode(new Encoder()).toByteArray());
   }
 
-  void deleteEntry(int officeId) throws SQLException {
+  @Override
+  public void deleteEntry(int officeId) throws SQLException {
     deleteWhere("peer_id = " + officeId);
   }
 

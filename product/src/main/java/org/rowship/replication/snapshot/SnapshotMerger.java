@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Merges one snapshot, by a table exchange where that is possible and better, and otherwise in
  * place.
  */
-final class SnapshotMerger {
+final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotMerger.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -66,12 +66,13 @@ final class SnapshotMerger {
             false);
   }
 
-  TransferProgress getProgress() {
+  @Override
+  public TransferProgress getProgress() {
     return progress.toTransferProgress();
   }
 
-  /** Returns why the merge keeps failing, or null. */
-  @Nullable ChannelStatus getFailure() {
+  @Override
+  public @Nullable ChannelStatus getFailure() {
     return failure;
   }
 

@@ -1,19 +1,13 @@
 package org.rowship.replication.snapshot;
 
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.SnapshotHeader;
-import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.TransferProgress;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
-import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.SegmentLog;
@@ -27,63 +21,38 @@ import org.rowship.storage.log.SegmentLog;
  */
 public final class SnapshotReceiver {
   private static final Duration PARENT_PREFERENCE = Duration.ofMillis(1500);
-  private static final double MAX_WRITER_IDLE_SECONDS = 30;
 
-  private final SnapshotContext context;
+  private final TransferContext context;
   private final SnapshotSender sender;
-  private final ChangeObservers observers;
-  private final ExchangeMaintenance maintenance;
+  private final SnapshotTarget target;
   private final SegmentLog log;
   private final AppliedVersionVector applied;
-  private final IntSupplier parentId;
-  private final LocalActivity activity = new LocalActivity();
-  private final GuardRemoval guardRemoval = new GuardRemoval();
 
   private int activePeerId = Office.NONE;
-  private long idleSinceNanos = System.nanoTime();
+  private long idleSinceNanos;
   private @Nullable IncomingSnapshot incoming;
-  private @Nullable SnapshotMerger merger;
-  private volatile boolean canExchange = true;
+  private SnapshotTarget.@Nullable RunningMerge merger;
 
-  public SnapshotReceiver(
-      SnapshotContext context,
-      SnapshotSender sender,
-      ChangeObservers observers,
-      ExchangeMaintenance maintenance,
-      IntSupplier parentId) {
-    this.maintenance = maintenance;
-    this.observers = observers;
-    this.sender = sender;
+  public SnapshotReceiver(TransferContext context, SnapshotSender sender, SnapshotTarget target) {
     this.context = context;
-    this.parentId = parentId;
+    this.sender = sender;
+    this.target = target;
     log = context.log();
     applied = context.applied();
+    idleSinceNanos = context.ticker().read();
   }
 
-  public ChangeObservers getObservers() {
-    return observers;
-  }
-
-  /**
-   * Returns what {@code peerId} must know to choose between replay and a snapshot for this office.
-   */
-  public Message.SnapshotPreference getPreference(int peerId) {
-    return new Message.SnapshotPreference(
-        observers.observesChangesFrom(peerId),
-        canExchange,
-        !canExchange && activity.getIdleSeconds() < MAX_WRITER_IDLE_SECONDS);
-  }
-
-  public void checkExchangeConditions(Connection connection) throws SQLException {
-    canExchange = TableExchange.isPossible(connection);
+  public SnapshotTarget getTarget() {
+    return target;
   }
 
   /** Returns whether to request the snapshot that a peer offers. */
   public synchronized boolean acceptOffer(int peerId, VersionVector withheld) {
+    int parentId = context.topology().get().getParentId(context.officeId());
     boolean mayGoFirst =
-        peerId == parentId.getAsInt()
-            || parentId.getAsInt() == Office.NONE
-            || System.nanoTime() - idleSinceNanos > PARENT_PREFERENCE.toNanos();
+        peerId == parentId
+            || parentId == Office.NONE
+            || context.ticker().read() - idleSinceNanos > PARENT_PREFERENCE.toNanos();
     if (activePeerId != Office.NONE
         || !mayGoFirst
         || (applied.hasRows() && log.getLogged().containsAll(withheld))) {
@@ -105,19 +74,11 @@ public final class SnapshotReceiver {
       return;
     }
     IncomingSnapshot started = new IncomingSnapshot(header, loggedChunkCount);
-    SnapshotMerger startedMerger = new SnapshotMerger(context, peerId, started, activity);
     incoming = started;
-    merger = startedMerger;
     if (!applied.hasRows() && header.since().isEmpty() && context.getNeighborIds().size() > 1) {
       context.tasks().start("snapshot-relay", () -> sender.relayFirstCopy(started));
     }
-    context
-        .tasks()
-        .start(
-            "snapshot-merge",
-            () ->
-                maintenance.runMerge(
-                    ChronoUnit.FOREVER.getDuration(), () -> runMerge(startedMerger)));
+    merger = target.startMerge(peerId, started, this::reset);
   }
 
   public synchronized void recordClosedLink(int peerId) {
@@ -140,30 +101,9 @@ public final class SnapshotReceiver {
     return Stream.ofNullable(merger == null ? null : merger.getFailure()).toList();
   }
 
-  public void sampleActivity(Connection connection) throws SQLException {
-    activity.sampleCounter(connection);
-  }
-
-  public void removeFirstCopyGuard(Connection connection) throws SQLException {
-    guardRemoval.tryRemovePolicies(connection);
-  }
-
-  private List<String> runMerge(SnapshotMerger started) throws SQLException, InterruptedException {
-    if (started.mergeSnapshot() && !applied.hasRows()) {
-      for (int attempt = 0;
-          attempt < 50 && !context.pool().call(guardRemoval::tryRemovePolicies);
-          attempt++) {
-        Thread.sleep(20);
-      }
-      applied.setHasRows();
-    }
-    reset();
-    return started.getExchangedTables();
-  }
-
   private synchronized void reset() {
     activePeerId = Office.NONE;
-    idleSinceNanos = System.nanoTime();
+    idleSinceNanos = context.ticker().read();
     incoming = null;
     merger = null;
   }

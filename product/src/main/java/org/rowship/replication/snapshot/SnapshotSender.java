@@ -1,6 +1,5 @@
 package org.rowship.replication.snapshot;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
@@ -16,9 +15,6 @@ import java.util.stream.Stream;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
-import org.rowship.storage.catalog.CatalogReader;
-import org.rowship.storage.log.ChunkWriter;
-import org.rowship.storage.log.LogWriter;
 
 /**
  * Provides the snapshots that peers request, and keeps each until it is merged, so a transfer can
@@ -40,19 +36,19 @@ public final class SnapshotSender {
   public record Subscriber(Consumer<SnapshotHeader> headerConsumer, Runnable abortAction) {}
 
   private final int officeId;
-  private final SnapshotContext context;
-  private final LogWriter writer;
+  private final TransferContext context;
+  private final SnapshotSource source;
   private final GrowingSnapshot growing = new GrowingSnapshot();
 
-  /** Is held while a snapshot grows, and for each write of {@link OutgoingSnapshots}. */
+  /** Is held while a snapshot grows, and for each write of the {@link SnapshotStore}. */
   private final Lock lock = new ReentrantLock();
 
   private volatile boolean isRelaying;
 
-  public SnapshotSender(SnapshotContext context, LogWriter writer) {
-    officeId = context.getOfficeId();
+  public SnapshotSender(TransferContext context, SnapshotSource source) {
+    officeId = context.officeId();
     this.context = context;
-    this.writer = writer;
+    this.source = source;
   }
 
   /** Returns whether a peer without rows can get a snapshot although this office has none yet. */
@@ -72,7 +68,7 @@ public final class SnapshotSender {
 
   /** Returns the number of replicated rows, from the server's statistics. */
   public long estimateRowCount() throws SQLException {
-    return context.pool().call(SnapshotEstimator::estimateTableRowCount);
+    return source.estimateTableRowCount();
   }
 
   /** Returns the number of links to the farthest office that is reached through {@code peerId}. */
@@ -91,10 +87,9 @@ public final class SnapshotSender {
   }
 
   /** Deletes the snapshots that are merged, or whose receiver is no longer a neighbor. */
-  public void deleteFinishedSnapshots(Connection connection) throws SQLException {
+  public void deleteFinishedSnapshots(SnapshotStore store) throws SQLException {
     if (context.applied().hasRows() && lock.tryLock()) {
       try {
-        OutgoingSnapshots store = new OutgoingSnapshots(connection);
         for (Map.Entry<Integer, SnapshotHeader> entry : store.readHeaders().entrySet()) {
           if (!context.getNeighborIds().contains(entry.getKey())
               || context
@@ -124,13 +119,11 @@ public final class SnapshotSender {
       SnapshotHeader last = prefix;
       isRelaying = last.isComplete();
       if (last.isComplete()) {
-        context
-            .pool()
-            .run(
-                connection -> {
-                  new OutgoingSnapshots(connection).assignSnapshot(officeId, last);
-                  completeSnapshot(connection, last);
-                });
+        source.updateStore(
+            store -> {
+              store.assignSnapshot(officeId, last);
+              completeSnapshot(store, last);
+            });
       } else {
         growing.takeSubscribers().values().forEach(subscriber -> subscriber.abortAction.run());
       }
@@ -141,7 +134,7 @@ public final class SnapshotSender {
 
   private void provideSnapshot(int peerId, VersionVector applied, Subscriber subscriber)
       throws SQLException, InterruptedException {
-    long rowCount = applied.isEmpty() ? 0 : estimateSnapshotRowCount(applied);
+    long rowCount = applied.isEmpty() ? 0 : source.estimateSnapshotRowCount(applied);
     Predicate<SnapshotHeader> isSuitable =
         header ->
             isUseful(header, applied)
@@ -153,8 +146,8 @@ public final class SnapshotSender {
         return;
       }
     }
-    try (Connection connection = context.database().connect(context.tasks())) {
-      OutgoingSnapshots store = new OutgoingSnapshots(connection);
+    try (SnapshotSource.Session session = source.openSession()) {
+      SnapshotStore store = session.getStore();
       Map<Integer, SnapshotHeader> headers = store.readHeaders();
       Optional<SnapshotHeader> stored =
           Stream.concat(
@@ -168,11 +161,11 @@ public final class SnapshotSender {
       }
       growing.subscribe(peerId, subscriber);
       completeSnapshot(
-          connection,
+          store,
           stored.isPresent()
               ? stored.get()
-              : new SnapshotBuilder(context, connection, widenForNeighbors(applied, rowCount))
-                  .buildSnapshot(new ChunkWriter(writer, officeId), growing::publishHeader));
+              : session.buildSnapshot(
+                  widenForNeighbors(applied, rowCount), growing::publishHeader));
     } finally {
       lock.unlock();
     }
@@ -195,25 +188,16 @@ public final class SnapshotSender {
       if (rowCount >= MIN_WIDENED_ROW_COUNT
           && !common.isEmpty()
           && !common.equals(since)
-          && estimateSnapshotRowCount(common) <= Math.sqrt(MAX_SHARED_GROWTH) * rowCount) {
+          && source.estimateSnapshotRowCount(common) <= Math.sqrt(MAX_SHARED_GROWTH) * rowCount) {
         since = common;
       }
     }
     return since;
   }
 
-  private long estimateSnapshotRowCount(VersionVector since) throws SQLException {
-    return context
-        .pool()
-        .call(
-            connection ->
-                SnapshotEstimator.estimateSnapshotRowCount(
-                    connection, CatalogReader.readCatalog(connection), since));
-  }
-
-  private void completeSnapshot(Connection connection, SnapshotHeader header) throws SQLException {
+  private void completeSnapshot(SnapshotStore store, SnapshotHeader header) throws SQLException {
     for (Map.Entry<Integer, Subscriber> entry : growing.takeSubscribers().entrySet()) {
-      new OutgoingSnapshots(connection).assignSnapshot(entry.getKey(), header);
+      store.assignSnapshot(entry.getKey(), header);
       entry.getValue().headerConsumer.accept(header);
     }
   }

@@ -1,0 +1,80 @@
+package org.rowship.replication.snapshot;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.rowship.core.shipping.Message;
+import org.rowship.replication.exchange.TableExchange;
+
+/** Merges snapshots into the replicated tables, and knows what a merge would cost their users. */
+public final class PostgresSnapshotTarget implements SnapshotTarget {
+  private static final double MAX_WRITER_IDLE_SECONDS = 30;
+
+  private final SnapshotContext context;
+  private final ChangeObservers observers;
+  private final ExchangeMaintenance maintenance;
+  private final LocalActivity activity = new LocalActivity();
+  private final GuardRemoval guardRemoval = new GuardRemoval();
+  private volatile boolean canExchange = true;
+
+  public PostgresSnapshotTarget(
+      SnapshotContext context, ChangeObservers observers, ExchangeMaintenance maintenance) {
+    this.context = context;
+    this.observers = observers;
+    this.maintenance = maintenance;
+  }
+
+  @Override
+  public Message.SnapshotPreference getPreference(int peerId) {
+    return new Message.SnapshotPreference(
+        observers.observesChangesFrom(peerId),
+        canExchange,
+        !canExchange && activity.getIdleSeconds() < MAX_WRITER_IDLE_SECONDS);
+  }
+
+  @Override
+  public void recordPreference(int peerId, Message.SnapshotPreference preference)
+      throws SQLException {
+    observers.recordNeighbor(peerId, preference.observesEachChange());
+  }
+
+  @Override
+  public RunningMerge startMerge(int peerId, IncomingSnapshot snapshot, Runnable endAction) {
+    SnapshotMerger merger = new SnapshotMerger(context, peerId, snapshot, activity);
+    context
+        .tasks()
+        .start(
+            "snapshot-merge",
+            () ->
+                maintenance.runMerge(
+                    ChronoUnit.FOREVER.getDuration(), () -> runMerge(merger, endAction)));
+    return merger;
+  }
+
+  public void checkExchangeConditions(Connection connection) throws SQLException {
+    canExchange = TableExchange.isPossible(connection);
+  }
+
+  public void sampleActivity(Connection connection) throws SQLException {
+    activity.sampleCounter(connection);
+  }
+
+  public void removeFirstCopyGuard(Connection connection) throws SQLException {
+    guardRemoval.tryRemovePolicies(connection);
+  }
+
+  private List<String> runMerge(SnapshotMerger started, Runnable endAction)
+      throws SQLException, InterruptedException {
+    if (started.mergeSnapshot() && !context.applied().hasRows()) {
+      for (int attempt = 0;
+          attempt < 50 && !context.pool().call(guardRemoval::tryRemovePolicies);
+          attempt++) {
+        Thread.sleep(20);
+      }
+      context.applied().setHasRows();
+    }
+    endAction.run();
+    return started.getExchangedTables();
+  }
+}

@@ -1,0 +1,31 @@
+package org.rowship.replication.snapshot;
+
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.shipping.TransferProgress;
+import org.rowship.storage.log.ChannelStatus;
+
+/** The database into which a {@link SnapshotReceiver} merges snapshots. Thread-safe. */
+public interface SnapshotTarget {
+  /** A merge that has started. */
+  interface RunningMerge {
+    TransferProgress getProgress();
+
+    /** Returns why the merge keeps failing, or null. */
+    @Nullable ChannelStatus getFailure();
+  }
+
+  /**
+   * Returns what {@code peerId} must know to choose between replay and a snapshot for this office.
+   */
+  Message.SnapshotPreference getPreference(int peerId);
+
+  void recordPreference(int peerId, Message.SnapshotPreference preference) throws SQLException;
+
+  /**
+   * Merges in the background, and runs {@code endAction} once {@code snapshot} is merged or
+   * abandoned.
+   */
+  RunningMerge startMerge(int peerId, IncomingSnapshot snapshot, Runnable endAction);
+}
