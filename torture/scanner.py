@@ -94,8 +94,7 @@ class Scanner:
             cursor.execute("ROLLBACK TO query")
         return rows
 
-    @staticmethod
-    def _wait_for_exclusive_lock(cursor: Cursor, timeout_seconds: float) -> None:
+    def _wait_for_exclusive_lock(self, cursor: Cursor, timeout_seconds: float) -> None:
         deadline = time.time() + timeout_seconds
         while time.time() < deadline:
             cursor.execute(LOCK_SQL)
