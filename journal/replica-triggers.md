@@ -39,4 +39,5 @@ transaction's tuple counters for these tables grew by exactly the number of chan
 ## Limit
 
 A run ends at a change of another table, a repeated key, or a key of a batch that is still running. Only the first run of a
-batch is parallel, and each later one costs a round trip. The workload `hot-row-audit` has runs of 5 and 1.
+batch is parallel, and each later one costs a round trip. The workload `hot-row-audit` has runs of 5 and 1, and reaches
+0.14 to 0.35 times native. `audit` on PostgreSQL 18, at a load average of 75, reached 1.2 in a new agent and then 1.8.
