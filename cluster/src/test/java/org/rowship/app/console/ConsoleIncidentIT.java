@@ -88,6 +88,9 @@ class ConsoleIncidentIT {
     cluster.resume("depot-1", ProcessKind.AGENT);
     browser.waitForText("#catch-up li", "leftOne transaction of depot-1: sending");
     browser.waitUntil("document.querySelector('progress').value > 0.05");
+    cluster.pause("depot-1", ProcessKind.DATABASE);
+    browser.waitForText(".office", "depot-1database not responding");
+    cluster.resume("depot-1", ProcessKind.DATABASE);
     browser.clickElement("button", "Heal");
     browser.waitForText("#catch-up li:first-child", "One transaction of depot-1: applying");
     browser.waitUntil(

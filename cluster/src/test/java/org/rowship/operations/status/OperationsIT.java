@@ -104,7 +104,7 @@ class OperationsIT {
     cluster.executeAsAdmin(
         "depot-1",
         """
-        CREATE FUNCTION public.reject_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''not accepted here''; END';
+        CREATE FUNCTION public.reject_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''not accepted here'' USING DETAIL = ''"private" value''; END';
         CREATE TRIGGER reject_row AFTER INSERT ON public.item FOR EACH ROW EXECUTE FUNCTION public.reject_row();
         ALTER TABLE public.item ENABLE REPLICA TRIGGER reject_row;
         """);
@@ -114,6 +114,8 @@ class OperationsIT {
           () ->
               assertThat(cluster.runCommand("status").stdout())
                   .contains("not accepted here", "run 'rowship conflict set-aside' there"));
+      assertThat(cluster.runCommand("status").stdout()).contains("private");
+      waitUntilAsserted(() -> assertThat(cluster.queryStrings("head", "SELECT concat(p, o) FROM rowship.status_problem p, rowship.office_status o").toString()).contains("not accepted here").doesNotContain("private"));
       assertThat(cluster.runCommand("doctor", "--office", "depot-1").stdout())
           .contains("rowship conflict set-aside");
     } finally {

@@ -68,10 +68,11 @@ public final class DelayText {
     if (office.database() == DatabaseState.DOWN) {
       return "its database is down, by its agent's last message; start PostgreSQL, or " + DIAGNOSIS;
     }
-    return office.database() == DatabaseState.UNRESPONSIVE && office.health() != null
-        ? "its database has not answered a query for %s; resume or restart PostgreSQL, or %s"
-            .formatted(formatSeconds((double) office.health().queryWaitSeconds()), DIAGNOSIS)
-        : null;
+    String symptom =
+        office.health() == null
+            ? "its database seems not to respond, since its agent sends only heartbeats"
+            : "its database has not answered a query for " + formatSeconds((double) office.health().queryWaitSeconds());
+    return office.database() == DatabaseState.UNRESPONSIVE ? symptom + "; resume or restart PostgreSQL, or " + DIAGNOSIS : null;
   }
 
   static String describeBlockedChannels(List<OfficeStatus.BlockedChannel> channels) {

@@ -58,6 +58,14 @@ record OfficeReport(
       OfficeStatus.@Nullable SnapshotTransfer transfer,
       @Nullable List<TransactionProgress> largeTransactions,
       long unansweredMillis) {
+    /**
+     * A paused agent or a cut would have closed the link by then, and an overloaded link delivers
+     * messages. Only heartbeats arrive from an agent that waits for its database.
+     */
+    boolean deliversOnlyHeartbeats() {
+      return hasOverdueResponse() && idleMillis != null && idleMillis >= ReportSet.MAX_RESPONSE_TIME.plusSeconds(OfficeHealth.UNRESPONSIVE_SECONDS).toMillis();
+    }
+
     boolean hasOverdueResponse() {
       return connected && unansweredMillis >= ReportSet.MAX_RESPONSE_TIME.toMillis();
     }

@@ -67,7 +67,8 @@ final class ReportSet {
     }
     for (OfficeReport.Link link : aged.report().links()) {
       if (!isReachable(link.peerId())) {
-        if (isCurrent) {
+        // An office whose own database does not respond cannot read its neighbors' answers.
+        if (isCurrent && !aged.report().hasUnresponsiveDatabase()) {
           inboundLinks.put(link.peerId(), link);
         }
         if (link.connected()) {

@@ -1,5 +1,6 @@
 package org.rowship.operations.status;
 
+import java.util.regex.Pattern;
 import com.google.common.base.Stopwatch;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -21,6 +22,12 @@ final class StatusStore {
   private static final Duration WRITE_INTERVAL = Duration.ofSeconds(10);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAX_COUNT_AGE = Duration.ofSeconds(30);
+
+  /**
+   * Matches from a server error's detail to the end of its JSON string. A detail can quote a row,
+   * and each role can read the views.
+   */
+  private static final Pattern ERROR_DETAIL = Pattern.compile(" Detail: (?:[^\"\\\\]++|\\\\.)*+");
 
   private final UpdateLoop loop = new UpdateLoop();
   private final ConflictCounter conflictCounter = new ConflictCounter();
@@ -80,7 +87,7 @@ final class StatusStore {
         ON CONFLICT (is_singleton) DO UPDATE
         SET updated_at = excluded.updated_at, status = excluded.status, reports = excluded.reports
         """,
-        new String(Json.encode(status), StandardCharsets.UTF_8),
+        ERROR_DETAIL.matcher(new String(Json.encode(status), StandardCharsets.UTF_8)).replaceAll("; run 'rowship status' for details"),
         Json.encode(new Batch(reports)));
   }
 }

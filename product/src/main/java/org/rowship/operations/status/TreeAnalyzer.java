@@ -127,6 +127,9 @@ final class TreeAnalyzer {
       return report.hasUnresponsiveDatabase() ? DatabaseState.UNRESPONSIVE : DatabaseState.UP;
     }
     OfficeReport.Link inbound = reports.findInboundLink(office.id());
+    if (inbound != null && inbound.deliversOnlyHeartbeats()) {
+      return DatabaseState.UNRESPONSIVE;
+    }
     return inbound != null && StopReason.isDatabaseDown(inbound.lastError())
         ? DatabaseState.DOWN
         : DatabaseState.UNKNOWN;
