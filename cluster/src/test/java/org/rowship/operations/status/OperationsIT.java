@@ -115,7 +115,16 @@ class OperationsIT {
               assertThat(cluster.runCommand("status").stdout())
                   .contains("not accepted here", "run 'rowship conflict set-aside' there"));
       assertThat(cluster.runCommand("status").stdout()).contains("private");
-      waitUntilAsserted(() -> assertThat(cluster.queryStrings("head", "SELECT concat(p, o) FROM rowship.status_problem p, rowship.office_status o").toString()).contains("not accepted here").doesNotContain("private"));
+      waitUntilAsserted(
+          () ->
+              assertThat(
+                      cluster
+                          .queryStrings(
+                              "head",
+                              "SELECT concat(p, o) FROM rowship.status_problem p, rowship.office_status o")
+                          .toString())
+                  .contains("not accepted here")
+                  .doesNotContain("private"));
       assertThat(cluster.runCommand("doctor", "--office", "depot-1").stdout())
           .contains("rowship conflict set-aside");
     } finally {

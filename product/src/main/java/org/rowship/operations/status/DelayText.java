@@ -71,8 +71,11 @@ public final class DelayText {
     String symptom =
         office.health() == null
             ? "its database seems not to respond, since its agent sends only heartbeats"
-            : "its database has not answered a query for " + formatSeconds((double) office.health().queryWaitSeconds());
-    return office.database() == DatabaseState.UNRESPONSIVE ? symptom + "; resume or restart PostgreSQL, or " + DIAGNOSIS : null;
+            : "its database has not answered a query for "
+                + formatSeconds((double) office.health().queryWaitSeconds());
+    return office.database() == DatabaseState.UNRESPONSIVE
+        ? symptom + "; resume or restart PostgreSQL, or " + DIAGNOSIS
+        : null;
   }
 
   static String describeBlockedChannels(List<OfficeStatus.BlockedChannel> channels) {

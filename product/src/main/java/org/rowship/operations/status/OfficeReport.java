@@ -63,7 +63,12 @@ record OfficeReport(
      * messages. Only heartbeats arrive from an agent that waits for its database.
      */
     boolean deliversOnlyHeartbeats() {
-      return hasOverdueResponse() && idleMillis != null && idleMillis >= ReportSet.MAX_RESPONSE_TIME.plusSeconds(OfficeHealth.UNRESPONSIVE_SECONDS).toMillis();
+      return hasOverdueResponse()
+          && idleMillis != null
+          && idleMillis
+              >= ReportSet.MAX_RESPONSE_TIME
+                  .plusSeconds(OfficeHealth.UNRESPONSIVE_SECONDS)
+                  .toMillis();
     }
 
     boolean hasOverdueResponse() {

@@ -55,6 +55,16 @@ public record OfficeStatus(
     List<LargeTransaction> largeTransactions,
     @Nullable OfficeHealth health) {
 
+  public OfficeStatus {
+    // An agent of format version 1 omits the newer components, and sends last known values.
+    if (database == null) {
+      database = DatabaseState.UNKNOWN;
+      current = reachable && reportAgeSeconds != null;
+      tokenCalls = List.of();
+      largeTransactions = List.of();
+    }
+  }
+
   /** An enum that JSON and text show in lower case. */
   public interface LowerCaseName {
     String name();

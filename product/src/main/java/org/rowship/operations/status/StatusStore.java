@@ -1,6 +1,5 @@
 package org.rowship.operations.status;
 
-import java.util.regex.Pattern;
 import com.google.common.base.Stopwatch;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rowship.operations.conflict.ConflictCounter;
 import org.rowship.operations.status.OfficeReport.Aged;
@@ -87,7 +87,9 @@ final class StatusStore {
         ON CONFLICT (is_singleton) DO UPDATE
         SET updated_at = excluded.updated_at, status = excluded.status, reports = excluded.reports
         """,
-        ERROR_DETAIL.matcher(new String(Json.encode(status), StandardCharsets.UTF_8)).replaceAll("; run 'rowship status' for details"),
+        ERROR_DETAIL
+            .matcher(new String(Json.encode(status), StandardCharsets.UTF_8))
+            .replaceAll("; run 'rowship status' for details"),
         Json.encode(new Batch(reports)));
   }
 }
