@@ -4,7 +4,7 @@
 
 The goal is 35 s for 2 million changes of the heavy workload, and 1.4 times what PostgreSQL needs alone. It was not reached:
 the final settings equal a tuned release 0.1.0, at a median ratio of 0.98 for the same host. What changed is that set-up now gives
-these settings, and that the WAL and the commit latency are less than half.
+these settings, and that the WAL and the p99 of a commit are about half.
 
 ## Runs
 
