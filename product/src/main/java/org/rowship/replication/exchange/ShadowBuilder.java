@@ -25,7 +25,7 @@ record ShadowBuilder(
     ConnectionWorkers workers,
     ShadowSet shadows,
     ShadowConstraints constraints) {
-  /** The shadows have neither indexes nor statistics yet. */
+  /** The shadows have no indexes yet. */
   private static final String HASH_JOIN_SETTINGS =
       "SET LOCAL enable_nestloop = off; SET LOCAL enable_mergejoin = off; SET LOCAL work_mem = '32MB'";
 
@@ -37,6 +37,10 @@ record ShadowBuilder(
    *     without a contested base
    */
   VersionVector copyLiveRows(ExchangeSource source) throws SQLException, InterruptedException {
+    for (ShadowSet.ShadowTable table : shadows.getTables()) {
+      // The hash joins need only the row counts, for which the smallest sample is sufficient.
+      Sql.execute(control, "BEGIN; SET LOCAL default_statistics_target = 1; ANALYZE " + table.getShadow().tableName() + "; COMMIT");
+    }
     VersionVector replaced = source.covered();
     if (source.isTransaction()) {
       replaced = replaced.union(VisibleVersionVector.beginSnapshot(control));
