@@ -39,7 +39,11 @@ record ShadowBuilder(
   VersionVector copyLiveRows(ExchangeSource source) throws SQLException, InterruptedException {
     for (ShadowSet.ShadowTable table : shadows.getTables()) {
       // The hash joins need only the row counts, for which the smallest sample is sufficient.
-      Sql.execute(control, "BEGIN; SET LOCAL default_statistics_target = 1; ANALYZE " + table.getShadow().tableName() + "; COMMIT");
+      Sql.execute(
+          control,
+          "BEGIN; SET LOCAL default_statistics_target = 1; ANALYZE "
+              + table.getShadow().tableName()
+              + "; COMMIT");
     }
     VersionVector replaced = source.covered();
     if (source.isTransaction()) {

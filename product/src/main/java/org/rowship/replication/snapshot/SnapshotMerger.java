@@ -80,8 +80,11 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
     return exchangedTables;
   }
 
-  /** Retries until the snapshot is merged. Returns false if its link has closed too early. */
-  boolean mergeSnapshot() throws InterruptedException {
+  /**
+   * Retries until the snapshot is merged. Returns false if its link has closed too early, or its
+   * chunks are gone.
+   */
+  boolean mergeSnapshot() throws SQLException, InterruptedException {
     Instant startedAt = Instant.now();
     while (!snapshot.isAbandoned()) {
       try {
@@ -95,7 +98,16 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
             progress.describeAttempt());
         return true;
       } catch (SQLException | MalformedDataException e) {
-        if (!snapshot.isAbandoned()) {
+        // The sender deletes its own copy of a payload that has come back. The next offer resends
+        // it.
+        if (e instanceof MalformedDataException
+            && context
+                .log()
+                .getStore()
+                .readChunk(snapshot.getHeader().chunkedPayload().id(), 0)
+                .isEmpty()) {
+          return false;
+        } else if (!snapshot.isAbandoned()) {
           String cause = "merging its state transfer failed: " + e;
           if (failure == null) {
             LOG.warn("office {}: {}; retrying", source.peerId(), cause);
