@@ -2,6 +2,7 @@ package org.rowship.operations.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
+import static org.rowship.testing.Waits.waitUntilAsserted;
 
 import java.sql.Connection;
 import java.util.List;
@@ -70,6 +71,8 @@ class MergeExclusionIT {
   void leavesTheLateChangeOfARetiredOfficeOpen() throws Exception {
     cluster.cutLink("depot");
     cluster.runCommand("office", "retire", "depot").assertSuccess();
+    // Until the agent closes the old link, a change on it is not late.
+    waitUntilAsserted(() -> assertThat(cluster.readAgentLog("head")).contains("depot is retired"));
     cluster.execute("depot", "UPDATE item SET stage = 9 WHERE id = 2");
     cluster.healLink("depot");
     String selectState =
