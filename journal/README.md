@@ -35,6 +35,8 @@ channel, *sealing* for capture, *state* for snapshot, *shape* for schema version
 - [Replay CPU](replay-cpu.md): which savings in the agent, the statements and the WAL sender were kept.
 - [Large transactions](large-transactions.md): they are streamed and encoded while they are open.
 - [Snapshot transfer in place](state-transfer.md): the merge of release 0.1.0, and why one backend missed the goal.
+- [Table exchange](table-exchange.md): a large snapshot is built in shadow tables, whose files then replace the live ones.
+- [Replay on four cores](replay-four-cores.md): what bounds a catch-up of the heavy workload, and why its goal is missed.
 - [Server settings](server-settings.md): set-up sizes the buffers and the write-ahead log for a catch-up.
 
 ## Conflicts and tokens
@@ -65,6 +67,7 @@ channel, *sealing* for capture, *state* for snapshot, *shape* for schema version
 - [Migration cost and waits](migration-cost-and-waits.md): a migration visits only its own tables, and cannot deadlock with a snapshot.
 - [Upgrades](upgrade.md): one set of scripts installs and upgrades, and two releases replicate with each other.
 - [Status and wait](status-and-wait.md): requests spread over the tree, and reports hold only durations.
+- [The console in an incident](console.md): a value that cannot be measured is null at its source.
 - [Packaging](packaging.md): a launcher sets the JVM's options and uses a class-data archive.
 - [Start-up](startup.md): what shortened an agent's start and reduced its memory.
 - [The local cluster](local-cluster.md): a SOCKS5 proxy simulates the links, so no test needs root.
