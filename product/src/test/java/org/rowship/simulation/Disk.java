@@ -1,38 +1,44 @@
 package org.rowship.simulation;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.Mark;
-import org.rowship.core.segment.Segment;
+import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
+import org.rowship.storage.log.LogAppender;
+import org.rowship.storage.log.LogEntry;
 
-/** The durable state of one office. */
+/** The contents of one office's database. */
 final class Disk {
-  final Map<RowKey, Row> rows = new HashMap<>();
+  final Map<RowKey, Row> rows = new LinkedHashMap<>();
 
-  /** The committed transactions that are not captured, in commit order. */
-  final List<List<Change>> outbox = new ArrayList<>();
+  /** The committed transactions that the replication slot has not passed, in commit order. */
+  final List<Transaction> outbox = new ArrayList<>();
 
-  /** The segments of each channel by position. */
-  final Map<Integer, TreeMap<Long, Segment>> channels = new TreeMap<>();
+  /** The log's entries by position. */
+  final TreeMap<Long, LogEntry> entries = new TreeMap<>();
 
-  /** The mark of each peer. */
-  final Map<Integer, Mark> marks = new HashMap<>();
+  /** The chunks by payload ID and index. */
+  final Map<Long, TreeMap<Integer, LogAppender.SourcedChunk>> chunks = new TreeMap<>();
 
-  final Map<Integer, Long> appliedPositions = new HashMap<>();
+  final Map<Integer, Mark> marks = new TreeMap<>();
+  final Map<Integer, SnapshotHeader> snapshotHeaders = new TreeMap<>();
+
+  final Set<Long> settledMoveIds = new TreeSet<>();
+  final Set<ChangeId> examinedLoserIds = new HashSet<>();
   VersionVector applied = VersionVector.EMPTY;
-  VersionVector logged = VersionVector.EMPTY;
   VersionVector logStart = VersionVector.EMPTY;
-  long position;
   long lastCounter;
+  int lastTransactionId;
   boolean hasRows;
 
   /** For the checkers only: the changes whose effect is in the rows, and the last local commit. */
@@ -44,61 +50,30 @@ final class Disk {
     Disk copy = new Disk();
     copy.rows.putAll(rows);
     copy.outbox.addAll(outbox);
-    channels.forEach((channel, segments) -> copy.channels.put(channel, new TreeMap<>(segments)));
+    copy.entries.putAll(entries);
+    chunks.forEach((payloadId, payload) -> copy.chunks.put(payloadId, new TreeMap<>(payload)));
     copy.marks.putAll(marks);
-    copy.appliedPositions.putAll(appliedPositions);
+    copy.snapshotHeaders.putAll(snapshotHeaders);
+
+    copy.settledMoveIds.addAll(settledMoveIds);
+    copy.examinedLoserIds.addAll(examinedLoserIds);
     copy.applied = applied;
-    copy.logged = logged;
     copy.logStart = logStart;
-    copy.position = position;
     copy.lastCounter = lastCounter;
+    copy.lastTransactionId = lastTransactionId;
     copy.hasRows = hasRows;
     copy.visibleIds.addAll(visibleIds);
     copy.lastTransaction = lastTransaction;
     return copy;
   }
 
-  void appendSegment(Segment segment) {
-    if (!segment.isCoveredBy(logged)) {
-      channels
-          .computeIfAbsent(segment.getChannel(), channel -> new TreeMap<>())
-          .put(++position, segment);
-      logged = logged.union(segment.getVersionVector());
-    }
-  }
-
-  void raiseLogStart(VersionVector addition) {
-    logStart = logStart.union(addition);
-    logged = logged.union(addition);
-  }
-
-  /** Deletes the applied segments, but only those that each of {@code peerIds} has. */
-  void deleteSegments(List<Integer> peerIds) {
-    channels.forEach(
-        (channel, segments) -> {
-          long limit = appliedPositions.getOrDefault(channel, 0L);
-          for (int peerId : peerIds) {
-            limit =
-                Math.min(
-                    limit, marks.getOrDefault(peerId, Mark.START).getPosition(channel).position());
-          }
-          Map<Long, Segment> deleted = segments.headMap(limit, true);
-          deleted.values().forEach(segment -> raiseLogStart(segment.getVersionVector()));
-          deleted.clear();
-        });
-  }
-
-  /** Returns the changes that are visible or in the log. */
-  Set<ChangeId> collectHeldIds() {
-    Set<ChangeId> ids = new HashSet<>(visibleIds);
-    channels
-        .values()
-        .forEach(
-            channel ->
-                channel
-                    .values()
-                    .forEach(
-                        segment -> segment.decodeBlock().forEach(change -> ids.add(change.id()))));
-    return ids;
+  /** Returns whether the change {@code id} is visible or in the log. */
+  boolean holdsChange(ChangeId id) {
+    return visibleIds.contains(id)
+        || entries.values().stream()
+            .map(LogEntry::segment)
+            .anyMatch(
+                segment ->
+                    segment.origin() == id.origin() && segment.counters().contains(id.counter()));
   }
 }

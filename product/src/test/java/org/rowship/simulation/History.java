@@ -1,6 +1,11 @@
 package org.rowship.simulation;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,16 +20,25 @@ import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.conflict.Loser;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
 
 /**
- * Records what applications saved, and checks the offices against it without using version vector.
+ * Records what applications saved, and checks the offices against it and not against their version
+ * vectors.
  */
 final class History {
   private final Set<Promise> promises;
   private final Map<ChangeId, Change> savedChanges = new HashMap<>();
+  private final Map<RowKey, List<Change>> changesByKey = new HashMap<>();
 
   /** For each change, the changes of its own and of its origin's previous transaction. */
   private final Map<ChangeId, List<ChangeId>> requiredIds = new HashMap<>();
+
+  /** The changes that were visible when each snapshot was built, by its payload ID. */
+  private final Map<Long, Set<ChangeId>> snapshotIds = new HashMap<>();
+
+  /** The changes that only a backup had for a while, so that no office could wait for them. */
+  private final Set<ChangeId> restoredIds = new HashSet<>();
 
   History(Set<Promise> promises) {
     this.promises = promises;
@@ -35,6 +49,7 @@ final class History {
         Stream.concat(transaction.stream(), previousTransaction.stream()).map(Change::id).toList();
     for (Change change : transaction) {
       savedChanges.put(change.id(), change);
+      changesByKey.computeIfAbsent(change.key(), key -> new ArrayList<>()).add(change);
       requiredIds.put(change.id(), ids);
     }
   }
@@ -52,31 +67,91 @@ final class History {
             });
   }
 
+  void recordSnapshot(long payloadId, Disk disk) {
+    snapshotIds.put(payloadId, new HashSet<>(disk.visibleIds));
+  }
+
+  void recordRestore(Disk restored, List<Disk> earlierDisks) {
+    restoredIds.addAll(
+        Sets.difference(collectHeldIds(List.of(restored)), collectHeldIds(earlierDisks)));
+  }
+
+  Set<ChangeId> getSnapshotIds(long payloadId) {
+    return snapshotIds.getOrDefault(payloadId, Set.of());
+  }
+
+  Set<ChangeId> collectHeldIds(List<Disk> disks) {
+    return savedChanges.keySet().stream()
+        .filter(id -> disks.stream().anyMatch(disk -> disk.holdsChange(id)))
+        .collect(Collectors.toSet());
+  }
+
+  void checkAppliedVersionVector(Disk disk) {
+    if (promises.contains(Promise.NO_FALSE_CLAIM)) {
+      for (ChangeId id : Sets.difference(savedChanges.keySet(), disk.visibleIds)) {
+        check(
+            Promise.NO_FALSE_CLAIM,
+            !disk.applied.contains(id),
+            () -> id + " is in the applied version vector, but not in the tables");
+      }
+    }
+  }
+
   void checkNoLoss(Disk disk, Set<ChangeId> expectedIds) {
     expectedIds.forEach(
         id -> check(Promise.NO_LOSS, disk.visibleIds.contains(id), () -> id + " is missing"));
   }
 
-  void checkExactlyOnce(Disk disk, Change change) {
-    check(
-        Promise.EXACTLY_ONCE,
-        !disk.visibleIds.contains(change.id()),
-        () -> change.id() + " is applied again");
+  void checkExactlyOnce(Disk disk, List<Change> changes) {
+    Set<ChangeId> batchIds = new HashSet<>();
+    for (Change change : changes) {
+      check(
+          Promise.EXACTLY_ONCE,
+          batchIds.add(change.id()) && !disk.visibleIds.contains(change.id()),
+          () -> change.id() + " is applied again");
+    }
   }
 
-  void checkNoEcho(Set<ChangeId> sentIds, Set<ChangeId> receivedIds) {
+  void checkNoEcho(RangeSet<ChangeId> sentIds, RangeSet<ChangeId> receivedIds) {
     check(
         Promise.NO_ECHO,
-        !receivedIds.containsAll(sentIds),
+        !receivedIds.enclosesAll(sentIds),
         () -> sentIds + " return to their source");
+  }
+
+  void checkConfirmation(VersionVector confirmed, Disk durable) {
+    for (ChangeId id : savedChanges.keySet()) {
+      check(
+          Promise.DURABLE_CONFIRMATION,
+          durable.visibleIds.contains(id) || !confirmed.contains(id),
+          () -> id + " is confirmed, but the parent's durable tables lack it");
+    }
+  }
+
+  /**
+   * Any change of an office can have released a token, so it needs all of them to use its tokens.
+   */
+  void checkResumption(int officeId, FakeDatabase database, List<Disk> allDisks) {
+    for (ChangeId id : savedChanges.keySet()) {
+      if (id.getOfficeId() == officeId
+          && !restoredIds.contains(id)
+          && !database.visible.visibleIds.contains(id)
+          && !database.durable.visibleIds.contains(id)) {
+        check(
+            Promise.TOKEN_SUSPENSION,
+            allDisks.stream().noneMatch(other -> other.holdsChange(id)),
+            () -> "office " + officeId + " uses its tokens without its surviving change " + id);
+      }
+    }
   }
 
   void checkSilence(boolean isSilent) {
     check(Promise.NO_ECHO, isSilent, () -> "the healed network keeps sending");
   }
 
-  void checkCommitOrder(Disk disk) {
-    for (ChangeId id : disk.visibleIds) {
+  /** {@code newIds} have just become visible. */
+  void checkCommitOrder(Disk disk, Collection<ChangeId> newIds) {
+    for (ChangeId id : newIds) {
       check(
           Promise.COMMIT_ORDER,
           disk.visibleIds.containsAll(requiredIds.get(id)),
@@ -87,7 +162,7 @@ final class History {
   void checkConvergence(Disk disk, Disk other) {
     Function<Disk, Map<RowKey, List<?>>> describe =
         source ->
-            com.google.common.collect.Maps.transformValues(
+            Maps.transformValues(
                 source.rows,
                 row ->
                     List.of(
@@ -100,11 +175,19 @@ final class History {
         () -> describe.apply(disk) + " differs from " + describe.apply(other));
   }
 
-  void checkConflictDetection(Disk disk) {
-    disk.visibleIds.stream()
-        .map(savedChanges::get)
-        .collect(Collectors.groupingBy(Change::key))
-        .forEach((key, changes) -> checkRow(disk.rows.get(key), changes, disk.visibleIds));
+  /** Checks the rows of {@code writtenKeys} and of the changes {@code newIds}. */
+  void checkConflictDetection(Disk disk, Set<RowKey> writtenKeys, Collection<ChangeId> newIds) {
+    if (promises.contains(Promise.CONFLICT_DETECTION)) {
+      Set<RowKey> keys = new HashSet<>(writtenKeys);
+      newIds.forEach(id -> keys.add(savedChanges.get(id).key()));
+      for (RowKey key : keys) {
+        List<Change> visible =
+            changesByKey.get(key).stream()
+                .filter(change -> disk.visibleIds.contains(change.id()))
+                .toList();
+        checkRow(disk.rows.get(key), visible, disk.visibleIds);
+      }
+    }
   }
 
   void checkLoserRetention(Row before, Row after) {
@@ -144,15 +227,11 @@ final class History {
         () -> "expected the heads " + heads + " in " + row);
     if (row != null) {
       Set<ChangeId> reportedIds = row.getLoserIds(Loser::isReported);
-      for (ChangeId id : com.google.common.collect.Sets.union(reportedIds, row.supersededIds())) {
+      for (ChangeId id : Sets.union(reportedIds, row.supersededIds())) {
         check(
             Promise.CONFLICT_DETECTION,
-            savedChanges.values().stream()
-                .anyMatch(
-                    other ->
-                        other.key().equals(row.winner().key())
-                            && !descendsFrom(other.id(), id)
-                            && !descendsFrom(id, other.id())),
+            changesByKey.get(row.winner().key()).stream()
+                .anyMatch(other -> !descendsFrom(other.id(), id) && !descendsFrom(id, other.id())),
             () -> id + " is reported, but is concurrent with no change");
       }
     }
@@ -163,7 +242,7 @@ final class History {
         || (!id.equals(ChangeId.NONE) && descendsFrom(savedChanges.get(id).base(), ancestor));
   }
 
-  private void check(Promise promise, boolean holds, Supplier<String> message) {
+  void check(Promise promise, boolean holds, Supplier<String> message) {
     if (!holds && promises.contains(promise)) {
       throw new Promise.Violation(promise + ": " + message.get());
     }

@@ -1,192 +1,198 @@
 package org.rowship.simulation;
 
-import com.google.common.base.Preconditions;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
+import java.util.concurrent.CompletableFuture;
 import org.rowship.core.codec.Encoder;
-import org.rowship.core.segment.ChannelPosition;
-import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
-import org.rowship.core.shipping.HelloExchange;
+import org.rowship.core.shipping.FrameDecompressor;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
-import org.rowship.core.shipping.PeerVersionVector;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.link.Link;
+import org.rowship.replication.ship.LinkException;
+import org.rowship.replication.ship.PeerSession;
 
-/** One office's side of one connection. Messages cross it in their wire format. */
-final class LinkEnd {
-  final Incarnation local;
+/**
+ * One office's side of one connection. It carries the frames of a production {@link PeerSession},
+ * and decodes them for the checkers.
+ */
+final class LinkEnd implements Link {
+  final Agent local;
+  private final int peerId;
   private final Environment environment;
-  private final Deque<Runnable> inbox = new ArrayDeque<>();
-  private final Map<Integer, ChannelPosition> positions = new HashMap<>();
-  private final Set<ChangeId> receivedIds = new HashSet<>();
+  private final PeerSession session;
+  private final CompletableFuture<Void> logBarrier;
+  private final Deque<Frame> inbox = new ArrayDeque<>();
+  private final FrameDecompressor decompressor = new FrameDecompressor();
+
+  /** The messages that the session has been given and may not have handled. */
+  private final List<Message> deliveredMessages = new ArrayList<>();
+
+  private final RangeSet<ChangeId> receivedIds = TreeRangeSet.create();
+  private final Set<Long> sentPayloadIds = new HashSet<>();
   private LinkEnd remote;
-  private HelloExchange helloExchange;
-  private VersionVector statedLogged;
-  private PeerVersionVector peerVersionVector;
-  private boolean peerHasRows;
-  private boolean isWaitingForSnapshot;
-  private VersionVector withheld = VersionVector.EMPTY;
-  private Message.Progress reported;
+  private boolean hasSentHello;
+  private boolean isClosed;
 
-  private LinkEnd(Incarnation local, Environment environment) {
+  private record Frame(ByteBuffer bytes, List<Message> messages) {}
+
+  private LinkEnd(Agent local, int peerId) {
     this.local = local;
-    this.environment = environment;
+    this.peerId = peerId;
+    environment = local.server.environment;
+    session = local.peers.createSession(this);
+    logBarrier = session.requestLogBarrier();
   }
 
-  static List<LinkEnd> connect(Incarnation child, Incarnation parent, Environment environment) {
-    List<LinkEnd> ends = List.of(new LinkEnd(child, environment), new LinkEnd(parent, environment));
-    for (int index = 0; index < 2; index++) {
-      LinkEnd end = ends.get(index);
-      end.remote = ends.get(1 - index);
-      Disk disk = end.local.disk;
-      // The minimum is so low that all but the offices with few origins send short hellos.
-      end.helloExchange =
-          new HelloExchange(
-              new Message.Hello(end.local.origin, disk.hasRows, false, disk.logged, Map.of()),
-              disk.marks.getOrDefault(end.remote.local.getOfficeId(), Mark.START).versionVector(),
-              -4,
-              end::sendMessage);
-      end.statedLogged = disk.logged;
-    }
-    return ends;
+  static List<LinkEnd> connect(Agent child, Agent parent) {
+    LinkEnd childEnd = new LinkEnd(child, parent.getOfficeId());
+    LinkEnd parentEnd = new LinkEnd(parent, child.getOfficeId());
+    childEnd.remote = parentEnd;
+    parentEnd.remote = childEnd;
+    return List.of(childEnd, parentEnd);
   }
 
-  /** Handles the next message, and returns whether there was one. */
-  boolean receiveMessage() {
-    Runnable handler = inbox.poll();
-    if (handler != null) {
-      handler.run();
-    }
-    return handler != null;
-  }
-
-  void reportProgress() {
-    if (peerVersionVector == null) {
-      return;
-    }
-    Message.Progress progress =
-        new Message.Progress(
-            local.disk.hasRows, true, local.disk.logged, VersionVector.EMPTY, null);
-    if (!progress.equals(reported)) {
-      reported = progress;
-      sendMessage(progress);
-    }
-    VersionVector offered =
-        local.disk.logStart.union(withheld).subtract(peerVersionVector.toVersionVector());
-    if (local.disk.hasRows && !offered.isEmpty()) {
-      sendMessage(new Message.SnapshotOffer(offered.limitOrigins(1)));
-    }
+  boolean isClosed() {
+    return isClosed;
   }
 
   /**
-   * Sends the next few segments of {@code channel}, sometimes joined, and returns whether it did.
+   * Delivers up to {@code maxFrameCount} frames and runs the session once. Returns whether it has
+   * work left. A close by the peer arrives after its frames.
    */
-  boolean shipChannel(int channel) {
-    if (!peerHasRows
-        || (environment.fault() != Fault.IGNORE_LOG_START
-            && peerVersionVector
-                .getChannelsBelowLogStart(local.disk.logStart.union(withheld))
-                .contains(channel))) {
+  boolean runSession(int maxFrameCount) throws Exception {
+    if (isClosed || (remote.isClosed && inbox.isEmpty())) {
+      close("the peer has closed the link");
       return false;
     }
-    int maxCount = 1 + environment.random().nextInt(3);
-    List<Segment> segments = new ArrayList<>();
-    for (var entry :
-        local
-            .disk
-            .channels
-            .get(channel)
-            .tailMap(positions.getOrDefault(channel, ChannelPosition.START).position(), false)
-            .entrySet()) {
-      Segment segment = entry.getValue();
-      if (!peerVersionVector.covers(segment)) {
-        if (segments.size() == maxCount
-            || (!segments.isEmpty() && segment.origin() != segments.get(0).origin())) {
-          break;
-        }
-        environment.history().checkNoEcho(listIds(segment), receivedIds);
-        segments.add(segment);
+    if (!logBarrier.isDone()) {
+      return true;
+    }
+    if (!hasSentHello) {
+      hasSentHello = true;
+      session.sendHello();
+    }
+    for (int count = 0; count < maxFrameCount && !inbox.isEmpty(); count++) {
+      deliverFrame(inbox.remove());
+    }
+    try {
+      if (session.exchangeMessages()) {
+        return true;
       }
-      positions.put(channel, new ChannelPosition(entry.getKey(), 0, 0));
+      recordHandledMessages();
+    } catch (LinkException e) {
+      close(e.getMessage());
     }
-    if (segments.isEmpty()) {
-      return false;
-    }
-    Segment joined = Iterables.getOnlyElement(Segment.concatenate(segments));
-    sendMessage(new Message.SegmentData(joined));
-    peerVersionVector.add(joined);
-    Mark mark = new Mark(Map.copyOf(positions), peerVersionVector.toVersionVector());
-    Runnable handleAcknowledgement =
-        () -> local.disk.marks.put(remote.local.getOfficeId(), Mark.decode(mark.encode()));
-    remote.inbox.add(() -> inbox.add(handleAcknowledgement));
-    return true;
+    return false;
   }
 
-  private void sendMessage(Message message) {
-    byte[] frame = MessageCodec.encode(message, new Encoder()).toByteArray();
-    remote.inbox.add(() -> MessageCodec.decodeFrame(frame).forEach(remote::handleMessage));
-  }
-
-  private void handleMessage(Message message) {
-    Disk disk = local.disk;
-    if (message instanceof Message.HandshakeMessage) {
-      Message.Hello hello = helloExchange.receiveMessage(message);
-      if (hello == null) {
-        return;
-      }
-      Preconditions.checkState(
-          hello.logged().asMap().equals(remote.statedLogged.asMap()),
-          "the hello differs from the one that was sent");
-      Mark mark = disk.marks.getOrDefault(remote.local.getOfficeId(), Mark.START);
-      Mark resumePoint = mark.getResumePoint(hello.logged());
-      positions.putAll(
-          (environment.fault() == Fault.KEEP_MARK_AFTER_RESTORE ? mark : resumePoint).positions());
-      disk.marks.put(remote.local.getOfficeId(), resumePoint);
-      peerVersionVector = new PeerVersionVector(resumePoint.versionVector());
-      peerHasRows = hello.hasRows();
-      // As if the backlog were deeper than the tables are large.
-      withheld = environment.random().nextInt(8) == 0 ? disk.applied : VersionVector.EMPTY;
-    } else if (message instanceof Message.SegmentData data) {
-      receivedIds.addAll(listIds(data.segment()));
-      if (environment.fault() != Fault.FORGET_SOURCE) {
-        peerVersionVector.add(data.segment());
-      }
-      disk.appendSegment(data.segment());
-    } else if (message instanceof Message.Progress progress) {
-      peerVersionVector.add(progress.logged());
-      peerHasRows = progress.hasRows();
-    } else if (message instanceof Message.SnapshotOffer offer) {
-      if (!isWaitingForSnapshot
-          && local.receivedSnapshot == null
-          && !(disk.hasRows && disk.logged.containsAll(offer.withheld()))) {
-        isWaitingForSnapshot = true;
-        sendMessage(new Message.SnapshotRequest(disk.applied));
-      }
-    } else if (message instanceof Message.SnapshotRequest request) {
-      State state = State.build(disk, request.applied());
-      remote.inbox.add(
-          () -> {
-            remote.isWaitingForSnapshot = false;
-            remote.local.receivedSnapshot = state;
-          });
+  /**
+   * Cuts the link inside a chunked payload, if the next frame has one. Production chunks each fill
+   * a frame, but the simulated ones are so small that they share one.
+   */
+  void cutInsidePayload() throws Exception {
+    List<Message> messages = inbox.isEmpty() ? List.of() : inbox.element().messages();
+    int chunkIndex = Iterables.indexOf(messages, Message.Chunk.class::isInstance);
+    if (chunkIndex >= 0) {
+      inbox.push(encodeFrame(messages.subList(0, chunkIndex + 1)));
+      runSession(1);
+      close("the link is cut");
     }
   }
 
-  private static Set<ChangeId> listIds(Segment segment) {
-    return LongStream.rangeClosed(1, segment.counters().getMax())
-        .filter(segment.counters()::contains)
-        .mapToObj(counter -> new ChangeId(segment.origin(), counter))
-        .collect(Collectors.toSet());
+  @Override
+  public int getPeerId() {
+    return peerId;
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (isClosed) {
+      return;
+    }
+    environment.trace().recordFrame(frame);
+    List<Message> messages = MessageCodec.decodeFrame(decompressor.decompressFrame(frame));
+    for (Message message : messages) {
+      if (message instanceof Message.SegmentData data) {
+        environment.history().checkNoEcho(collectIds(data.segment()), receivedIds);
+      } else if (message instanceof Message.Chunk chunk
+          && sentPayloadIds.add(chunk.payloadId())
+          && chunk.index() > 0) {
+        environment.trace().recordEvent(Trace.Event.PAYLOAD_RESUMED);
+      } else if (message instanceof Message.SnapshotStart && !local.hasRows()) {
+        environment.trace().recordEvent(Trace.Event.FIRST_COPY_RELAYED);
+      }
+    }
+    remote.inbox.add(new Frame(ByteBuffer.wrap(frame), messages));
+  }
+
+  @Override
+  public void close(String reason) {
+    if (!isClosed) {
+      isClosed = true;
+      session.onClose(reason);
+      session.close();
+      decompressor.close();
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail.
+  private void deliverFrame(Frame frame) {
+    deliveredMessages.addAll(frame.messages());
+    if (environment.hasFault(Fault.FORGET_SOURCE)
+        && frame.messages().size() == 1
+        && frame.messages().get(0) instanceof Message.SegmentData data) {
+      // The segment bypasses the session, which gets a frame that only needs an acknowledgement.
+      local.writer.append(peerId, List.of(), List.of(data.segment()));
+      session.onFrame(
+          encodeFrame(List.of(new Message.SnapshotOffer(VersionVector.EMPTY))).bytes().array());
+    } else {
+      session.onFrame(frame.bytes().array());
+    }
+  }
+
+  private void recordHandledMessages() {
+    for (Message message : deliveredMessages) {
+      if (message instanceof Message.SegmentData data) {
+        receivedIds.addAll(collectIds(data.segment()));
+      } else if (message instanceof Message.Progress
+          && local.getTopology().getParentId(local.getOfficeId()) == peerId) {
+        environment
+            .history()
+            .checkConfirmation(
+                local.peers.getParentVersionVector(), remote.local.server.database.durable);
+      }
+    }
+    deliveredMessages.clear();
+  }
+
+  private static Frame encodeFrame(List<Message> messages) {
+    Encoder output = new Encoder();
+    messages.forEach(message -> MessageCodec.encode(message, output));
+    return new Frame(ByteBuffer.wrap(output.toByteArray()), messages);
+  }
+
+  private static RangeSet<ChangeId> collectIds(Segment segment) {
+    RangeSet<ChangeId> ids = TreeRangeSet.create();
+    CounterSet counters = segment.counters();
+    for (int index = 0; index < counters.getBoundCount(); index += 2) {
+      ids.add(
+          Range.closedOpen(
+              new ChangeId(segment.origin(), counters.getBound(index)),
+              new ChangeId(segment.origin(), counters.getBound(index + 1))));
+    }
+    return ids;
   }
 }

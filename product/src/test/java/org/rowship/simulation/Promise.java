@@ -1,9 +1,11 @@
 package org.rowship.simulation;
 
-/** What {@link History} checks. */
+/** What {@link History} and {@link AccountHistory} check. */
 enum Promise {
   /** After links heal, each saved change that some disk still holds is visible at every office. */
   NO_LOSS,
+  /** An applied version vector contains no saved change that the tables do not show. */
+  NO_FALSE_CLAIM,
   /** No change is applied at an office where it is visible. */
   EXACTLY_ONCE,
   /** No segment returns on the link on which it arrived, and a converged network is silent. */
@@ -15,7 +17,25 @@ enum Promise {
   /** The highest head is in the table, each other one is logged, and no ancestor is reported. */
   CONFLICT_DETECTION,
   /** A reported loser stays in the conflict log. */
-  LOSER_RETENTION;
+  LOSER_RETENTION,
+  /** What a parent reports as applied is in its tables after a crash. */
+  DURABLE_CONFIRMATION,
+  /**
+   * An office uses its tokens only with all of its surviving changes, and does so after links heal.
+   */
+  TOKEN_SUSPENSION,
+  /** Merging ends, after at most one merge for each other write. */
+  MERGE_TERMINATION,
+  /**
+   * A merge undoes no delete, logs the row that it replaces, and drops no value that nobody chose
+   * to drop.
+   */
+  MERGE_RETENTION,
+  /**
+   * The documented recipes leave no conflict open, and give the exact maximum, latest value and
+   * total.
+   */
+  MERGE_RESULT;
 
   /** A broken promise. */
   static final class Violation extends AssertionError {

@@ -1,212 +1,227 @@
 package org.rowship.simulation;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import com.google.common.collect.Sets;
+import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
-import org.rowship.core.Samples;
 import org.rowship.core.change.Change;
-import org.rowship.core.change.RowKey;
-import org.rowship.core.change.Stamp;
+import org.rowship.core.shipping.HelloExchange;
+import org.rowship.core.token.ContinuityProof;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.VersionVector;
 
 /** One seeded run: random work and failures in a tree of offices, and then healing. */
 final class Simulation {
-  private static final int STEP_COUNT = 1500;
+
   private static final int MAX_HEALING_ROUND_COUNT = 300;
+  private static final long HEALING_ROUND_MILLIS = 500;
+
+  /** Each takes four times as long as the last, so they outlast all timers of an office. */
+  private static final int SILENT_ROUND_COUNT = 5;
 
   private final Environment environment;
   private final Random random;
+  private final History history;
+  private final Schedule schedule;
+  private final Network network;
+  private final FailureInjector failures;
+  private final AccountWorkload accounts;
+  private final int officeCount;
   private final int keyCount;
 
   /** One in this many steps is a failure. */
   private final int failureInterval;
 
-  /** Indexed by office ID minus 1. A parent has a lower index than its children. */
-  private final List<Incarnation> offices = new ArrayList<>();
-
-  private final List<Integer> parentIndexes = new ArrayList<>();
-  private final Map<Integer, Disk> backups = new HashMap<>();
-
-  /** Both ends of each open link, by the index of its child. */
-  private final Map<Integer, List<LinkEnd>> links = new TreeMap<>();
-
-  /**
-   * The saved changes that all disks held before the last one was replaced, and that survived it.
-   */
-  private Set<ChangeId> survivingIds = Set.of();
-
   Simulation(long seed, Set<Promise> promises, Fault fault) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
-    environment = new Environment(random, new History(promises), fault);
+    history = new History(promises);
+    officeCount = 3 + random.nextInt(5);
     keyCount = 2 + random.nextInt(12);
-    failureInterval = 10 << random.nextInt(4);
-    for (int index = 0, count = 3 + random.nextInt(5); index < count; index++) {
-      offices.add(new Incarnation(index + 1, new Disk(), environment));
-      parentIndexes.add(index == 0 ? -1 : random.nextInt(index));
-    }
-    Incarnation head = offices.get(0);
-    head.disk.hasRows = true;
-    head.capture.commitChanges(
-        List.of(
-            new Change(
-                createKey(0),
-                1,
-                Samples.createImage(new byte[1]),
-                new Stamp(new ChangeId(head.origin, ++head.disk.lastCounter), 1, 0, 0, 0),
-                ChangeId.NONE)));
-    head.capture.captureTransactions(1);
-    head.applyBatch(List.of(1));
-    head.disk.deleteSegments(List.of());
+    schedule = Schedule.selectBySeed(seed);
+    failureInterval = (schedule == Schedule.SINGLE_TASKS ? 20 : 4) << random.nextInt(4);
+    FakeTicker ticker = new FakeTicker(random.nextLong(), random.nextBoolean() ? 1_000 : 400_000);
+    environment =
+        new Environment(
+            random, ticker, history, new Membership(officeCount, random), new Trace(), fault);
+    network = new Network(environment);
+    failures = new FailureInjector(environment, network);
+    accounts = new AccountWorkload(environment);
   }
 
-  void run() {
-    healNetwork();
-    for (int step = 0; step < STEP_COUNT; step++) {
-      int index = random.nextInt(offices.size());
-      if (random.nextInt(failureInterval) == 0) {
-        injectFailure(index);
-      } else {
-        runStep(index);
+  Trace run() throws Exception {
+    try {
+      for (int id = Membership.HEAD_ID; id <= officeCount; id++) {
+        network.startIncarnation(
+            id, id == Membership.HEAD_ID ? createSeededDisk() : new Disk(), new ContinuityProof());
       }
+      if (!environment.isOneIn(4)) {
+        healNetwork();
+      }
+      for (int phase = 0; phase < schedule.phaseCount; phase++) {
+        for (int step = 0; step < schedule.stepCount; step++) {
+          runStep(environment.pickItem(network.getAgents()));
+        }
+        checkHealedNetwork(healNetwork());
+      }
+      return environment.trace();
+    } finally {
+      network.getAgents().forEach(agent -> network.closeLinks(agent.getOfficeId()));
     }
-    boolean isSilent = healNetwork();
-    Set<ChangeId> expectedIds = collectHeldIds(-1);
-    expectedIds.addAll(survivingIds);
-    for (Incarnation office : offices) {
-      environment.history().checkNoLoss(office.disk, expectedIds);
-      environment.history().checkConvergence(office.disk, offices.get(0).disk);
-    }
-    environment.history().checkSilence(isSilent);
   }
 
-  private void runStep(int index) {
-    Incarnation office = offices.get(index);
-    switch (random.nextInt(16)) {
-      case 0, 1 -> office.capture.writeRow(createKey(random.nextInt(keyCount)));
-      case 2, 3 -> office.capture.endTransaction();
-      case 4 -> office.capture.captureTransactions(1 + random.nextInt(2));
-      case 5 -> office.capture.closeGaps();
-      case 6, 7, 8 -> office.applyBatch(pickChannels(office));
-      case 9 -> office.mergeSnapshot();
+  /** Some networks start with so many closed incarnations that hellos omit them. */
+  private Disk createSeededDisk() {
+    long origin = (long) Membership.HEAD_ID << ChangeId.INCARNATION_BITS;
+    Change first = accounts.createFirstChange(new ChangeId(origin, 1));
+    VersionVector.Builder seeded = new VersionVector.Builder();
+    int originCount = environment.isOneIn(8) ? 2 * HelloExchange.MIN_OMITTED_ORIGIN_COUNT : 1;
+    for (int index = 0; index < originCount; index++) {
+      seeded.add(origin + index, CounterSet.of(1));
+    }
+    Disk disk = new Disk();
+    disk.rows.put(first.key(), Row.create(first));
+    disk.visibleIds.add(first.id());
+    disk.applied = seeded.build();
+    disk.logStart = disk.applied;
+    disk.hasRows = true;
+    history.recordCommit(List.of(first), List.of());
+    return disk;
+  }
+
+  private void runStep(Agent agent) throws Exception {
+    Agent head = network.getAgent(Membership.HEAD_ID);
+    if (environment.isOneIn(failureInterval)) {
+      failures.injectFailure(schedule == Schedule.MERGES && !environment.isOneIn(3) ? head : agent);
+    } else if (schedule == Schedule.SINGLE_TASKS) {
+      runTask(agent);
+    } else {
+      environment.ticker().advanceMillis(random.nextInt(200));
+      if (schedule == Schedule.MERGES) {
+        accounts.runUser(agent);
+      } else if (environment.isOneIn(4)) {
+        writeShipment(agent);
+      }
+      toggleChannel(agent);
+      runRound(agent);
+    }
+  }
+
+  private void writeShipment(Agent agent) {
+    agent.server.writeRow(TableId.SHIPMENT.createKey(random.nextInt(keyCount)));
+  }
+
+  private void toggleChannel(Agent agent) {
+    if (environment.isOneIn(3)) {
+      agent.applier.blockChannel(1 + random.nextInt(officeCount));
+    } else if (environment.isOneIn(8)) {
+      agent.applier.unblockChannels();
+    }
+  }
+
+  private void runTask(Agent agent) throws Exception {
+    environment.ticker().advanceMillis(random.nextInt(20));
+    switch (random.nextInt(28)) {
+      case 0, 1 -> writeShipment(agent);
+      case 2, 3 -> agent.server.endTransaction();
+      case 4 -> agent.server.publishCommit();
+      case 5, 6 -> agent.capture.captureTransactions(1 + random.nextInt(2));
+      case 7, 8, 9 -> agent.commitLog();
+      case 10, 11 -> agent.startBatches();
+      case 12, 13 -> agent.applier.endBatch();
+      case 14, 15 -> agent.advanceSnapshots();
+      case 16 -> network.updateLinks(agent);
+      case 17 -> updateSuspension(agent);
+      case 18, 19 -> runPeriodicJob(agent);
+      case 20 -> accounts.runUser(agent);
+      case 21 -> accounts.runMerger(agent);
+      case 22 -> toggleChannel(agent);
       default -> {
-        if (links.containsKey(index)) {
-          exchangeMessages(environment.pick(links.get(index)));
-        } else if (random.nextInt(4) == 0) {
-          openLink(index);
+        for (LinkEnd end : network.getLinkEnds(agent.getOfficeId())) {
+          if (environment.isOneIn(10)) {
+            end.cutInsidePayload();
+          } else if (!environment.isOneIn(4)) {
+            end.runSession(random.nextInt(8));
+          }
         }
       }
     }
   }
 
-  private void exchangeMessages(LinkEnd end) {
-    for (int count = random.nextInt(12); count > 0; count--) {
-      end.receiveMessage();
-    }
-    pickChannels(end.local).forEach(end::shipChannel);
-    if (random.nextInt(3) == 0) {
-      end.reportProgress();
-    }
-  }
-
-  private void injectFailure(int index) {
-    Disk disk = offices.get(index).disk;
-    switch (random.nextInt(10)) {
-      case 0, 1 -> links.remove(index);
-      case 2 -> restartOffice(index, disk);
-      case 3, 4 -> backups.put(index, disk.copy());
-      case 5 -> replaceDisk(index, backups.getOrDefault(index, disk).copy());
-      case 6 -> replaceDisk(index, random.nextInt(3) == 0 ? new Disk() : disk);
-      case 7 -> disk.deleteSegments(listNeighborIds(index));
-      case 8 -> disk.deleteSegments(List.of());
-      default -> {
-        links.remove(index);
-        parentIndexes.set(index, index == 0 ? -1 : random.nextInt(index));
-      }
+  private void runPeriodicJob(Agent agent) throws SQLException {
+    switch (random.nextInt(4)) {
+      case 0 -> agent.capture.closeGaps();
+      case 1 -> agent.flushLog();
+      case 2 -> agent.retention.storeMarks();
+      default -> agent.deleteFinishedSnapshots();
     }
   }
 
-  /**
-   * Does nothing if that would destroy the last copy of a change on which a surviving one builds.
-   */
-  private void replaceDisk(int index, Disk disk) {
-    Set<ChangeId> remainingIds = collectHeldIds(index);
-    remainingIds.addAll(disk.collectHeldIds());
-    if (!remainingIds.isEmpty() && environment.history().isClosed(remainingIds)) {
-      survivingIds = remainingIds;
-      restartOffice(index, disk);
+  private void updateSuspension(Agent agent) throws SQLException {
+    agent.updateSuspension();
+    if (!agent.suspension.isSuspended()) {
+      history.checkResumption(agent.getOfficeId(), agent.server.database, network.getDisks());
     }
   }
 
-  private void restartOffice(int index, Disk disk) {
-    links.keySet().removeIf(child -> child == index || parentIndexes.get(child) == index);
-    offices.set(index, new Incarnation(index + 1, disk, environment));
-  }
-
-  /** Ends all transactions and opens all links. Returns whether the network then comes to rest. */
-  private boolean healNetwork() {
-    IntStream.range(0, offices.size())
-        .filter(index -> !links.containsKey(index))
-        .forEach(this::openLink);
-    for (int round = 0; round < MAX_HEALING_ROUND_COUNT; round++) {
+  /** Ends all transactions and opens all links. Returns whether the network then falls silent. */
+  private boolean healNetwork() throws Exception {
+    int silentCount = 0;
+    for (int round = 0;
+        round < MAX_HEALING_ROUND_COUNT && silentCount < SILENT_ROUND_COUNT;
+        round++) {
+      environment.ticker().advanceMillis(HEALING_ROUND_MILLIS << (2 * silentCount));
+      long frameCount = environment.trace().frameCount;
       boolean isActive = false;
-      for (Incarnation office : offices) {
-        isActive |= office.capture.endTransaction();
-        office.capture.captureTransactions(Integer.MAX_VALUE);
-        office.capture.closeGaps();
-        isActive |= office.applyBatch(List.copyOf(office.disk.channels.keySet()));
-        isActive |= office.mergeSnapshot();
+      for (Agent agent : network.getAgents()) {
+        agent.applier.unblockChannels();
+        isActive |= runRound(agent);
       }
-      for (LinkEnd end : links.values().stream().flatMap(List::stream).toList()) {
-        end.reportProgress();
-        end.local.disk.channels.keySet().forEach(end::shipChannel);
-      }
-      for (LinkEnd end : links.values().stream().flatMap(List::stream).toList()) {
-        while (end.receiveMessage()) {
-          isActive = true;
-        }
-      }
-      if (!isActive) {
-        return true;
-      }
+      silentCount = isActive || frameCount != environment.trace().frameCount ? 0 : silentCount + 1;
     }
-    return false;
+    return silentCount == SILENT_ROUND_COUNT;
   }
 
-  private void openLink(int index) {
-    if (index > 0) {
-      links.put(
-          index,
-          LinkEnd.connect(offices.get(index), offices.get(parentIndexes.get(index)), environment));
+  /** Runs each task of {@code agent} once, and returns whether any had work. */
+  private boolean runRound(Agent agent) throws Exception {
+    network.updateLinks(agent);
+    boolean isActive = agent.server.endTransaction();
+    isActive |= accounts.runMerger(agent);
+    isActive |= agent.server.publishCommit();
+    isActive |= agent.capture.captureTransactions(1 + random.nextInt(2));
+    agent.capture.closeGaps();
+    agent.commitLog();
+    agent.startBatches();
+    while (agent.applier.endBatch()) {
+      isActive = true;
     }
+    isActive |= agent.advanceSnapshots();
+    agent.deleteFinishedSnapshots();
+    agent.flushLog();
+    updateSuspension(agent);
+    for (LinkEnd end : network.getLinkEnds(agent.getOfficeId())) {
+      isActive |= end.runSession(Integer.MAX_VALUE);
+    }
+    return isActive;
   }
 
-  private Set<ChangeId> collectHeldIds(int excludedIndex) {
-    Set<ChangeId> ids = new HashSet<>();
-    IntStream.range(0, offices.size())
-        .filter(index -> index != excludedIndex)
-        .forEach(index -> ids.addAll(offices.get(index).disk.collectHeldIds()));
-    return ids;
-  }
-
-  private List<Integer> listNeighborIds(int index) {
-    return IntStream.range(0, offices.size())
-        .filter(other -> parentIndexes.get(other) == index || parentIndexes.get(index) == other)
-        .mapToObj(other -> other + 1)
-        .toList();
-  }
-
-  private List<Integer> pickChannels(Incarnation office) {
-    return office.disk.channels.keySet().stream().filter(channel -> random.nextBoolean()).toList();
-  }
-
-  private static RowKey createKey(int number) {
-    return new RowKey(
-        Change.MIGRATION_TABLE_ID + 1, Samples.createImage(new byte[] {(byte) number}));
+  private void checkHealedNetwork(boolean isSilent) {
+    Set<ChangeId> expectedIds =
+        Sets.union(history.collectHeldIds(network.getDisks()), failures.getSurvivingIds());
+    Disk headDisk = network.getAgent(Membership.HEAD_ID).server.getDisk();
+    for (Disk disk : network.getDisks()) {
+      history.checkNoLoss(disk, expectedIds);
+      history.checkConflictDetection(disk, disk.rows.keySet(), disk.visibleIds);
+    }
+    for (Agent agent : network.getAgents()) {
+      history.checkConvergence(agent.server.getDisk(), headDisk);
+      history.check(
+          Promise.TOKEN_SUSPENSION,
+          agent.suspension.isCaughtUp(),
+          () -> "office " + agent.getOfficeId() + " has not caught up");
+    }
+    history.checkSilence(isSilent);
+    accounts.checkConvergedDisk(headDisk, isSilent);
   }
 }

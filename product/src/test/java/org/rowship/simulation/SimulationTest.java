@@ -1,7 +1,6 @@
 package org.rowship.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -15,50 +14,76 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The properties rowship.simulation.seed and rowship.simulation.runs select the seeds. */
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("rowship.simulation.seed", 0);
-  private static final int RUN_COUNT = Integer.getInteger("rowship.simulation.runs", 400);
-  private static final int MAX_FAULTY_RUN_COUNT = 1000;
+  private static final int RUN_COUNT = Integer.getInteger("rowship.simulation.runs", 600);
+  private static final int MAX_SEARCH_RUN_COUNT = 5000;
+  private static final Set<Promise> MERGE_PROMISES =
+      Set.of(Promise.MERGE_TERMINATION, Promise.MERGE_RETENTION, Promise.MERGE_RESULT);
 
   @Test
   void allPromisesHold() {
     LongStream.range(FIRST_SEED, FIRST_SEED + RUN_COUNT)
         .parallel()
-        .forEach(
-            seed -> {
-              try {
-                new Simulation(seed, EnumSet.allOf(Promise.class), null).run();
-              } catch (AssertionError | RuntimeException e) {
-                throw new AssertionError(
-                    "-Drowship.simulation.runs=1 -Drowship.simulation.seed="
-                        + seed
-                        + " fails: "
-                        + e,
-                    e);
-              }
-            });
+        .forEach(SimulationTest::runSeed);
+  }
+
+  @Test
+  void seedDeterminesEachFrame() {
+    for (long seed = 0; seed < 5; seed++) {
+      assertThat(runSeed(seed).frameHash)
+          .isEqualTo(runSeed(seed).frameHash)
+          .isNotEqualTo(runSeed(seed + 1).frameHash);
+    }
+  }
+
+  @Test
+  void schedulesReachEachRareEvent() {
+    Set<Trace.Event> missingEvents = EnumSet.allOf(Trace.Event.class);
+    for (long seed = 0; seed < 100 && !missingEvents.isEmpty(); seed++) {
+      missingEvents.removeAll(runSeed(seed).events);
+    }
+    assertThat(missingEvents).isEmpty();
   }
 
   @ParameterizedTest
   @EnumSource
   void checkerCatchesAPlantedFault(Fault fault) {
-    assertThatThrownBy(
-            () ->
-                LongStream.range(0, MAX_FAULTY_RUN_COUNT)
-                    .forEach(seed -> runWithFault(seed, fault)))
-        .isInstanceOf(Promise.Violation.class);
-  }
-
-  /** A planted fault can corrupt a row so that the engine throws, which is no checker's catch. */
-  private static void runWithFault(long seed, Fault fault) {
-    try {
-      new Simulation(seed, Set.of(fault.brokenPromise), fault).run();
-    } catch (NoSuchElementException e) {
-      // The next seed is tried.
-    }
+    assertThat(
+            LongStream.range(0, MAX_SEARCH_RUN_COUNT)
+                .filter(
+                    seed ->
+                        !MERGE_PROMISES.contains(fault.brokenPromise)
+                            || Schedule.selectBySeed(seed) == Schedule.MERGES)
+                .anyMatch(seed -> isFaultCaught(seed, fault)))
+        .as("%s breaks %s", fault, fault.brokenPromise)
+        .isTrue();
   }
 
   @Test
   void eachCheckerHasAPlantedFault() {
     assertThat(Arrays.stream(Fault.values()).map(fault -> fault.brokenPromise))
         .contains(Promise.values());
+  }
+
+  private static Trace runSeed(long seed) {
+    try {
+      return new Simulation(seed, EnumSet.allOf(Promise.class), null).run();
+    } catch (AssertionError | Exception e) {
+      throw new AssertionError(
+          "-Drowship.simulation.runs=1 -Drowship.simulation.seed=" + seed + " fails: " + e, e);
+    }
+  }
+
+  private static boolean isFaultCaught(long seed, Fault fault) {
+    try {
+      new Simulation(seed, Set.of(fault.brokenPromise), fault).run();
+      return false;
+    } catch (Promise.Violation e) {
+      return true;
+    } catch (NoSuchElementException e) {
+      // A planted fault can leave a row without a head, which is no checker's catch.
+      return false;
+    } catch (Exception e) {
+      throw new AssertionError("seed " + seed + " fails with " + fault + ": " + e, e);
+    }
   }
 }

@@ -1,0 +1,208 @@
+package org.rowship.simulation;
+
+import com.google.common.base.Ticker;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.rowship.coordination.token.Suspension;
+import org.rowship.core.token.ContinuityProof;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.task.TaskGroup;
+import org.rowship.platform.task.TaskStarter;
+import org.rowship.replication.progress.OfficeProgress;
+import org.rowship.replication.ship.LocalOffice;
+import org.rowship.replication.ship.Peers;
+import org.rowship.replication.snapshot.SnapshotReceiver;
+import org.rowship.replication.snapshot.SnapshotSender;
+import org.rowship.replication.snapshot.TransferContext;
+import org.rowship.storage.log.AppliedVersionVector;
+import org.rowship.storage.log.CommitTimer;
+import org.rowship.storage.log.LogFlusher;
+import org.rowship.storage.log.LogWriter;
+import org.rowship.storage.log.Marks;
+import org.rowship.storage.log.SegmentLog;
+
+/** One session of an office's agent: the production classes, connected to fake storage and time. */
+final class Agent implements OfficeProgress {
+  final Server server;
+  final LogWriter writer;
+  final Capture capture;
+  final FakeApplier applier;
+  final Retention retention;
+  final Peers peers;
+  final Suspension suspension;
+  final ContinuityProof continuity;
+  private final Environment environment;
+  private final FakeLogStorage storage;
+  private final FakeResumptionStore resumptionStore;
+  private final AppliedVersionVector applied;
+  private final SegmentLog log;
+  private final LogFlusher flusher;
+  private final SnapshotSender snapshotSender;
+  private final SnapshotReceiver snapshotReceiver;
+  private final FakeSnapshotTarget snapshotTarget;
+  private final List<QueuedTask> tasks = new ArrayList<>();
+  private Topology storedTopology;
+  private Topology topology;
+
+  private record QueuedTask(String name, TaskGroup.Task task) {}
+
+  Agent(Server server, ContinuityProof continuity) throws SQLException {
+    this.server = server;
+    this.continuity = continuity;
+    environment = server.environment;
+    int officeId = server.getOfficeId();
+    Disk disk = server.getDisk();
+    Ticker ticker = environment.ticker();
+    TaskStarter taskStarter = (name, task) -> tasks.add(new QueuedTask(name, task));
+    refreshTopology();
+
+    storage = new FakeLogStorage(server.database);
+    Marks marks = new Marks(disk.marks);
+    applied = new AppliedVersionVector(disk.applied, disk.hasRows);
+    log = new SegmentLog(storage, disk.applied, marks.get(officeId), disk.logStart);
+    writer = new LogWriter(officeId, log, applied, new CommitTimer(() -> false, () -> Office.NONE));
+    flusher = new LogFlusher(log, applied);
+    capture = new Capture(server, log, writer);
+
+    TransferContext context =
+        new TransferContext(officeId, log, applied, marks, this::getTopology, taskStarter, ticker);
+    applier = new FakeApplier(server, context);
+    retention = new Retention(server, context);
+    snapshotSender = new SnapshotSender(context, new FakeSnapshotSource(server, storage));
+    snapshotTarget = new FakeSnapshotTarget(server, context, storage);
+    snapshotReceiver = new SnapshotReceiver(context, snapshotSender, snapshotTarget);
+    // Only the session with a retired office reads the catalog.
+    LocalOffice local =
+        new LocalOffice(
+            server.origin,
+            /* catalogs= */ null,
+            log,
+            writer,
+            flusher,
+            applied,
+            marks,
+            (peerId, peerLogged) -> {},
+            snapshotSender,
+            snapshotReceiver,
+            new FakeHistoryCheck(marks, environment),
+            ticker);
+    peers = new Peers(local, this::getTopology, retiredId -> false, link -> null, taskStarter);
+
+    continuity.startSession(() -> log.getLogged().union(applied.get()));
+    resumptionStore =
+        new FakeResumptionStore(server.database, server.origin, environment.membership());
+    if (environment.hasFault(Fault.SKIP_SUSPENSION)) {
+      resumptionStore.writeCaughtUp();
+    }
+    ReportClient reports = new ReportClient(peers.getRouter(), environment.random());
+    suspension =
+        new Suspension(
+            resumptionStore,
+            this,
+            continuity,
+            reports::requestReport,
+            ticker,
+            environment.random().nextLong());
+    reports.serveReports(suspension::createReport);
+  }
+
+  void commitLog() throws SQLException {
+    writer.commitQueuedRequests(storage);
+    environment.history().checkAppliedVersionVector(server.getDisk());
+  }
+
+  void flushLog() throws SQLException {
+    flusher.run(environment.hasFault(Fault.SKIP_FLUSH) ? () -> {} : storage::flushCommits);
+    capture.advanceSlot(flusher.getFlushed());
+  }
+
+  void startBatches() throws SQLException {
+    if (!snapshotTarget.isMergeQueued() || environment.isOneIn(4)) {
+      applier.startBatches();
+    }
+  }
+
+  /** Runs a task of the snapshot sender or a step of the merge. Returns whether one was pending. */
+  boolean advanceSnapshots() throws Exception {
+    // The relay blocks until its snapshot has arrived.
+    List<QueuedTask> runnable =
+        tasks.stream()
+            .filter(
+                queued ->
+                    !(queued.name().equals("snapshot-relay") && snapshotTarget.isAwaitingChunks()))
+            .toList();
+    if (runnable.isEmpty()) {
+      return snapshotTarget.advanceMerge(applier.isIdle());
+    }
+    QueuedTask next = environment.pickItem(runnable);
+    tasks.remove(next);
+    next.task().run();
+    return true;
+  }
+
+  void deleteFinishedSnapshots() throws SQLException {
+    snapshotSender.deleteFinishedSnapshots(storage);
+  }
+
+  void updateSuspension() throws SQLException {
+    suspension.updateState(resumptionStore, List.of());
+  }
+
+  void refreshTopology() {
+    Topology latest = environment.membership().readTopology(server.getDisk());
+    if (!latest.equals(storedTopology)) {
+      boolean keepsParent =
+          storedTopology != null
+              && storedTopology.getParentId(getOfficeId()) == latest.getParentId(getOfficeId());
+      storedTopology = latest;
+      setParentId((keepsParent ? topology : latest).getParentId(getOfficeId()));
+    }
+  }
+
+  /** Overrides the stored parent, for an office that has missed its own move. */
+  void setParentId(int parentId) {
+    topology =
+        new Topology(
+            storedTopology.offices().stream()
+                .map(office -> office.id() == getOfficeId() ? office.withParent(parentId) : office)
+                .toList());
+  }
+
+  @Override
+  public int getOfficeId() {
+    return server.getOfficeId();
+  }
+
+  @Override
+  public long getOrigin() {
+    return server.origin;
+  }
+
+  @Override
+  public Topology getTopology() {
+    return topology;
+  }
+
+  @Override
+  public VersionVector getLoggedVersionVector() {
+    return log.getLogged();
+  }
+
+  @Override
+  public VersionVector getAppliedVersionVector() {
+    return applied.get();
+  }
+
+  @Override
+  public boolean hasRows() {
+    return applied.hasRows();
+  }
+
+  @Override
+  public List<Integer> getConnectedIds() {
+    return peers.getConnectedIds();
+  }
+}

@@ -1,0 +1,122 @@
+package org.rowship.simulation;
+
+import com.google.common.collect.Sets;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.rowship.core.token.ContinuityProof;
+import org.rowship.core.version.ChangeId;
+
+/**
+ * Cuts links, restarts agents, crashes databases, replaces disks, deletes segments and moves
+ * offices.
+ */
+final class FailureInjector {
+  private final Environment environment;
+  private final Network network;
+  private final Map<Integer, Disk> backups = new HashMap<>();
+
+  /** The saved changes that some disk held just after the last loss of data. */
+  private Set<ChangeId> survivingIds = Set.of();
+
+  FailureInjector(Environment environment, Network network) {
+    this.environment = environment;
+    this.network = network;
+  }
+
+  Set<ChangeId> getSurvivingIds() {
+    return survivingIds;
+  }
+
+  void injectFailure(Agent agent) throws SQLException {
+    int officeId = agent.getOfficeId();
+    FakeDatabase database = agent.server.database;
+    switch (environment.random().nextInt(13)) {
+      case 0, 1 ->
+          network.getLinkEnds(officeId).stream()
+              .filter(end -> environment.isOneIn(2))
+              .forEach(end -> end.close("the link is cut"));
+      case 2 -> network.startAgent(agent.server, new ContinuityProof());
+      case 3, 4, 5 -> crashDatabase(agent);
+      case 6, 7 -> backups.put(officeId, database.recoverDisk(database.getUnflushedCount()));
+      case 8 -> tryReplaceDisk(agent, backups.getOrDefault(officeId, database.durable), false);
+      case 9 ->
+          tryReplaceDisk(agent, environment.isOneIn(2) ? new Disk() : database.durable, false);
+      case 10 -> agent.retention.deleteSegments(agent.getTopology().getNeighborIds(officeId));
+      case 11 -> agent.retention.deleteSegments(List.of());
+      default -> moveOffice(officeId);
+    }
+  }
+
+  private void moveOffice(int officeId) {
+    if (officeId != Membership.HEAD_ID
+        && environment
+            .membership()
+            .moveOffice(
+                network.getAgent(Membership.HEAD_ID).server,
+                officeId,
+                environment.random().nextInt(Membership.HEAD_ID, officeId))) {
+      environment.trace().recordEvent(Trace.Event.OFFICE_MOVED);
+    }
+  }
+
+  /** The crash of a backend keeps the origin, and that of the whole server does not. */
+  private void crashDatabase(Agent agent) throws SQLException {
+    FakeDatabase database = agent.server.database;
+    int unflushedCount = database.getUnflushedCount();
+    int survivingCount = environment.random().nextInt(unflushedCount + 1);
+    if (tryReplaceDisk(agent, database.recoverDisk(survivingCount), environment.isOneIn(2))
+        && survivingCount < unflushedCount) {
+      environment.trace().recordEvent(Trace.Event.UNFLUSHED_WRITE_LOST);
+    }
+  }
+
+  /**
+   * Returns false if that would destroy the last copy of a change on which a surviving one builds.
+   */
+  private boolean tryReplaceDisk(Agent agent, Disk disk, boolean keepsOrigin) throws SQLException {
+    int officeId = agent.getOfficeId();
+    network.closeLinks(officeId);
+    List<Disk> disks = new ArrayList<>(List.of(disk));
+    for (Agent other : network.getAgents()) {
+      if (other.getOfficeId() != officeId) {
+        other.commitLog();
+        disks.addAll(List.of(other.server.getDisk(), other.server.database.durable));
+      }
+    }
+    History history = environment.history();
+    Set<ChangeId> remainingIds = history.collectHeldIds(disks);
+    // A snapshot whose chunks are stored may or may not be merged later.
+    if (remainingIds.isEmpty()
+        || !history.isClosed(remainingIds)
+        || !disks.stream()
+            .flatMap(other -> other.chunks.keySet().stream())
+            .map(history::getSnapshotIds)
+            .allMatch(
+                ids ->
+                    remainingIds.containsAll(ids)
+                        || history.isClosed(Sets.union(remainingIds, ids)))) {
+      return false;
+    }
+    survivingIds = remainingIds;
+    history.recordRestore(
+        disk,
+        Stream.concat(network.getDisks().stream(), Stream.of(agent.server.database.durable))
+            .toList());
+    if (remainingIds.stream()
+        .anyMatch(id -> id.getOfficeId() == officeId && !disk.visibleIds.contains(id))) {
+      environment.trace().recordEvent(Trace.Event.OWN_CHANGE_LOST);
+    }
+    ContinuityProof continuity = environment.isOneIn(2) ? agent.continuity : new ContinuityProof();
+    if (keepsOrigin) {
+      network.startAgent(new Server(agent.getOrigin(), disk, environment), continuity);
+    } else {
+      network.startIncarnation(officeId, disk, continuity);
+    }
+    return true;
+  }
+}

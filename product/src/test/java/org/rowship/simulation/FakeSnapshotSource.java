@@ -1,0 +1,106 @@
+package org.rowship.simulation;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.core.segment.ChunkedPayload;
+import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.segment.SnapshotRole;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.replication.snapshot.SnapshotSource;
+import org.rowship.replication.snapshot.SnapshotStore;
+import org.rowship.storage.log.LogAppender;
+
+/** Models the queries that build a snapshot for the production {@code SnapshotSender}. */
+record FakeSnapshotSource(Server server, FakeLogStorage storage)
+    implements SnapshotSource, SnapshotSource.Session {
+  @Override
+  public SnapshotHeader buildSnapshot(VersionVector since, Consumer<SnapshotHeader> listener) {
+    Disk disk = server.getDisk();
+    VersionVector covered =
+        disk.outbox.stream()
+            .map(Transaction::getVersionVector)
+            .reduce(disk.applied, VersionVector::union);
+    List<Change> changes = selectChanges(since);
+    long payloadId = server.environment.random().nextLong();
+    server.environment.history().recordSnapshot(payloadId, disk);
+    SnapshotHeader header =
+        new SnapshotHeader(
+            since, covered, changes.size(), 0, new ChunkedPayload(payloadId, 0, 0), false);
+    List<Message.Chunk> chunks =
+        changes.isEmpty()
+            ? List.of()
+            : FakeLogStorage.splitBlock(payloadId, BlockCodec.encode(changes));
+    for (Message.Chunk chunk : chunks) {
+      listener.accept(header);
+      storage.insertChunks(List.of(new LogAppender.SourcedChunk(chunk, server.getOfficeId())));
+      long byteCount = header.chunkedPayload().byteCount() + chunk.bytes().length;
+      header =
+          header.withContent(0, new ChunkedPayload(payloadId, chunk.index() + 1, byteCount), false);
+    }
+    return header.withContent(changes.size(), header.chunkedPayload(), true);
+  }
+
+  /**
+   * Selects the superseded losers, and the rows that are forked or whose winner is not in {@code
+   * since}.
+   */
+  private List<Change> selectChanges(VersionVector since) {
+    List<Change> changes = new ArrayList<>();
+    for (Row row : server.getDisk().rows.values()) {
+      RowKey key = row.winner().key();
+      if (!row.losers().isEmpty()
+          || !row.missingBases().isEmpty()
+          || !since.contains(row.winner().id())) {
+        row.toHeads().getHeads().forEach(head -> changes.add(SnapshotRole.HEAD.assignTo(head)));
+        row.missingBases()
+            .forEach(
+                (id, version) ->
+                    changes.add(createReference(SnapshotRole.MISSING_BASE, key, id, version)));
+      }
+      row.supersededIds()
+          .forEach(id -> changes.add(createReference(SnapshotRole.SUPERSEDED_LOSER, key, id, 1)));
+    }
+    return changes;
+  }
+
+  private static Change createReference(SnapshotRole role, RowKey key, ChangeId id, long version) {
+    return role.assignTo(
+        new Change(key, key.tableId(), null, new Stamp(id, version, 0, 0, 0), ChangeId.NONE));
+  }
+
+  @Override
+  public long estimateTableRowCount() {
+    return server.getDisk().rows.size();
+  }
+
+  @Override
+  public long estimateSnapshotRowCount(VersionVector since) {
+    return selectChanges(since).size();
+  }
+
+  @Override
+  public void updateStore(SnapshotSource.StoreUpdate update) throws SQLException {
+    update.run(storage);
+  }
+
+  @Override
+  public SnapshotSource.Session openSession() {
+    return this;
+  }
+
+  @Override
+  public SnapshotStore getStore() {
+    return storage;
+  }
+
+  @Override
+  public void close() {}
+}

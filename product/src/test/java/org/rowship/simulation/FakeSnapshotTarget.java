@@ -1,0 +1,160 @@
+package org.rowship.simulation;
+
+import com.google.common.collect.Lists;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.segment.ChunkedPayload;
+import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.segment.SnapshotRole;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.shipping.TransferProgress;
+import org.rowship.core.version.VersionVector;
+import org.rowship.replication.snapshot.IncomingSnapshot;
+import org.rowship.replication.snapshot.SnapshotTarget;
+import org.rowship.replication.snapshot.TransferContext;
+import org.rowship.storage.log.ChannelStatus;
+import org.rowship.storage.log.ChunkReader;
+
+/** Models the merge that the production {@code SnapshotReceiver} starts. */
+final class FakeSnapshotTarget implements SnapshotTarget, SnapshotTarget.RunningMerge {
+  private final Server server;
+  private final TransferContext context;
+  private final FakeLogStorage storage;
+  private final Message.SnapshotPreference preference;
+  private IncomingSnapshot incoming;
+  private Runnable endAction;
+
+  /** Set from the merge's commit until the log in memory has learned of it. */
+  private VersionVector logStartAddition;
+
+  FakeSnapshotTarget(Server server, TransferContext context, FakeLogStorage storage) {
+    this.server = server;
+    this.context = context;
+    this.storage = storage;
+    preference =
+        new Message.SnapshotPreference(
+            server.environment.isOneIn(4), server.environment.isOneIn(2), false);
+  }
+
+  boolean isAwaitingChunks() {
+    return incoming != null && !incoming.hasAllChunks() && !incoming.isAbandoned();
+  }
+
+  /** Returns whether a merge waits for the running apply batches to end. */
+  boolean isMergeQueued() {
+    return incoming != null && incoming.hasAllChunks() && logStartAddition == null;
+  }
+
+  /** Runs the merge's next step, and returns whether a merge was running. */
+  boolean advanceMerge(boolean isApplierIdle) throws SQLException {
+    if (incoming == null) {
+      return false;
+    }
+    if (logStartAddition != null) {
+      context.log().raiseLogStart(logStartAddition);
+      context.applied().setHasRows();
+      endMerge(Trace.Event.SNAPSHOT_MERGED);
+    } else if (incoming.isAbandoned() || hasLostChunks()) {
+      endMerge(Trace.Event.SNAPSHOT_ABANDONED);
+    } else if (isMergeQueued() && isApplierIdle) {
+      tryCommitSnapshot(incoming.getHeader());
+    }
+    return true;
+  }
+
+  private boolean hasLostChunks() {
+    ChunkedPayload payload = incoming.getHeader().chunkedPayload();
+    return incoming.hasAllChunks()
+        && payload.chunkCount() > 0
+        && storage.readChunk(payload.id(), 0).isEmpty();
+  }
+
+  private void endMerge(Trace.Event event) {
+    server.environment.trace().recordEvent(event);
+    incoming = null;
+    logStartAddition = null;
+    endAction.run();
+  }
+
+  /** Does nothing if a local transaction has locked one of the rows. */
+  private void tryCommitSnapshot(SnapshotHeader header) throws SQLException {
+    VersionVector covered = header.covered();
+    Map<RowKey, List<Change>> rows = new LinkedHashMap<>();
+    List<Change> supersededLosers = new ArrayList<>();
+    for (ChunkReader reader = new ChunkReader(storage, header.chunkedPayload());
+        reader.hasNextBlock(); ) {
+      for (Change change : reader.readBlock()) {
+        if (SnapshotRole.of(change) == SnapshotRole.SUPERSEDED_LOSER) {
+          supersededLosers.add(change);
+        } else {
+          rows.computeIfAbsent(change.key(), key -> new ArrayList<>()).add(change);
+        }
+      }
+    }
+    List<RowKey> omittedKeys =
+        server.getDisk().rows.values().stream()
+            .filter(row -> row.missingBases().keySet().stream().anyMatch(covered::contains))
+            .map(row -> row.winner().key())
+            .filter(key -> !rows.containsKey(key))
+            .toList();
+    if (Stream.of(rows.keySet(), omittedKeys, Lists.transform(supersededLosers, Change::key))
+        .flatMap(Collection::stream)
+        .anyMatch(server::isLocked)) {
+      return;
+    }
+    RowWriter writer = new RowWriter(server);
+    rows.forEach(
+        (key, changes) ->
+            writer.mergeRow(
+                key,
+                heads ->
+                    heads.mergeSnapshot(
+                        SnapshotRole.toHeads(changes), covered::contains, writer::isKnown)));
+    if (!server.environment.hasFault(Fault.SKIP_OMITTED_ROWS)) {
+      omittedKeys.forEach(
+          key -> writer.mergeRow(key, heads -> heads.mergeOmittedSnapshot(covered::contains)));
+    }
+    supersededLosers.forEach(writer::insertSupersededLoser);
+    logStartAddition = covered.subtract(context.log().getLogged());
+    storage.assignSnapshot(context.officeId(), header);
+    writer.commitRows(
+        server.environment.history().getSnapshotIds(header.chunkedPayload().id()),
+        covered,
+        logStartAddition);
+    storage.flushCommits();
+    context.applied().add(covered);
+  }
+
+  @Override
+  public SnapshotTarget.RunningMerge startMerge(
+      int peerId, IncomingSnapshot snapshot, Runnable endAction) {
+    incoming = snapshot;
+    this.endAction = endAction;
+    return this;
+  }
+
+  @Override
+  public Message.SnapshotPreference getPreference(int peerId) {
+    return preference;
+  }
+
+  @Override
+  public void recordPreference(int peerId, Message.SnapshotPreference peerPreference) {}
+
+  @Override
+  public TransferProgress getProgress() {
+    return TransferProgress.REQUESTED;
+  }
+
+  @Override
+  public ChannelStatus getFailure() {
+    return null;
+  }
+}

@@ -1,0 +1,64 @@
+package org.rowship.simulation;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.OfficeMove;
+import org.rowship.core.topology.Topology;
+import org.rowship.core.version.ChangeId;
+
+/**
+ * The tree as each office knows it. A move is a replicated change that the head office makes, so
+ * offices learn of it at different times, and a restore can lose it. A parent's ID is below its
+ * children's.
+ */
+final class Membership {
+  static final int HEAD_ID = 1;
+
+  private final List<Office> initialOffices = new ArrayList<>();
+  private final Map<ChangeId, OfficeMove> moves = new LinkedHashMap<>();
+
+  Membership(int officeCount, Random random) {
+    for (int id = HEAD_ID; id <= officeCount; id++) {
+      initialOffices.add(
+          new Office(
+              id,
+              "office" + id,
+              id == HEAD_ID ? Office.NONE : random.nextInt(HEAD_ID, id),
+              null,
+              false));
+    }
+  }
+
+  Topology readTopology(Disk disk) {
+    List<Office> offices = new ArrayList<>();
+    for (Office office : initialOffices) {
+      Row row = disk.rows.get(TableId.OFFICE.createKey(office.id()));
+      offices.add(
+          row == null ? office : office.withParent(moves.get(row.winner().id()).newParentId()));
+    }
+    return new Topology(offices);
+  }
+
+  List<OfficeMove> readMoves(Disk disk) {
+    return List.copyOf(Maps.filterKeys(moves, disk.visibleIds::contains).values());
+  }
+
+  /** Returns false if {@code head} cannot write the office's row now. */
+  boolean moveOffice(Server head, int officeId, int parentId) {
+    RowKey key = TableId.OFFICE.createKey(officeId);
+    if (!head.isWritable(key)) {
+      return false;
+    }
+    int oldParentId = readTopology(head.getDisk()).getParentId(officeId);
+    moves.put(
+        head.commitRow(key, false).id(),
+        new OfficeMove(moves.size(), officeId, oldParentId, parentId));
+    return true;
+  }
+}

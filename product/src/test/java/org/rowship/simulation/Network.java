@@ -1,0 +1,97 @@
+package org.rowship.simulation;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.rowship.core.token.ContinuityProof;
+import org.rowship.core.topology.Office;
+import org.rowship.core.version.ChangeId;
+
+/** The running agents and the links between them. */
+final class Network {
+  private final Environment environment;
+  private final Map<Integer, Agent> agents = new TreeMap<>();
+  private final List<LinkEnd> linkEnds = new ArrayList<>();
+
+  Network(Environment environment) {
+    this.environment = environment;
+  }
+
+  Agent getAgent(int officeId) {
+    return agents.get(officeId);
+  }
+
+  List<Agent> getAgents() {
+    return List.copyOf(agents.values());
+  }
+
+  List<Disk> getDisks() {
+    return agents.values().stream().map(agent -> agent.server.getDisk()).toList();
+  }
+
+  List<LinkEnd> getLinkEnds(int officeId) {
+    linkEnds.removeIf(LinkEnd::isClosed);
+    return linkEnds.stream().filter(end -> end.local.getOfficeId() == officeId).toList();
+  }
+
+  /**
+   * Starts the database under a new origin. It logs the whole outbox before it meets a neighbor.
+   */
+  void startIncarnation(int officeId, Disk disk, ContinuityProof continuity) throws SQLException {
+    long origin =
+        (long) officeId << ChangeId.INCARNATION_BITS
+            | environment.random().nextLong(1L << ChangeId.INCARNATION_BITS);
+    Agent agent = startAgent(new Server(origin, disk, environment), continuity);
+    while (agent.capture.captureTransactions(Integer.MAX_VALUE)) {
+      agent.commitLog();
+    }
+    agent.server.database.flushCommits();
+  }
+
+  Agent startAgent(Server server, ContinuityProof continuity) throws SQLException {
+    closeLinks(server.getOfficeId());
+    Agent agent = new Agent(server, continuity);
+    agents.put(server.getOfficeId(), agent);
+    return agent;
+  }
+
+  /** Closes both ends of each link of {@code officeId}, and drops the frames in transit. */
+  void closeLinks(int officeId) {
+    linkEnds.stream()
+        .filter(end -> end.local.getOfficeId() == officeId || end.getPeerId() == officeId)
+        .forEach(end -> end.close("the agent has stopped"));
+  }
+
+  /** Closes the links to former neighbors, and dials the parent if there is no link to it. */
+  void updateLinks(Agent agent) {
+    int officeId = agent.getOfficeId();
+    agent.refreshTopology();
+    for (LinkEnd end : getLinkEnds(officeId)) {
+      if (!agent.getTopology().getNeighborIds(officeId).contains(end.getPeerId())) {
+        end.close("the peer is no longer a neighbor");
+      }
+    }
+    int parentId = agent.getTopology().getParentId(officeId);
+    if (parentId != Office.NONE
+        && !agent.getConnectedIds().contains(parentId)
+        && !tryDialParent(agent, parentId)) {
+      // An office that has missed its move finds the parent that the head office has assigned.
+      tryDialParent(agent, getAgent(Membership.HEAD_ID).getTopology().getParentId(officeId));
+    }
+  }
+
+  private boolean tryDialParent(Agent child, int parentId) {
+    Agent parent = getAgent(parentId);
+    if (parent.getTopology().getParentId(child.getOfficeId()) != parentId) {
+      return false;
+    }
+    getLinkEnds(parentId).stream()
+        .filter(end -> end.getPeerId() == child.getOfficeId())
+        .forEach(end -> end.close("a new link replaces this one"));
+    child.setParentId(parentId);
+    linkEnds.addAll(LinkEnd.connect(child, parent));
+    return true;
+  }
+}

@@ -1,0 +1,221 @@
+package org.rowship.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.rowship.coordination.token.ResumptionStore;
+import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.segment.ChunkedPayload;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.shipping.Message;
+import org.rowship.core.token.ResumptionState;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.VersionVector;
+import org.rowship.replication.snapshot.SnapshotStore;
+import org.rowship.storage.log.LogAppender;
+import org.rowship.storage.log.LogEntry;
+import org.rowship.storage.log.SegmentStore;
+
+/**
+ * What the simulation assumes of storage. The same tests run against its fakes and against
+ * PostgreSQL. Each starts with an empty log.
+ */
+abstract class StorageContract {
+  static final int OFFICE_ID = 1;
+  private static final int PEER_ID = 2;
+  private static final int UNLIMITED = 1 << 20;
+
+  SegmentStore segments;
+  LogAppender appender;
+  SnapshotStore snapshots;
+  ResumptionStore resumption;
+
+  abstract VersionVector readApplied() throws Exception;
+
+  /** Crashes the database without changing its origin, and replaces the stores. */
+  abstract void crashDatabase() throws Exception;
+
+  /** Inserts a row in a transaction whose commit is durable but not visible, and returns its ID. */
+  abstract int commitInvisibly() throws Exception;
+
+  abstract void publishCommit() throws Exception;
+
+  /** Returns whether logical decoding delivers the commit. */
+  abstract boolean isDecoded(int transactionId) throws Exception;
+
+  /** Returns whether a query sees the row that the transaction has inserted. */
+  abstract boolean isRowVisible(int transactionId) throws Exception;
+
+  @Test
+  void entriesAreReadByChannelInOrderAndWithinLimits() throws Exception {
+    appender.insertEntries(
+        List.of(createEntry(2, 10), createEntry(3, 20), createEntry(2, 30)), VersionVector.EMPTY);
+    appender.insertEntries(List.of(createEntry(2, 40)), VersionVector.EMPTY);
+
+    assertThat(readPositions(0, UNLIMITED, UNLIMITED)).containsExactly(10L, 30L, 40L);
+    assertThat(readPositions(10, UNLIMITED, UNLIMITED)).containsExactly(30L, 40L);
+    assertThat(readPositions(0, 2, UNLIMITED)).containsExactly(10L, 30L);
+    assertThat(readPositions(0, UNLIMITED, 1)).containsExactly(10L);
+    assertThat(readPositions(40, UNLIMITED, UNLIMITED)).isEmpty();
+    assertThat(segments.readEntries(3, 0, UNLIMITED, UNLIMITED))
+        .usingRecursiveComparison()
+        .isEqualTo(List.of(createEntry(3, 20)));
+    assertThat(segments.readChannelEnds())
+        .isEqualTo(Map.of(2, createEntry(2, 40).end(), 3, createEntry(3, 20).end()));
+  }
+
+  @Test
+  void onlyCapturedEntriesAreApplied() throws Exception {
+    VersionVector before = readApplied();
+    LogEntry own = createEntry(OFFICE_ID, 10);
+    appender.insertEntries(
+        List.of(own, createEntry(PEER_ID, 20)), own.segment().getVersionVector());
+
+    assertThat(readApplied().subtract(before)).isEqualTo(own.segment().getVersionVector());
+  }
+
+  @Test
+  void repeatedChunkIsIgnored() throws Exception {
+    appender.insertChunks(List.of(createChunk(7, 0, PEER_ID)));
+    appender.insertChunks(List.of(createChunk(7, 0, OFFICE_ID)));
+
+    assertThat(segments.readChunk(7, 0)).containsExactly(new byte[] {PEER_ID});
+    assertThat(segments.readChunk(7, 1)).isEmpty();
+  }
+
+  @Test
+  void chunkCountsListOnlyResumablePayloads() throws Exception {
+    appender.insertChunks(
+        List.of(
+            createChunk(1, 0, PEER_ID),
+            createChunk(1, 1, PEER_ID),
+            createChunk(2, 0, OFFICE_ID),
+            createChunk(3, 1, PEER_ID),
+            createChunk(4, 0, PEER_ID)));
+    LogEntry entry = createEntry(PEER_ID, 10);
+    appender.insertEntries(
+        List.of(
+            new LogEntry(
+                entry.segment().withChunkedPayload(new ChunkedPayload(4, 1, 1)),
+                PEER_ID,
+                entry.end())),
+        VersionVector.EMPTY);
+
+    assertThat(segments.readChunkCounts(OFFICE_ID)).isEqualTo(Map.of(1L, 2));
+  }
+
+  @Test
+  void chunksAreDeletedWithTheLastEntryOfTheirSnapshot() throws Exception {
+    appender.insertChunks(List.of(createChunk(1, 0, OFFICE_ID), createChunk(2, 0, OFFICE_ID)));
+    snapshots.assignSnapshot(2, createHeader(1));
+    snapshots.assignSnapshot(2, createHeader(1));
+    snapshots.assignSnapshot(3, createHeader(1));
+    snapshots.deleteEntry(2);
+    assertThat(segments.readChunk(1, 0)).hasSize(1);
+
+    snapshots.assignSnapshot(3, createHeader(2));
+    assertThat(segments.readChunk(1, 0)).isEmpty();
+    assertThat(snapshots.readHeaders()).isEqualTo(Map.of(3, createHeader(2)));
+
+    snapshots.deleteEntry(3);
+    assertThat(segments.readChunk(2, 0)).isEmpty();
+    assertThat(snapshots.readHeaders()).isEmpty();
+  }
+
+  @Test
+  void resumptionOnlyAdvances() throws Exception {
+    resumption.writePendingIds(List.of(PEER_ID));
+    assertThat(resumption.readState()).isEqualTo(ResumptionState.SUSPENDED);
+
+    resumption.writePendingIds(List.of());
+    resumption.writePendingIds(List.of(PEER_ID));
+    assertThat(resumption.readState()).isEqualTo(ResumptionState.RESUMED);
+
+    resumption.writeCaughtUp();
+    resumption.writePendingIds(List.of());
+    resumption.deleteEarlierStates();
+    assertThat(resumption.readState()).isEqualTo(ResumptionState.CAUGHT_UP);
+  }
+
+  @Test
+  void crashSuspendsTokensAndKeepsSettledMoves() throws Exception {
+    resumption.writeCaughtUp();
+    resumption.writeSettledMoveId(5);
+    resumption.writeSettledMoveId(5);
+    crashDatabase();
+
+    assertThat(resumption.readState()).isEqualTo(ResumptionState.SUSPENDED);
+    assertThat(resumption.readSettledMoveIds()).containsExactly(5L);
+  }
+
+  @Test
+  void crashKeepsAPrefixOfWholeCommitsWithAllFlushedOnes() throws Exception {
+    VersionVector before = readApplied();
+    List<Long> positions = LongStream.rangeClosed(101, 120).boxed().toList();
+    for (long position : positions) {
+      LogEntry entry = createEntry(PEER_ID, position);
+      appender.insertEntries(List.of(entry), entry.segment().getVersionVector());
+      if (position == 110) {
+        appender.flushCommits();
+      }
+    }
+    crashDatabase();
+
+    List<Long> survivors = readPositions(0, UNLIMITED, UNLIMITED);
+    assertThat(survivors).contains(110L).isEqualTo(positions.subList(0, survivors.size()));
+    assertThat(readApplied().subtract(before).getCount()).isEqualTo(survivors.size());
+  }
+
+  @Test
+  void commitIsDecodedBeforeItIsVisible() throws Exception {
+    int transactionId = commitInvisibly();
+    assertThat(isDecoded(transactionId)).isTrue();
+    assertThat(isRowVisible(transactionId)).isFalse();
+    assertThat(appender.readMvccSnapshot().hasEnded(transactionId)).isFalse();
+
+    publishCommit();
+    assertThat(isRowVisible(transactionId)).isTrue();
+    assertThat(appender.readMvccSnapshot().hasEnded(transactionId)).isTrue();
+  }
+
+  @Test
+  void crashMakesAnInvisibleCommitVisible() throws Exception {
+    int transactionId = commitInvisibly();
+    crashDatabase();
+
+    assertThat(isRowVisible(transactionId)).isTrue();
+    assertThat(isDecoded(transactionId)).isTrue();
+    assertThat(appender.readMvccSnapshot().hasEnded(transactionId)).isTrue();
+  }
+
+  private List<Long> readPositions(long afterPosition, int maxCount, int maxBytes)
+      throws SQLException {
+    return segments.readEntries(PEER_ID, afterPosition, maxCount, maxBytes).stream()
+        .map(entry -> entry.end().position())
+        .toList();
+  }
+
+  private static LogEntry createEntry(int channel, long position) {
+    Segment segment =
+        Segment.ofChanges(
+            (long) channel << ChangeId.INCARNATION_BITS | 77, CounterSet.of(position), List.of());
+    return new LogEntry(
+        segment, PEER_ID, new ChannelPosition(position, 2 * position, 3 * position));
+  }
+
+  private static LogAppender.SourcedChunk createChunk(long payloadId, int index, int sourceId) {
+    return new LogAppender.SourcedChunk(
+        new Message.Chunk(payloadId, index, new byte[] {(byte) sourceId}), sourceId);
+  }
+
+  private static SnapshotHeader createHeader(long payloadId) {
+    return new SnapshotHeader(
+        VersionVector.EMPTY, VersionVector.EMPTY, 1, 1, new ChunkedPayload(payloadId, 1, 1), true);
+  }
+}
