@@ -114,10 +114,11 @@ final class ExchangeLock implements AutoCloseable {
     }
     while (true) {
       boolean mayLock = areOldSnapshotsGone;
+      // The names are qualified, because the two connections can have different search paths.
       List<String> busyTables =
           Sql.query(
               monitor,
-              "SELECT DISTINCT relation::regclass::text "
+              "SELECT DISTINCT (pg_identify_object('pg_class'::regclass, relation, 0)).identity "
                   + GRANTED_LOCKS
                   + " AND pid IS DISTINCT FROM ?",
               row -> row.getString(1),
