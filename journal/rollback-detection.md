@@ -27,6 +27,19 @@ this history, and only the entries beyond it are read: normally under a second o
 Nothing tells a production server from a test restore that was started by accident. Refusing the newer origin would
 refuse every restart, so the older one halts. Recovery is cheap there, because its change IDs are valid.
 
+That let a staging copy halt production, and ship its test edits. One fact does tell them apart: the office is still
+connected when the copy dials. The parent now withholds its hello while the child's link is responsive.
+
+| Option | Verdict |
+|---|---|
+| Refuse a database that looks restored | A real restore looks the same, and a file copy does not look restored |
+| Compare origins in the handshake | Too late: the transport has already replaced the office's link |
+| Refuse while bytes arrive on the old link | A socket drains after its process has ended, so a restart on a slow link would look like a copy |
+| Refuse without a halt | The copy keeps dialing, and takes over during the office's next restart |
+| Ping over the old link; an answer refuses the copy, which halts durably | Chosen. No new message. A reconnection waits until the old link closes or has been silent for 3 s |
+
+The first rule remains for a copy that connects while the office is offline or stopped: the parent cannot tell that from a real restore.
+
 ## Recovery after a rollback
 
 Relabelling the second history in place would need the first history's rows, which a state transfer omits because their

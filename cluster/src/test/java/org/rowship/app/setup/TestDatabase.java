@@ -11,7 +11,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
-/** A further database on the head office's server, with an office directory and an agent. */
+/** A further database on an office's server, with an office directory and an agent. */
 final class TestDatabase implements AutoCloseable {
   static final String APPLICATION_ROLE = "app";
 
@@ -20,19 +20,25 @@ final class TestDatabase implements AutoCloseable {
   final Path directory;
   private final String applicationUrl;
   private final TestCluster cluster;
+  private final String office;
   private Process agent;
 
   TestDatabase(TestCluster cluster, String name) {
+    this(cluster, "head", name);
+  }
+
+  TestDatabase(TestCluster cluster, String office, String name) {
     this.cluster = cluster;
+    this.office = office;
     this.name = name;
-    var server = cluster.getOffice("head").getServer();
+    var server = cluster.getOffice(office).getServer();
     adminUrl = server.getAdminUrl().replaceFirst("\\w+$", name);
     applicationUrl = server.getApplicationUrl().replaceFirst("\\w+$", name);
     directory = cluster.getDirectory().resolve("_" + name);
   }
 
   TestDatabase create() throws SQLException {
-    cluster.executeAsAdmin("head", "CREATE DATABASE " + name + " OWNER " + APPLICATION_ROLE);
+    cluster.executeAsAdmin(office, "CREATE DATABASE " + name + " OWNER " + APPLICATION_ROLE);
     return this;
   }
 

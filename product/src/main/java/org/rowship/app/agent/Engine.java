@@ -17,6 +17,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.link.CloneHandler;
 import org.rowship.platform.link.EnrolmentHandler;
 import org.rowship.platform.link.Link;
 import org.rowship.platform.link.LinkConfig;
@@ -176,6 +177,10 @@ final class Engine implements Replication {
 
   void setEnrolmentHandler(EnrolmentHandler handler) {
     links.thenAccept(manager -> manager.setEnrolmentHandler(handler));
+  }
+
+  void setCloneHandler(CloneHandler handler) {
+    links.thenAccept(manager -> manager.setCloneHandler(handler));
   }
 
   TokenWiring getTokenWiring() {

@@ -29,12 +29,13 @@ import org.slf4j.LoggerFactory;
  * dialed all the while.
  */
 public final class ParentFinder {
+  public static final Endpoint<Boolean, Boolean> PING =
+      new Endpoint<>("membership/ping", Boolean.class, Boolean.class);
+
   /** Tells an office that it is retired, so that it stays with the parent that takes its edits. */
   static final String RETIRED_TOPIC = "membership.retired";
 
   private static final Logger LOG = LoggerFactory.getLogger(ParentFinder.class);
-  private static final Endpoint<Boolean, Boolean> PING =
-      new Endpoint<>("membership/ping", Boolean.class, Boolean.class);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(3);
   private static final Duration PING_INTERVAL = Duration.ofSeconds(30);

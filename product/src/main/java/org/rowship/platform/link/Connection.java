@@ -195,8 +195,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     }
     peerId = certifiedId;
     if (registry.checkAdmission(this) && !isDialed) {
-      writeFrame(Frames.encodeHello(maxBytesPerSecond));
+      registry.getCloneCheck().decideAttempt(this);
     }
+  }
+
+  void sendHello() {
+    writeFrame(Frames.encodeHello(maxBytesPerSecond));
   }
 
   @Override
@@ -224,7 +228,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       return;
     }
     if (isDialed) {
-      writeFrame(Frames.encodeHello(maxBytesPerSecond));
+      sendHello();
     }
     long cap =
         maxBytesPerSecond == 0 || peerBytesPerSecond == 0

@@ -78,6 +78,11 @@ public final class LinkManager implements AutoCloseable {
     registry.setEnrolmentHandler(handler);
   }
 
+  /** Without a handler, a child's newer link always replaces its older one. */
+  public void setCloneHandler(CloneHandler handler) {
+    registry.getCloneCheck().setHandler(handler);
+  }
+
   private void bindListener(InetSocketAddress address) {
     ChannelFuture bound =
         new ServerBootstrap()
@@ -129,6 +134,7 @@ public final class LinkManager implements AutoCloseable {
           connection.checkLiveness();
         }
       }
+      registry.getCloneCheck().decidePendingAttempts();
       dialer.dialIfNeeded();
     } catch (RuntimeException e) {
       // An exception that escaped would cancel the periodic check, and with it all redialing.

@@ -26,6 +26,7 @@ final class LinkRegistry {
   private final Set<Connection> retiredLinks = new HashSet<>();
   private final Map<Integer, Connection> linksByPeerId = new HashMap<>();
   private final Map<Integer, String> lastErrors = new ConcurrentHashMap<>();
+  private final CloneCheck cloneCheck = new CloneCheck(this::findMemberLink);
 
   private volatile EnrolmentHandler enrolmentHandler =
       (invitation, request) ->
@@ -52,6 +53,16 @@ final class LinkRegistry {
 
   @Nullable Connection findLink(int peerId) {
     return linksByPeerId.get(peerId);
+  }
+
+  /** Omits the link of a retired office, which carries no ping. */
+  private @Nullable Connection findMemberLink(int peerId) {
+    Connection link = findLink(peerId);
+    return retiredLinks.contains(link) ? null : link;
+  }
+
+  CloneCheck getCloneCheck() {
+    return cloneCheck;
   }
 
   List<Connection> getConnections() {
@@ -96,6 +107,7 @@ final class LinkRegistry {
     }
     linksByPeerId.put(peerId, connection);
     if (connection.isDialed()) {
+      cloneCheck.recordParentLink();
       cancelAttempts(connection);
     }
     lastErrors.remove(peerId);
@@ -126,6 +138,7 @@ final class LinkRegistry {
       STATE_LOG.logMessage("Link to " + topology.get().getName(peerId) + " is down: " + reason);
     } else if (peerId != Office.NONE) {
       recordFailure(peerId, reason);
+      cloneCheck.checkCloseReason(connection, reason);
     } else if (reason.startsWith("TLS")) {
       FAILURE_LOG.logMessage(
           "Refused a connection from " + connection.getRemoteHost() + ": " + reason);

@@ -1,0 +1,69 @@
+package org.rowship.platform.link;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a child that reconnects from a second agent of that child. While the child's link is
+ * responsive, a new attempt gets no hello: either the link ends, or its agent answers a ping and
+ * the attempt is refused. Received bytes alone are no proof, because a socket drains after its
+ * process has ended. Runs on the event loop.
+ */
+final class CloneCheck {
+  private static final String REFUSAL = "another agent of this office is connected";
+
+  private final IntFunction<@Nullable Connection> linksByPeerId;
+  private final Map<Connection, CompletableFuture<?>> pingsByAttempt = new HashMap<>();
+  private volatile @Nullable CloneHandler handler;
+  private boolean hasOpenedParentLink;
+
+  CloneCheck(IntFunction<@Nullable Connection> linksByPeerId) {
+    this.linksByPeerId = linksByPeerId;
+  }
+
+  void setHandler(CloneHandler handler) {
+    this.handler = handler;
+  }
+
+  /** Sends the hello to the authenticated child of {@code attempt}, refuses it, or defers both. */
+  void decideAttempt(Connection attempt) {
+    CloneHandler current = handler;
+    Connection link = linksByPeerId.apply(attempt.getPeerId());
+    CompletableFuture<?> ping = pingsByAttempt.remove(attempt);
+    if (attempt.isClosed()) {
+      return;
+    }
+    if (current == null || link == null || !link.isResponsive()) {
+      attempt.sendHello();
+    } else if (ping != null && !ping.isDone()) {
+      pingsByAttempt.put(attempt, ping);
+    } else if (ping == null || ping.isCompletedExceptionally()) {
+      pingsByAttempt.put(attempt, current.pingPeer(attempt.getPeerId()));
+    } else {
+      attempt.closeNow(REFUSAL);
+    }
+  }
+
+  void decidePendingAttempts() {
+    List.copyOf(pingsByAttempt.keySet()).forEach(this::decideAttempt);
+  }
+
+  void recordParentLink() {
+    hasOpenedParentLink = true;
+  }
+
+  /** An agent that has had a link may have answered the ping itself, and ignores the refusal. */
+  void checkCloseReason(Connection attempt, String reason) {
+    CloneHandler current = handler;
+    if (current != null
+        && attempt.isDialed()
+        && !hasOpenedParentLink
+        && reason.equals(Connection.CLOSED_BY_PEER + REFUSAL)) {
+      current.onRefusal(attempt.getPeerId());
+    }
+  }
+}
