@@ -21,6 +21,7 @@ class MembershipIT {
               TestCluster.TREE,
               LiveTraffic.TABLES + "\nrate: {token: true}",
               LiveTraffic.SCHEMA + "; CREATE TABLE rate (id int PRIMARY KEY, price int)")
+          .withPostgresSetting("track_commit_timestamp", "on")
           .withSeed(
               "INSERT INTO item SELECT i, 'seed' FROM generate_series(1, 100) i; INSERT INTO rate VALUES (1, 0)");
 
@@ -88,7 +89,8 @@ class MembershipIT {
       cluster.execute(
           "depot-1", "UPDATE item SET name = 'late' WHERE id = 50; DELETE FROM item WHERE id = 51");
       cluster.execute(
-          "depot-1", "INSERT INTO item SELECT i, md5(i::text) FROM generate_series(1001, 11000) i");
+          "depot-1",
+          "INSERT INTO item SELECT i, md5(i::text) FROM generate_series(1001, 11000) i; UPDATE item SET name = 'twice' WHERE id = 1001");
       cluster.executeAsAdmin("depot-1", "INSERT INTO rowship.office VALUES (9, 'intruder', 1)");
       cluster.runCommand("office", "retire", "depot-1", "--refuse-late-edits").assertSuccess();
       cluster.execute("head", "UPDATE item SET name = 'secret' WHERE id = 52");
@@ -105,13 +107,19 @@ class MembershipIT {
 
       cluster.runCommand("office", "retire", "depot-1").assertSuccess();
       cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id > 1000", 10000);
+      assertThat(
+              cluster.queryStrings(
+                  "hub-1",
+                  "SELECT count(*) FROM item WHERE id > 1000 GROUP BY pg_xact_commit_timestamp(xmin)"))
+          .as("the row counts of the transactions that applied the insert")
+          .containsExactly("10000");
       cluster.kill("depot-1", ProcessKind.AGENT);
       cluster.execute("depot-1", "UPDATE item SET name = 'later' WHERE id = 50");
       cluster.start("depot-1", ProcessKind.AGENT);
       cluster.waitUntilValue(
           "head",
           "SELECT string_agg(coalesce(losing_row ->> 'name', 'deleted') || ' ' || losing_office, ',' ORDER BY losing_edited_at) FROM rowship.conflict",
-          "late depot-1,deleted depot-1,later depot-1");
+          "late depot-1,deleted depot-1,b8c37e33defde51cf91e1e03e51657da depot-1,later depot-1");
       traffic.assertDelivered(List.of("head", "hub-1", "hub-2", "depot-2"));
     }
     assertThat(cluster.queryStrings("head", "SELECT name FROM item WHERE id IN (50, 51)"))

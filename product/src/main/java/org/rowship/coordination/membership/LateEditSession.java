@@ -122,42 +122,42 @@ public final class LateEditSession implements LinkListener {
     } else if (!isRetired(segment.origin())) {
       return;
     }
+    long demotedOrigin = deriveOrigin(segment.origin());
+    VersionVector logged = local.log().getLogged();
+    CounterSet unknown =
+        segment
+            .counters()
+            .subtract(logged.getCounters(segment.origin()))
+            .subtract(logged.getCounters(demotedOrigin));
+    DemotedChanges.SegmentBuilder builder = new DemotedChanges.SegmentBuilder(demoted);
     if (segment.chunkedPayload() != null) {
       for (ChunkReader reader = new ChunkReader(local.log().getStore(), segment.chunkedPayload());
           reader.hasNextBlock(); ) {
-        List<Change> block = reader.readBlock();
-        appendDemoted(segment.origin(), Segment.collectCounters(block), block);
+        builder.addBlock(demoteChanges(demotedOrigin, unknown, reader.readBlock()));
       }
     }
-    appendDemoted(segment.origin(), segment.counters(), segment.decodeBlock());
+    builder.addBlock(demoteChanges(demotedOrigin, unknown, segment.decodeBlock()));
+    builder.appendToLog(demotedOrigin, unknown);
   }
 
   /** Drops changes of internal tables, through which a retired office could change the network. */
-  private void appendDemoted(long origin, CounterSet counters, List<Change> changes)
-      throws InterruptedException, ExecutionException {
-    long demotedOrigin = deriveOrigin(origin);
-    VersionVector logged = local.log().getLogged();
-    CounterSet unknown =
-        counters.subtract(logged.getCounters(origin)).subtract(logged.getCounters(demotedOrigin));
+  private List<Change> demoteChanges(long demotedOrigin, CounterSet unknown, List<Change> changes) {
     List<Integer> tableIds =
         local.catalogs().get().getTables().stream()
             .filter(table -> !table.isInternal())
             .map(Table::id)
             .toList();
-    demoted.appendSegment(
-        demotedOrigin,
-        unknown,
-        changes.stream()
-            .filter(
-                change ->
-                    unknown.contains(change.id().counter())
-                        && tableIds.contains(change.key().tableId()))
-            .map(
-                change ->
-                    change.demote(
-                        demotedOrigin,
-                        change.stamp().tokenHolder() == 0 ? 0 : topology.get().getHead().id()))
-            .toList());
+    return changes.stream()
+        .filter(
+            change ->
+                unknown.contains(change.id().counter())
+                    && tableIds.contains(change.key().tableId()))
+        .map(
+            change ->
+                change.demote(
+                    demotedOrigin,
+                    change.stamp().tokenHolder() == 0 ? 0 : topology.get().getHead().id()))
+        .toList();
   }
 
   /** States each demoted change under its original ID too, so that it is not sent again. */

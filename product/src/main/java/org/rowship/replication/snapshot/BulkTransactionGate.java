@@ -172,9 +172,12 @@ public final class BulkTransactionGate implements SegmentGate {
             || batch.stream()
                 .anyMatch(
                     change ->
-                        own.contains(change.base()) || source.initial().contains(change.id()))) {
+                        own.contains(change.base())
+                            // A demoted change has no base that would reveal a repeated key.
+                            || change.stamp().version() == 0
+                            || source.initial().contains(change.id()))) {
           throw new ExchangeRefusedException(
-              "it is a migration, changes a row twice or is partly applied");
+              "it is a migration or demoted, changes a row twice or is partly applied");
         }
         exchange.loadChanges(batch);
       }
