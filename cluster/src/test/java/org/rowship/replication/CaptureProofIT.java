@@ -23,6 +23,7 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.store.VisibleVersionVector;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** A version vector claims a captured change only if it is visible, and the slot skips none. */
 @Timeout(300)
@@ -71,6 +72,10 @@ class CaptureProofIT {
         try (Connection reader = cluster.connectAsAdmin(ORIGIN)) {
           assertThat(VisibleVersionVector.beginSnapshot(reader).contains(id)).isFalse();
         }
+        Waits.waitUntilAsserted(
+            () ->
+                assertThat(cluster.runCommand("status").stdout())
+                    .contains("a commit waits for a synchronous standby", "pg_reload_conf()"));
         assertThat(commit).isNotDone();
         assertThat(cluster.queryString(ORIGIN, "SELECT flush_lsn FROM pg_stat_replication"))
             .isNull();

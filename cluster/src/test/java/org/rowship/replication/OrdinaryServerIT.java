@@ -109,6 +109,25 @@ class OrdinaryServerIT {
   }
 
   @Test
+  void statusReportsThatNoConnectionIsFree() throws Exception {
+    try (TaskGroup connections = new TaskGroup()) {
+      Waits.waitUntilAsserted(
+          () -> {
+            assertThatThrownBy(
+                    () -> {
+                      while (true) {
+                        connections.register(cluster.connect(HUB));
+                      }
+                    })
+                .extracting("SQLState")
+                .isEqualTo("53300");
+            assertThat(cluster.runCommand("status").stdout())
+                .contains("max_connections is used up", "pg_terminate_backend");
+          });
+    }
+  }
+
+  @Test
   void failureOfStatusLeavesTheLinksOpen() throws Exception {
     cluster.waitUntilConverged();
     String earlierLog = cluster.readAgentLog(HUB);

@@ -21,8 +21,11 @@ public final class DatabaseProbes {
   private static final String LACKS_CONNECTIONS =
       """
       SELECT count(*) >= current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
+        - coalesce(current_setting('reserved_connections', true)::int, 0)
       FROM pg_stat_activity WHERE backend_type = 'client backend'
       """;
+  private static final String HAS_INVISIBLE_COMMIT =
+      "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'SyncRep' AND query_start < now() - interval '1 s')";
 
   private DatabaseProbes() {}
 
@@ -53,6 +56,11 @@ public final class DatabaseProbes {
       causes.add(
           "max_connections is used up, so migrations, snapshots and commands cannot connect; raise it, or"
               + " run SELECT pg_terminate_backend(pid) for idle sessions in pg_stat_activity");
+    }
+    if (Sql.queryBoolean(connection, HAS_INVISIBLE_COMMIT)) {
+      causes.add(
+          "a commit waits for a synchronous standby, and later changes wait behind it; start the"
+              + " standby, or clear synchronous_standby_names and run SELECT pg_reload_conf()");
     }
     return causes;
   }
