@@ -46,10 +46,8 @@ WITH relation AS MATERIALIZED (
   GROUP BY 1
 )
 SELECT
-  concat_ws(', ', 'pg_catalog',
-    CASE WHEN EXISTS (SELECT FROM user_function WHERE coalesce(proconfig::text, '') !~ 'search_path=')
-      THEN (SELECT string_agg(quote_ident(nspname), ', ' ORDER BY rank, nspname) FROM trusted_schema) END,
-    'pg_temp') AS search_path,
+  concat_ws(', ', 'pg_catalog', (SELECT string_agg(quote_ident(nspname), ', ' ORDER BY rank, nspname) FROM trusted_schema), 'pg_temp') AS search_path,
+  EXISTS (SELECT FROM user_function WHERE coalesce(proconfig::text, '') !~ 'search_path=') AS needs_search_path,
   -- 1184 is the type ID of timestamptz in an expression tree.
   EXISTS (SELECT FROM user_function) OR EXISTS (
       SELECT FROM check_constraint WHERE tree ~ '[tT]ype(Id)? 1184 ' OR type_id::regtype::text ~ 'tstz|with time zone') AS needs_time_zone,

@@ -23,7 +23,10 @@ class AdoptionIT {
   private static final String SCHEMA =
       LiveTraffic.SCHEMA
           + "; CREATE TABLE rate (id int PRIMARY KEY, item_id bigint REFERENCES item ON DELETE CASCADE, remark text)"
-          + "; CREATE TABLE memo (id int PRIMARY KEY, body text, author text)";
+          + "; CREATE TABLE memo (id int PRIMARY KEY, body text, author text)"
+          + "; CREATE FUNCTION get_min_id() RETURNS int RETURN 0"
+          + "; CREATE FUNCTION is_valid(id int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN id >= get_min_id(); END'"
+          + "; ALTER TABLE rate ADD CHECK (is_valid(id)); ALTER TABLE memo ADD CHECK (is_valid(id))";
   private static final String CHECKSUM =
       "SELECT (SELECT md5(string_agg(id || name, ',' ORDER BY id)) FROM item) || (SELECT count(*) FROM rowship.conflict)";
 

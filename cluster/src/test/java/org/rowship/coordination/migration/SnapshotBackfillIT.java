@@ -32,6 +32,8 @@ final class SnapshotBackfillIT {
         END LOOP;
         RETURN true;
       END $$;
+      CREATE FUNCTION get_min_kg() RETURNS int RETURN 2;
+      CREATE FUNCTION is_heavy(kg int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN kg >= get_min_kg(); END';
       ALTER TABLE parcel ADD CHECK (public.pause_at(note));
       """;
 
@@ -123,7 +125,7 @@ final class SnapshotBackfillIT {
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.execute(
         "head", "UPDATE parcel SET kg = 2 WHERE id > 1; DELETE FROM parcel WHERE id = 1");
-    applyMigration("ALTER TABLE parcel ADD CHECK (kg > 1), ADD dock int");
+    applyMigration("ALTER TABLE parcel ADD CHECK (is_heavy(kg)), ADD dock int");
     cluster.execute("head", "UPDATE parcel SET dock = id; INSERT INTO gate VALUES (2)");
     applyMigration(
         "ALTER TABLE parcel ALTER dock SET NOT NULL, ADD UNIQUE NULLS NOT DISTINCT (dock), ADD FOREIGN KEY (kg) REFERENCES gate");

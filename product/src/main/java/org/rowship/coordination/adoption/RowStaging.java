@@ -7,6 +7,7 @@ import java.util.List;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
@@ -94,6 +95,13 @@ public final class RowStaging {
   public static void restoreRows(Connection connection, Catalog catalog, Table table)
       throws SQLException {
     Sql.execute(connection, "SET LOCAL session_replication_role = replica");
+    ApplicationSettings.runUpdate(
+        connection, unused -> insertStagedRows(connection, catalog, table));
+    Sql.execute(connection, "SET LOCAL session_replication_role = DEFAULT");
+  }
+
+  private static void insertStagedRows(Connection connection, Catalog catalog, Table table)
+      throws SQLException {
     Sql.forEachRow(
         connection,
         "SELECT counter FROM rowship.adopted_row WHERE table_id = ? AND row_values IS NOT NULL",
@@ -114,7 +122,6 @@ public final class RowStaging {
           }
         },
         table.id());
-    Sql.execute(connection, "SET LOCAL session_replication_role = DEFAULT");
   }
 
   /** Blocks the applications until the transaction ends. */

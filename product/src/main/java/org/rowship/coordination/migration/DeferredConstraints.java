@@ -3,6 +3,7 @@ package org.rowship.coordination.migration;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Table;
 
@@ -49,7 +50,7 @@ final class DeferredConstraints {
   private static void executeResults(Connection connection, String query, Object... parameters)
       throws SQLException {
     for (String statement : Sql.query(connection, query, row -> row.getString(1), parameters)) {
-      Sql.execute(connection, statement);
+      ApplicationSettings.executeScript(connection, statement);
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Table;
@@ -120,7 +121,7 @@ final class TableCopy {
   }
 
   void restoreRows() throws SQLException {
-    runWithoutTriggers(() -> Sql.execute(connection, buildInsert()));
+    runWithoutTriggers(() -> ApplicationSettings.executeScript(connection, buildInsert()));
   }
 
   void runWithoutTriggers(Action action) throws SQLException {

@@ -10,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.LockBackoff;
@@ -117,9 +118,13 @@ public final class ViolatingRows {
         Sql.queryOne(connection, "SELECT count(*) FROM " + copy.getName(), row -> row.getLong(1));
     String insert = copy.buildInsert();
     List<Long> rejected = new ArrayList<>();
-    for (long first = 1; first <= rowCount; first += BATCH_ROW_COUNT) {
-      insertRange(insert, first, Math.min(rowCount, first + BATCH_ROW_COUNT - 1), rejected);
-    }
+    ApplicationSettings.runUpdate(
+        connection,
+        unused -> {
+          for (long first = 1; first <= rowCount; first += BATCH_ROW_COUNT) {
+            insertRange(insert, first, Math.min(rowCount, first + BATCH_ROW_COUNT - 1), rejected);
+          }
+        });
     keysByTableId.putAll(
         copy.readCurrentTable().id(),
         Sql.query(

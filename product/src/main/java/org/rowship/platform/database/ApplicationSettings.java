@@ -30,17 +30,52 @@ public record ApplicationSettings(String searchPath, String timeZone) {
   /** Runs a query whose result needs qualified names, in a session that may have these settings. */
   public static <T> T callWithFixedSettings(Connection connection, ConnectionPool.Query<T> query)
       throws SQLException {
+    return FIXED.callWithSettings(connection, query);
+  }
+
+  /**
+   * Runs {@code script} with the application's settings, also if the constraint that needs them is
+   * not yet created or its table not yet replicated. The caller's transaction keeps its settings.
+   */
+  public static void executeScript(Connection connection, String script) throws SQLException {
+    runUpdate(connection, unused -> Sql.execute(connection, script));
+  }
+
+  /** Like {@link #executeScript}. {@code update} must not read the catalog. */
+  public static void runUpdate(Connection connection, ConnectionPool.Update update)
+      throws SQLException {
+    readUnconditionally(connection)
+        .callWithSettings(
+            connection,
+            unused -> {
+              update.run(connection);
+              return true;
+            });
+  }
+
+  /** Returns the settings whether or not a replicated table needs them. */
+  private static ApplicationSettings readUnconditionally(Connection connection)
+      throws SQLException {
+    return Sql.queryOne(
+        connection,
+        QUERY,
+        row ->
+            new ApplicationSettings(row.getString("search_path"), readTimeZone(connection, row)));
+  }
+
+  private <T> T callWithSettings(Connection connection, ConnectionPool.Query<T> query)
+      throws SQLException {
     ApplicationSettings current =
         Sql.queryOne(
             connection,
             "SELECT current_setting('search_path'), current_setting('TimeZone')",
             row -> new ApplicationSettings(row.getString(1), row.getString(2)));
-    if (current.equals(FIXED)) {
+    if (current.equals(this)) {
       return query.run(connection);
     }
     boolean isInTransaction =
         connection.unwrap(BaseConnection.class).getTransactionState() != TransactionState.IDLE;
-    FIXED.setConfig(connection, isInTransaction);
+    setConfig(connection, isInTransaction);
     T result = query.run(connection);
     current.setConfig(connection, isInTransaction);
     return result;
@@ -48,7 +83,7 @@ public record ApplicationSettings(String searchPath, String timeZone) {
 
   /** Returns the time zone of an application that sets none. */
   public static String readDefaultTimeZone(Connection connection) throws SQLException {
-    return Sql.queryOne(connection, QUERY, row -> readTimeZone(connection, row));
+    return readUnconditionally(connection).timeZone;
   }
 
   public static ApplicationSettings read(Connection connection) throws SQLException {
@@ -57,7 +92,9 @@ public record ApplicationSettings(String searchPath, String timeZone) {
         QUERY,
         row ->
             new ApplicationSettings(
-                row.getString("search_path"),
+                row.getBoolean("needs_search_path")
+                    ? row.getString("search_path")
+                    : FIXED.searchPath,
                 row.getBoolean("needs_time_zone")
                     ? readTimeZone(connection, row)
                     : FIXED.timeZone));

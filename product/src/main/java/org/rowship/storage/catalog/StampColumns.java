@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.rowship.core.version.ChangeId;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 
 /** The columns that Rowship adds to a replicated table. */
@@ -70,7 +71,7 @@ public final class StampColumns {
       return;
     }
     try {
-      Sql.execute(
+      ApplicationSettings.executeScript(
           connection,
           """
           SAVEPOINT stamp_room; SET LOCAL session_replication_role = replica;

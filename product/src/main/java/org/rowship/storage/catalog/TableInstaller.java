@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.ChangeId;
 import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 
 /** Enables replication of one table, inside the caller's transaction. */
@@ -60,7 +61,7 @@ public final class TableInstaller {
             "SELECT pg_sequence_last_value('rowship.outbox_index')",
             row -> row.getInt(1));
     // The reference to t makes the subquery run for each row. A function in FROM would run once.
-    Sql.execute(
+    ApplicationSettings.executeScript(
         connection,
         """
         SET LOCAL session_replication_role = replica;

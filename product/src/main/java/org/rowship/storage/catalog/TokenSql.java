@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlTemplate;
 
@@ -167,7 +168,12 @@ public final class TokenSql {
       return;
     }
     try {
+      // The triggers resolve the condition's names without the application's search path.
       Sql.execute(
+          connection,
+          "SELECT FROM %s t WHERE (\n%s\n) IS NOT TRUE LIMIT 0"
+              .formatted(table.name(), table.tokenCondition()));
+      ApplicationSettings.executeScript(
           connection,
           """
           SET LOCAL session_replication_role = replica;
