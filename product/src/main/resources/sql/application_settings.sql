@@ -22,6 +22,7 @@ WITH relation AS MATERIALIZED (
   SELECT p.proconfig FROM expression JOIN pg_depend d USING (classid, objid)
     JOIN pg_proc p ON d.refclassid = 'pg_proc'::regclass AND p.oid = d.refobjid JOIN pg_language l ON l.oid = p.prolang
   WHERE l.lanname NOT IN ('c', 'internal') AND p.pronamespace IS DISTINCT FROM to_regnamespace('rowship')
+    AND p.pronamespace IS DISTINCT FROM to_regnamespace('rowship_shadow')
 ), database AS (
   SELECT oid, datdba FROM pg_database WHERE datname = current_database()
 ), setting AS (
