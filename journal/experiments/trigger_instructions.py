@@ -1,57 +1,91 @@
 #!/usr/bin/env python3
-"""Prints the thousands of instructions that one row of the table of benchmarks/two_offices.py costs.
+"""Prints the thousands of instructions that a write of one row costs, for several kinds of table.
 
-Runs a single-user backend under callgrind, on a copy of a stopped data directory of that benchmark.
-Each SQL file is run first, and can replace the triggers; it must have no blank line. The profiles
-stay in the current directory. Run it as the owner of the data directory, with postgres on the path.
-Usage: trigger_instructions.py DATA_DIRECTORY FILE...
+Creates an office with EXECUTABLE in DIRECTORY, unless it exists, and runs a single-user backend under callgrind on
+copies of it. The profiles stay in DIRECTORY. Run it as root, with postgres on the path.
 """
+import argparse
 import re
-import shutil
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-SINGLE_COUNT = 200
-BULK_COUNT = 1000
-INSERT = "INSERT INTO shipment SELECT {0}, {0}, 'PF0123456789AB', 1, 2, 'booked', 3.5, 4.5, 'dock', now()"
-UPDATE = "UPDATE shipment SET status = 'in_transit', note = 'scan', updated_at = now() WHERE id"
-DELETE = "DELETE FROM shipment WHERE id"
-NEW_KEY = 9_000_000
+SINGLE_COUNT = 100
+BULK_COUNT = 4000
+COLUMNS = """id bigint PRIMARY KEY, customer_id bigint NOT NULL, tracking_code text NOT NULL, origin_depot int NOT NULL,
+  destination_depot int NOT NULL, status text NOT NULL, weight_kg numeric(10,2) NOT NULL, price numeric(12,2) NOT NULL, note text,
+  updated_at timestamptz NOT NULL"""
+DEFINITIONS = {
+    "plain": f"({COLUMNS})",
+    "ordinary": f"({COLUMNS})",
+    "with_check": f"({COLUMNS}, CHECK (price > 0))",
+    "with_unique": f"({COLUMNS}, UNIQUE (customer_id, id))",
+    "with_domain": f"({COLUMNS.replace('status text', 'status label')})",
+    "partitioned": f"({COLUMNS}) PARTITION BY RANGE (id); CREATE TABLE only_partition PARTITION OF partitioned DEFAULT",
+}
+INSERT = "INSERT INTO {table} SELECT {key}, {key}, 'PF0123456789AB', 1, 2, 'booked', 3.5, 4.5, 'dock', now()"
+UPDATE = "UPDATE {table} SET status = 'in_transit', note = 'scan', updated_at = now() WHERE id"
+DELETE = "DELETE FROM {table} WHERE id"
 # Callgrind writes a profile at each call of pg_sleep.
 BOUNDARY = "SELECT pg_sleep(0)"
+AS_POSTGRES = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"]
 
 
-def build_script() -> str:
-    statements = ["SET ROLE app", f"PREPARE i (int8) AS {INSERT.format('$1')}", f"PREPARE u (int8) AS {UPDATE} = $1",
-                  f"PREPARE d (int8) AS {DELETE} = $1"]
+def build_script(table: str) -> str:
+    statements = ["SET SESSION AUTHORIZATION app", f"PREPARE i (int8) AS {INSERT.replace('{key}', '$1')}",
+                  f"PREPARE u (int8) AS {UPDATE} = $1", f"PREPARE d (int8) AS {DELETE} = $1"]
     statements += [f"EXECUTE {name} ({-index})" for name in "iud" for index in range(1, 13)] + [BOUNDARY]
-    for name, first_key in ("i", NEW_KEY), ("u", NEW_KEY), ("d", 1000):
-        statements += [f"EXECUTE {name} ({first_key + index})" for index in range(SINGLE_COUNT)] + [BOUNDARY]
-    first, last = 2 * NEW_KEY + 1, 2 * NEW_KEY + BULK_COUNT
-    statements += [f"{INSERT.format('n')} FROM generate_series({first}, {last}) n", BOUNDARY,
-                   f"{UPDATE} BETWEEN {first} AND {last}", BOUNDARY, f"{DELETE} BETWEEN 2001 AND {2000 + BULK_COUNT}", BOUNDARY]
-    return "".join(f"{statement};\n\n" for statement in statements)
+    for name in "iud":
+        statements += [f"EXECUTE {name} ({index})" for index in range(SINGLE_COUNT)] + [BOUNDARY]
+    insert = f"{INSERT} FROM generate_series({SINGLE_COUNT + 1}, {SINGLE_COUNT + BULK_COUNT}) n"
+    for statement in insert, f"{UPDATE} > {SINGLE_COUNT}", f"{DELETE} > {SINGLE_COUNT}", insert:
+        statements += [statement, BOUNDARY]
+    return "".join(f"{statement};\n\n" for statement in statements).format(table=table, key="n")
 
 
 def run_backend(command: list[str], script: str) -> None:
-    errors = subprocess.run(command, input=script, text=True, capture_output=True, check=True).stderr
-    if "ERROR" in errors:
-        sys.exit(errors)
+    errors = subprocess.run(AS_POSTGRES + command, input=script, text=True, capture_output=True, cwd="/").stderr
+    if "ERROR" in errors or "FATAL" in errors:
+        sys.exit(errors[:2000])
+
+
+def create_office(executable: str, directory: Path) -> None:
+    directory.mkdir()
+    directory.chmod(0o777)
+    (directory / "config").write_text("offices:\n  head: {id: 1}\ntables:\n" + "".join(f"  {table}: {{}}\n" for table in list(DEFINITIONS)[1:]))
+    (directory / "schema").write_text("CREATE DOMAIN label AS text;" + "".join(
+        f"CREATE TABLE {table} {definition}; CREATE INDEX ON {table} (customer_id);" for table, definition in DEFINITIONS.items()))
+    for arguments in ["up", f"--config={directory}/config", f"--schema={directory}/schema"], ["down"]:
+        subprocess.run([executable, "cluster", *arguments, f"--directory={directory}/cluster"], check=True, stdout=subprocess.DEVNULL)
+
+
+def measure_table(directory: Path, setup_script: str, table: str) -> str:
+    with tempfile.TemporaryDirectory() as copy:
+        subprocess.run(["cp", "-aT", directory / "cluster/head/postgres", copy], check=True)
+        postgres = ["postgres", "--single", "-j", "-D", copy, "-c", "fsync=off", "-c", "shared_buffers=64MB", "app"]
+        run_backend(postgres, setup_script)
+        run_backend(["valgrind", "--tool=callgrind", "--dump-before=pg_sleep", f"--callgrind-out-file={directory / table}", *postgres],
+                    build_script(table))
+    row_counts = [SINGLE_COUNT] * 3 + [BULK_COUNT] * 4
+    totals = [int(re.findall(r"^totals: (\d+)", (directory / f"{table}.{index + 2}").read_text(), re.M)[0]) for index in range(len(row_counts))]
+    return f"{table:12}" + "".join(f"{total / count / 1000:8.1f}" for total, count in zip(totals, row_counts))
 
 
 def main() -> None:
-    for path in map(Path, sys.argv[2:]):
-        with tempfile.TemporaryDirectory() as directory:
-            copy = shutil.copytree(sys.argv[1], f"{directory}/data")
-            postgres = ["postgres", "--single", "-j", "-D", copy, "-c", "fsync=off", "-c", "shared_buffers=64MB", "app"]
-            run_backend(postgres, path.read_text())
-            run_backend(["valgrind", "--tool=callgrind", "--dump-before=pg_sleep", f"--callgrind-out-file={path.stem}", *postgres],
-                        build_script())
-        totals = [int(re.findall(r"^totals: (\d+)", Path(f"{path.stem}.{index}").read_text(), re.M)[0]) for index in range(2, 8)]
-        row_counts = [SINGLE_COUNT] * 3 + [BULK_COUNT] * 3
-        print(f"{path.stem:24}", *(f"{total / count / 1000:8.1f}" for total, count in zip(totals, row_counts)))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("executable")
+    parser.add_argument("directory", type=lambda path: Path(path).resolve())
+    parser.add_argument("--setup", type=Path, help="SQL without blank lines that runs first, and can replace the triggers")
+    parser.add_argument("--tables", nargs="+", default=list(DEFINITIONS))
+    arguments = parser.parse_args()
+    if not arguments.directory.exists():
+        create_office(arguments.executable, arguments.directory)
+    setup_script = arguments.setup.read_text() if arguments.setup else ""
+    print("Single insert, update, delete; bulk insert, update, delete, re-insert")
+    with ThreadPoolExecutor() as executor:
+        print(*executor.map(lambda table: measure_table(arguments.directory, setup_script, table), arguments.tables), sep="\n")
 
 
 if __name__ == "__main__":
