@@ -124,11 +124,11 @@ BEGIN
     ${capture_inserts}
   ELSE
     ${token_write_guard}
-    IF current_setting('rowship.counter_window', true) <> '' THEN
+    IF rowship.may_have_written(TG_RELID) THEN
       ${capture_deletes}
       ${restamp_deleted_keys}
     ELSE
-      -- The transaction has stamped no row, so no deleted key has a new row or a tombstone.
+      -- No deleted key has a new row or a tombstone.
       ${append_first_deletes}
     END IF;
   END IF;

@@ -1,12 +1,12 @@
 -- Draws change counters so that the agent can tell which ones an open transaction may own.
 -- A transaction draws from change_counter only within a window, which starts at its first draw. Later it reserves
--- whole blocks. It announces both with a lock, and remembers them in the setting rowship.counter_window.
--- A rollback to a savepoint undoes the lock and the setting together. See journal/counter-gaps.md.
+-- whole blocks. The setting rowship.counter_window has the window's start, or 'block'. An application can set or reset it,
+-- so each draw verifies it: a wrong value only wastes counters. See journal/counter-gaps.md.
 -- The stamp triggers call these functions with the application's search_path, so every name is qualified.
 
-CREATE OR REPLACE FUNCTION rowship.announce_counters(last_value bigint, setting text) RETURNS text LANGUAGE sql
-RETURN CASE WHEN pg_advisory_xact_lock_shared(${counter_lock_prefix} + last_value) IS NOT NULL
-  THEN set_config('rowship.counter_window', setting, true) END;
+-- The session's pending statistics show what its transaction may have done, and an application cannot reset them.
+CREATE OR REPLACE FUNCTION rowship.has_statistics() RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN current_setting('track_counts')::boolean;
 
 -- Draws from change_counter in a window of its own, for a change whose counter must show when it was made.
 CREATE OR REPLACE FUNCTION rowship.draw_ordered_counter() RETURNS bigint
@@ -26,11 +26,24 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Gap closing relies on the transaction ID being assigned before the block is drawn.
+CREATE OR REPLACE FUNCTION rowship.reserve_block() RETURNS bigint LANGUAGE sql
+RETURN CASE WHEN setval('rowship.block_owner', txid_current()) IS NOT NULL THEN nextval('rowship.counter_block') END;
+
 CREATE OR REPLACE FUNCTION rowship.reserve_first_block() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM rowship.announce_counters(coalesce(pg_sequence_last_value('rowship.counter_block'), ${first_block_counter}), 'block');
-  RETURN nextval('rowship.counter_block') + (nextval('rowship.block_offset') - ${min_block_offset});
+  PERFORM pg_advisory_xact_lock_shared(${counter_lock_prefix} + coalesce(pg_sequence_last_value('rowship.counter_block'), ${first_block_counter})),
+    set_config('rowship.counter_window', 'block', true);
+  RETURN rowship.reserve_block() + (nextval('rowship.block_offset') - ${min_block_offset});
+END $$;
+
+-- Returns true also if DISCARD SEQUENCES has removed the answer.
+CREATE OR REPLACE FUNCTION rowship.may_own_block() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN pg_catalog.currval('rowship.block_owner') OPERATOR(pg_catalog.=) pg_catalog.txid_current_if_assigned();
+EXCEPTION WHEN object_not_in_prerequisite_state THEN
+  RETURN true;
 END $$;
 
 -- Returns what lastval() would return on a plain table, or else a value that is no key.
@@ -45,25 +58,29 @@ EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN
   RETURN last_value;
 END $$;
 
+CREATE OR REPLACE FUNCTION rowship.get_window_start() RETURNS bigint LANGUAGE sql
+RETURN greatest(0, coalesce(nullif(current_setting('rowship.counter_window', true), ''),
+  set_config('rowship.counter_window', coalesce(pg_sequence_last_value('rowship.change_counter'), 0)::text, true))::bigint);
+
+-- The agent orders a transaction's changes by their counters, so no single counter may follow a block.
+CREATE OR REPLACE FUNCTION rowship.is_window_counter(counter bigint, window_start bigint) RETURNS boolean LANGUAGE sql
+RETURN counter > window_start AND counter <= window_start + ${block_size}
+  AND (rowship.has_statistics() AND pg_stat_get_xact_blocks_fetched('rowship.counter_block'::regclass) = 0
+    OR rowship.may_own_block() IS NOT TRUE);
+
 CREATE OR REPLACE FUNCTION rowship.draw_window_counter() RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
-  window_start bigint;
+  window_start bigint := rowship.get_window_start();
   counter bigint;
   saved_lastval bigint;
-  setting pg_catalog.text := pg_catalog.current_setting('rowship.counter_window', true);
 BEGIN
   -- For any other role, lastval() raises an error after a draw.
   IF pg_catalog.has_sequence_privilege(session_user, 'rowship.change_counter'::pg_catalog.regclass, 'SELECT') THEN
     saved_lastval := rowship.read_lastval();
   END IF;
-  IF setting OPERATOR(pg_catalog.<>) '' THEN
-    window_start := setting;
-  ELSE
-    window_start := coalesce(pg_catalog.pg_sequence_last_value('rowship.change_counter'), 0);
-    setting := rowship.announce_counters(window_start, window_start::pg_catalog.text);
-  END IF;
-  counter := pg_catalog.nextval('rowship.change_counter');
-  IF counter OPERATOR(pg_catalog.>) (window_start OPERATOR(pg_catalog.+) ${block_size}) THEN
+  counter := CASE WHEN pg_catalog.pg_advisory_xact_lock_shared(${counter_lock_prefix} OPERATOR(pg_catalog.+) window_start) IS NOT NULL
+    THEN pg_catalog.nextval('rowship.change_counter') END;
+  IF NOT rowship.is_window_counter(counter, window_start) THEN
     counter := rowship.reserve_first_block();
   END IF;
   IF saved_lastval IS NOT NULL THEN
@@ -78,13 +95,14 @@ RETURN current_setting('rowship.counter_window', true) = 'block';
 
 -- In one expression, no cancellation can come between the end of a block and the reservation of the next.
 CREATE OR REPLACE FUNCTION rowship.draw_block_counter() RETURNS bigint LANGUAGE sql
-RETURN CASE WHEN nextval('rowship.block_offset') = ${min_block_offset} THEN nextval('rowship.counter_block')
-  ELSE currval('rowship.counter_block') + (currval('rowship.block_offset') - ${min_block_offset}) END;
+RETURN CASE WHEN nextval('rowship.block_offset') = ${min_block_offset} OR currval('rowship.block_owner') <> txid_current()
+  THEN rowship.reserve_block() ELSE currval('rowship.counter_block') END + (currval('rowship.block_offset') - ${min_block_offset});
 
 CREATE OR REPLACE FUNCTION rowship.draw_counter() RETURNS bigint LANGUAGE sql
 RETURN CASE WHEN rowship.has_counter_block() THEN rowship.draw_block_counter() ELSE rowship.draw_window_counter() END;
 
-REVOKE ALL ON FUNCTION rowship.announce_counters, rowship.draw_ordered_counter, rowship.reserve_first_block,
+REVOKE ALL ON FUNCTION rowship.has_statistics, rowship.draw_ordered_counter, rowship.reserve_block, rowship.reserve_first_block,
+  rowship.may_own_block, rowship.get_window_start, rowship.is_window_counter,
   rowship.read_lastval, rowship.draw_window_counter, rowship.has_counter_block, rowship.draw_block_counter, rowship.draw_counter FROM PUBLIC;
 
 -- The counters that open transactions may own. prepared_id is null unless the transaction is prepared.

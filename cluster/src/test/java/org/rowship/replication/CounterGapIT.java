@@ -136,6 +136,74 @@ final class CounterGapIT {
     assertThat(readCounters(readOrigin()).contains(counter)).isFalse();
   }
 
+  /** The agent skips a change whose counter is in its log when it starts. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET LOCAL rowship.counter_window = 'block'",
+        "SELECT set_config('rowship.counter_window', (_counter - 1)::text, true) FROM item WHERE id = 1",
+        "SET LOCAL rowship.counter_window = 1000000000",
+        "SAVEPOINT s; INSERT INTO item SELECT generate_series(400001, 401500); ROLLBACK TO s; SET LOCAL rowship.counter_window = 'block'"
+      })
+  void changeWithAnOverwrittenWindowIsDelivered(String statement) throws Exception {
+    try (Connection connection = cluster.connect("depot")) {
+      Sql.execute(connection, UPSERT);
+      Sql.execute(connection, "UPDATE item SET amount = amount + 1 WHERE id = 1");
+      connection.setAutoCommit(false);
+      Sql.execute(connection, statement);
+      Sql.execute(connection, UPSERT.replace("1, 10000", "-2, -2"));
+      cluster.execute("depot", UPSERT);
+      waitUntilCompact(readOrigin(), CounterBlocks.SIZE);
+      long unusedCounter = drawUnusedCounter();
+      Waits.waitUntilAsserted(
+          () -> assertThat(readCounters(readOrigin()).contains(unusedCounter)).isTrue());
+      cluster.kill("depot", ProcessKind.AGENT);
+      connection.commit();
+    }
+    cluster.start("depot", ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"RESET ALL", "DISCARD SEQUENCES", "RESET ALL; DISCARD SEQUENCES"})
+  void changesKeepTheirOrderAcrossAReset(String reset) throws Exception {
+    int id = 100_000 + 10 * reset.length();
+    try (Connection connection =
+        beginTransaction(cluster, "depot", "INSERT INTO event VALUES (" + id + ")")) {
+      cluster.execute("depot", UPSERT);
+      Sql.update(connection, "INSERT INTO event VALUES (?)", id + 1);
+      Sql.execute(connection, reset);
+      Sql.update(connection, "INSERT INTO event VALUES (?)", id + 2);
+      connection.commit();
+    }
+    Fixtures.waitUntilAppliedInOrder(cluster, "head", id, id + 1, id + 2);
+  }
+
+  @Test
+  void deleteFindsARowThatWasInsertedAgainBeforeAReset() throws Exception {
+    cluster.execute(
+        "depot",
+        """
+        CREATE FUNCTION insert_and_reset(id int) RETURNS void LANGUAGE sql AS 'INSERT INTO item VALUES (id, 7); RESET ALL';
+        INSERT INTO item VALUES (-3)""");
+    cluster.execute("depot", "DELETE FROM item WHERE id = -3 RETURNING insert_and_reset(id)");
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryLong("head", Fixtures.selectAmount(-3))).isEqualTo(7);
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.conflict")).isZero();
+  }
+
+  /** Returns the counter of a rolled-back change, which a committed one follows. */
+  private static long drawUnusedCounter() throws SQLException {
+    String update = "UPDATE item SET amount = amount + 1 WHERE id = 1";
+    try (Connection connection = beginTransaction(cluster, "depot", update)) {
+      long counter = Fixtures.queryLong(connection, "SELECT _counter FROM item WHERE id = 1");
+      connection.rollback();
+      Sql.execute(connection, update);
+      connection.commit();
+      return counter;
+    }
+  }
+
   private static void waitUntilCompact(long origin, int maxRangeCount) throws SQLException {
     cluster.waitUntilValue("head", CHECKSUM, cluster.queryString("depot", CHECKSUM));
     Waits.waitUntilAsserted(

@@ -15,6 +15,7 @@ import org.rowship.core.version.UnusedCounters;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.CopyReader;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.store.ComparisonRequests;
 
 /**
  * Lets segments include the unused counters between their changes. Otherwise a backlog that is
@@ -31,6 +32,7 @@ final class BacklogGaps {
   private record Backlog(long origin, boolean isCurrent, long firstCounter, long lastCounter) {}
 
   private final Map<Long, UnusedCounters> unusedByOrigin = new ConcurrentHashMap<>();
+  private boolean hasUnprovenGaps;
 
   /**
    * Finds the unused counters of each origin whose uncaptured changes are fragmented, and returns
@@ -58,13 +60,23 @@ final class BacklogGaps {
       unused.removeAll(logged.getCounters(backlog.origin));
       if (unused.isFragmented()) {
         unusedByOrigin.put(backlog.origin, unused);
+        hasUnprovenGaps |= !backlog.isCurrent;
       }
     }
+    requestComparison(connection);
     return !unusedByOrigin.isEmpty();
   }
 
-  void clear() {
+  /** Call this once the backlog is in the log. The first request may have been served too early. */
+  void finishBacklog(Connection connection) throws SQLException {
     unusedByOrigin.clear();
+    requestComparison(connection);
+  }
+
+  private void requestComparison(Connection connection) throws SQLException {
+    if (hasUnprovenGaps) {
+      ComparisonRequests.requestUrgentComparison(connection);
+    }
   }
 
   /** Returns the counters that a segment with {@code changes}, of one origin, makes known. */

@@ -30,6 +30,14 @@ final class CounterOwners {
   private boolean hadPrepared = true;
   private int inheritedCount;
 
+  /** All transactions with a block counter up to this one have ended. */
+  private long endedCounter = CounterBlocks.FIRST_COUNTER - 1;
+
+  /** The next {@code endedCounter}, once all transactions before {@code pendingId} have ended. */
+  private long pendingCounter = endedCounter;
+
+  private long pendingId;
+
   /** Stores the counters of prepared transactions, and forgets those that have committed. */
   void recordPreparedTransactions(Connection connection) throws SQLException {
     if (!allowsPrepared) {
@@ -64,7 +72,26 @@ final class CounterOwners {
   }
 
   /**
-   * Any other counter that was drawn before this call is unused, or its outbox row is visible to
+   * Returns the block counters that a running transaction may own, given that {@code drawnCounter}
+   * was drawn before this call. Their lock is no proof: a rollback to a savepoint releases it, and
+   * the session keeps its block.
+   */
+  CounterSet readOpenBlocks(Connection connection, long drawnCounter) throws SQLException {
+    if (drawnCounter > endedCounter) {
+      if (pendingCounter == endedCounter) {
+        pendingId = Sql.queryOne(connection, "SELECT txid_current()", row -> row.getLong(1));
+        pendingCounter = drawnCounter;
+      }
+      if (Sql.queryBoolean(
+          connection, "SELECT txid_snapshot_xmin(txid_current_snapshot()) > ?", pendingId)) {
+        endedCounter = pendingCounter;
+      }
+    }
+    return CounterSet.ofRange(endedCounter + 1, CounterBlocks.MAX_COUNTER);
+  }
+
+  /**
+   * Any other single counter that was drawn before this call is unused, or its outbox row is visible to
    * later queries, because a transaction releases its locks after it has become visible.
    */
   static CounterSet readOpenCounters(Connection connection) throws SQLException {

@@ -9,6 +9,7 @@ import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.GapRule;
 import org.rowship.storage.log.LogWriter;
 import org.rowship.storage.log.SegmentLog;
+import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.OutboxStore;
 
 /**
@@ -30,6 +31,7 @@ public final class GapCloser {
   private final CounterOwners owners = new CounterOwners();
 
   private CompletableFuture<Void> closing = CompletableFuture.completedFuture(null);
+  private boolean isClosingUnproven;
   private long runCount;
   private long nextRunNanos = System.nanoTime();
 
@@ -47,6 +49,10 @@ public final class GapCloser {
     if (!closing.isDone() || startNanos - nextRunNanos < 0) {
       return;
     }
+    if (isClosingUnproven) {
+      ComparisonRequests.requestUrgentComparison(connection);
+      isClosingUnproven = false;
+    }
     for (long origin :
         runCount++ % RUNS_PER_INCARNATION_CHECK == 0
             ? log.getLogged().filterOffice(officeId).asMap().keySet()
@@ -59,6 +65,9 @@ public final class GapCloser {
   private void closeGaps(Connection connection, long origin) throws SQLException {
     CounterSet gaps =
         GapRule.findClosableGaps(log.getLogged().getCounters(origin), origin == currentOrigin);
+    if (origin == currentOrigin) {
+      gaps = gaps.subtract(owners.readOpenBlocks(connection, gaps.getMax()));
+    }
     if (!gaps.isEmpty()) {
       gaps = gaps.subtract(CounterOwners.readOpenCounters(connection));
     }
@@ -68,6 +77,11 @@ public final class GapCloser {
                   OutboxStore.readChangeIds(connection, gaps.getBound(0), gaps.getMax())
                       .getCounters(origin))
               .subtract(log.getLogged().getCounters(origin));
+    }
+    if (origin != currentOrigin && !gaps.isEmpty()) {
+      // This request survives a crash. The next run repeats it, in case it is served too early.
+      ComparisonRequests.requestUrgentComparison(connection);
+      isClosingUnproven = true;
     }
     for (CounterSet part : gaps.split(MAX_SEGMENT_RANGE_COUNT)) {
       closing = writer.appendDurably(officeId, Segment.ofChanges(origin, part, List.of()));

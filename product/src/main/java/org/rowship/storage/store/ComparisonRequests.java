@@ -18,6 +18,11 @@ public final class ComparisonRequests {
     insertRequests(connection, Office.NONE, false);
   }
 
+  /** Requests a comparison with each neighbor that runs even if anti-entropy is turned off. */
+  public static void requestUrgentComparison(Connection connection) throws SQLException {
+    insertRequests(connection, Office.NONE, true);
+  }
+
   /**
    * Counts rows that were repaired from {@code sourceId}, which the other neighbors may lack too.
    */

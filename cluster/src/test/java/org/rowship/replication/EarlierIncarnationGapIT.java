@@ -1,0 +1,91 @@
+package org.rowship.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.coordination.membership.Backups;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.GapRule;
+import org.rowship.storage.log.VersionVectorStore;
+import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
+
+/** An earlier incarnation has too many gaps to keep, so they are closed without proof. */
+final class EarlierIncarnationGapIT {
+  /** Leaves about 10,000 gaps among single counters. */
+  private static final String UPSERTS =
+      """
+      DO $$ BEGIN FOR n IN 0..100 LOOP
+        INSERT INTO item SELECT generate_series(1, 100) ON CONFLICT (id) DO UPDATE SET amount = item.amount + 1;
+        COMMIT;
+      END LOOP; END $$""";
+
+  private final TestCluster cluster =
+      Fixtures.createCluster("head: {id: 1}\ndepot: {id: 2, parent: head}", "");
+
+  @Test
+  void comparisonDeliversATransactionThatWasOpenInTheBackup() throws Exception {
+    try (TestCluster ignored = cluster.withExpectedDamage().start()) {
+      for (String office : cluster.getOfficeNames()) {
+        cluster.executeAsAdmin(office, "UPDATE rowship.anti_entropy SET run_interval = NULL");
+      }
+      long origin = cluster.queryLong("depot", "SELECT rowship.get_origin()");
+      cluster.kill("depot", ProcessKind.AGENT);
+      Backups backups = new Backups(cluster, "depot");
+      Path backup;
+      long counter;
+      try (Connection open =
+          Fixtures.beginTransaction(cluster, "depot", "INSERT INTO item VALUES (-1, 7)")) {
+        counter = Fixtures.queryLong(open, "SELECT _counter FROM item WHERE id = -1");
+        cluster.execute("depot", UPSERTS);
+        backup = backups.createBaseBackup();
+        open.commit();
+      }
+      cluster.start("depot", ProcessKind.AGENT);
+      cluster.waitUntilConverged();
+
+      cluster.cutLink("depot");
+      backups.restoreBaseBackup(backup);
+      cluster.start("depot", ProcessKind.BOTH);
+      Waits.waitUntilAsserted(
+          () -> assertThat(readCounters("depot", origin).contains(counter)).isTrue());
+      assertThat(cluster.queryStrings("depot", Fixtures.selectAmount(-1))).isEmpty();
+      cluster.healLink("depot");
+
+      cluster.waitUntilConverged();
+      assertThat(cluster.queryLong("depot", Fixtures.selectAmount(-1))).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void gapsThatTheReleasedBuildStoredCloseAfterTheUpgrade() throws Exception {
+    try (TestCluster ignored = cluster.startReleased()) {
+      cluster.kill("depot", ProcessKind.AGENT);
+      cluster.execute("depot", UPSERTS);
+      long origin = cluster.queryLong("depot", "SELECT _origin FROM item WHERE id = 1");
+      cluster.kill("depot", ProcessKind.DATABASE);
+      cluster.runReleasedCommand("cluster", "start", "depot").assertSuccess();
+      cluster.waitUntilValue("head", "SELECT sum(amount) FROM item", 10_000);
+      assertThat(GapRule.isFragmented(readCounters("head", origin))).isTrue();
+
+      for (String office : cluster.getOfficeNames()) {
+        cluster.kill(office, ProcessKind.AGENT);
+        cluster.start(office, ProcessKind.AGENT);
+      }
+
+      Waits.waitUntilAsserted(
+          () -> assertThat(GapRule.isFragmented(readCounters("head", origin))).isFalse());
+      cluster.waitUntilConverged();
+    }
+  }
+
+  private CounterSet readCounters(String office, long origin) throws SQLException {
+    try (Connection connection = cluster.connectAsAdmin(office)) {
+      return VersionVectorStore.APPLIED.read(connection).getCounters(origin);
+    }
+  }
+}
