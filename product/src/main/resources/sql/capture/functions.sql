@@ -6,6 +6,7 @@ CREATE OR REPLACE FUNCTION rowship.look_up_base_${table_id}(INOUT NEW record)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off ${key_settings} AS $rowship$
 DECLARE
   base ${tombstones};
+  lookup_mode text := coalesce(current_setting('rowship.lookup_mode', true), '');
 BEGIN
   IF current_setting('transaction_isolation') <> 'serializable' THEN
     SELECT * INTO base FROM ${tombstones} d WHERE d.compact_key = ${new_compact_key};
@@ -21,6 +22,10 @@ BEGIN
   IF base.origin <> 0 THEN
     NEW._version := base.version + 1;
     NEW._token_epoch := rowship.get_next_epoch(base.token_epoch, base.token_holder, NEW._token_holder);
+  END IF;
+  -- A sampled row that has a tombstone starts a run of lookups, which ends at the first row without one.
+  IF lookup_mode <> 'always' AND (lookup_mode <> '') <> (NEW._version > 1) THEN
+    PERFORM set_config('rowship.lookup_mode', CASE WHEN NEW._version > 1 THEN 'run' ELSE '' END, true);
   END IF;
 END $rowship$;
 
@@ -79,7 +84,8 @@ END $rowship$;
 -- of one key can come in any order. Where that hides a base, a link is appended, and the agent completes the chain.
 -- The plans are cached for statements of any size, so they use only index probes and FULL JOIN, which is no nested loop.
 CREATE OR REPLACE FUNCTION rowship.capture_${table_id}() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off ${value_settings}
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off
+SET plan_cache_mode = force_generic_plan ${value_settings}
 AS $rowship$
 #variable_conflict use_variable
 DECLARE
@@ -91,13 +97,6 @@ DECLARE
 BEGIN
   IF NOT rowship.is_stamp_final(${relations}) THEN
     RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s changed or skipped the stamp of a row', TG_RELID::regclass);
-  END IF;
-  -- A WAL sender whose memory fills up within an upsert evicts one subtransaction, and before PostgreSQL 17 it scans all
-  -- for that. If they have equal sizes, this repeats for each. An occasional marker makes one larger, so it streams them all.
-  IF rowship.has_counter_block() THEN
-    IF date_part('microseconds', clock_timestamp())::int % 61 = 0 THEN
-      ${append_marker}
-    END IF;
   END IF;
   IF TG_OP = 'UPDATE' THEN
     ${token_write_guard}
@@ -120,10 +119,20 @@ BEGIN
         ${restamp_old_keys}
       END IF;
     END IF;
-  ELSIF TG_OP = 'INSERT' THEN
+    RETURN NULL;
+  END IF;
+  -- A WAL sender whose memory fills up within an upsert evicts one subtransaction, and before PostgreSQL 17 it scans all
+  -- for that. If they have equal sizes, this repeats for each. An occasional marker makes one larger, so it streams them all.
+  IF rowship.has_counter_block() THEN
+    IF date_part('microseconds', clock_timestamp())::int % 61 = 0 THEN
+      ${append_marker}
+    END IF;
+  END IF;
+  IF TG_OP = 'INSERT' THEN
     ${capture_inserts}
   ELSE
     ${token_write_guard}
+    ${capture_row_delete}
     IF rowship.may_have_written(TG_RELID) THEN
       ${capture_deletes}
       ${restamp_deleted_keys}

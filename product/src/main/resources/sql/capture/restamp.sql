@@ -12,4 +12,6 @@ IF EXISTS (SELECT FROM ${rows} n, ${stored_pair}) THEN
   FROM removed d WHERE ${key_match};
   SET LOCAL rowship.is_restamping = off;
   SET LOCAL session_replication_role = origin;
+  -- A change of the role resets the session's plans, which must not repeat for each row.
+  SET LOCAL rowship.lookup_mode = always;
 END IF;

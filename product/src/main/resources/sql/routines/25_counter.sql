@@ -28,7 +28,7 @@ END $$;
 
 -- Gap closing relies on the transaction ID being assigned before the block is drawn.
 CREATE OR REPLACE FUNCTION rowship.reserve_block() RETURNS bigint LANGUAGE sql
-RETURN CASE WHEN setval('rowship.block_owner', txid_current()) IS NOT NULL THEN nextval('rowship.counter_block') END;
+RETURN CASE WHEN setval('rowship.counter_owner', txid_current()) IS NOT NULL THEN nextval('rowship.counter_block') END;
 
 CREATE OR REPLACE FUNCTION rowship.reserve_first_block() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -38,10 +38,12 @@ BEGIN
   RETURN rowship.reserve_block() + (nextval('rowship.block_offset') - ${min_block_offset});
 END $$;
 
+-- Returns whether the transaction has reserved a block, or with includes_window, drawn any counter.
 -- Returns true also if DISCARD SEQUENCES has removed the answer.
-CREATE OR REPLACE FUNCTION rowship.may_own_block() RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION rowship.may_own_counters(includes_window boolean) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN pg_catalog.currval('rowship.block_owner') OPERATOR(pg_catalog.=) pg_catalog.txid_current_if_assigned();
+  RETURN pg_catalog.txid_current() OPERATOR(pg_catalog.=) CASE WHEN includes_window
+    THEN pg_catalog.abs(pg_catalog.currval('rowship.counter_owner')) ELSE pg_catalog.currval('rowship.counter_owner') END;
 EXCEPTION WHEN object_not_in_prerequisite_state THEN
   RETURN true;
 END $$;
@@ -62,11 +64,13 @@ CREATE OR REPLACE FUNCTION rowship.get_window_start() RETURNS bigint LANGUAGE sq
 RETURN greatest(0, coalesce(nullif(current_setting('rowship.counter_window', true), ''),
   set_config('rowship.counter_window', coalesce(pg_sequence_last_value('rowship.change_counter'), 0)::text, true))::bigint);
 
+-- Returns whether the transaction may use the counter, and then records it as the owner.
 -- The agent orders a transaction's changes by their counters, so no single counter may follow a block.
-CREATE OR REPLACE FUNCTION rowship.is_window_counter(counter bigint, window_start bigint) RETURNS boolean LANGUAGE sql
+CREATE OR REPLACE FUNCTION rowship.accept_window_counter(counter bigint, window_start bigint) RETURNS boolean LANGUAGE sql
 RETURN counter > window_start AND counter <= window_start + ${block_size}
   AND (rowship.has_statistics() AND pg_stat_get_xact_blocks_fetched('rowship.counter_block'::regclass) = 0
-    OR rowship.may_own_block() IS NOT TRUE);
+    OR NOT rowship.may_own_counters(false))
+  AND setval('rowship.counter_owner', -txid_current()) IS NOT NULL;
 
 CREATE OR REPLACE FUNCTION rowship.draw_window_counter() RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
@@ -80,7 +84,7 @@ BEGIN
   END IF;
   counter := CASE WHEN pg_catalog.pg_advisory_xact_lock_shared(${counter_lock_prefix} OPERATOR(pg_catalog.+) window_start) IS NOT NULL
     THEN pg_catalog.nextval('rowship.change_counter') END;
-  IF NOT rowship.is_window_counter(counter, window_start) THEN
+  IF NOT rowship.accept_window_counter(counter, window_start) THEN
     counter := rowship.reserve_first_block();
   END IF;
   IF saved_lastval IS NOT NULL THEN
@@ -95,14 +99,14 @@ RETURN current_setting('rowship.counter_window', true) = 'block';
 
 -- In one expression, no cancellation can come between the end of a block and the reservation of the next.
 CREATE OR REPLACE FUNCTION rowship.draw_block_counter() RETURNS bigint LANGUAGE sql
-RETURN CASE WHEN nextval('rowship.block_offset') = ${min_block_offset} OR currval('rowship.block_owner') <> txid_current()
+RETURN CASE WHEN nextval('rowship.block_offset') = ${min_block_offset} OR currval('rowship.counter_owner') <> txid_current()
   THEN rowship.reserve_block() ELSE currval('rowship.counter_block') END + (currval('rowship.block_offset') - ${min_block_offset});
 
 CREATE OR REPLACE FUNCTION rowship.draw_counter() RETURNS bigint LANGUAGE sql
 RETURN CASE WHEN rowship.has_counter_block() THEN rowship.draw_block_counter() ELSE rowship.draw_window_counter() END;
 
 REVOKE ALL ON FUNCTION rowship.has_statistics, rowship.draw_ordered_counter, rowship.reserve_block, rowship.reserve_first_block,
-  rowship.may_own_block, rowship.get_window_start, rowship.is_window_counter,
+  rowship.may_own_counters, rowship.get_window_start, rowship.accept_window_counter,
   rowship.read_lastval, rowship.draw_window_counter, rowship.has_counter_block, rowship.draw_block_counter, rowship.draw_counter FROM PUBLIC;
 
 -- The counters that open transactions may own. prepared_id is null unless the transaction is prepared.

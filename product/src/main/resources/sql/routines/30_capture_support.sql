@@ -63,17 +63,24 @@ BEGIN
 END $$;
 
 -- Returns whether an insert with this counter is likely to find a tombstone, or must not be restamped.
+-- The stored row is the same with either answer.
 CREATE OR REPLACE FUNCTION rowship.is_lookup_useful(counter bigint) RETURNS boolean LANGUAGE sql
-RETURN counter < ${first_block_counter}
-  AND (counter < pg_sequence_last_value('rowship.lookup_limit') OR current_setting('transaction_isolation') = 'serializable');
+RETURN CASE WHEN counter < ${first_block_counter}
+  THEN counter < pg_sequence_last_value('rowship.lookup_limit') OR current_setting('transaction_isolation') = 'serializable'
+  ELSE counter % 127 = 0 OR current_setting('rowship.lookup_mode', true) <> '' END;
 
--- Returns false only if the transaction has inserted and updated no row of the relation.
+CREATE OR REPLACE FUNCTION rowship.extend_lookup_limit() RETURNS bigint LANGUAGE sql
+RETURN setval('rowship.lookup_limit', pg_sequence_last_value('rowship.change_counter') + 10000);
+
+-- Returns false only if the transaction has stamped no row of the relation.
 CREATE OR REPLACE FUNCTION rowship.may_have_written(relation oid) RETURNS boolean LANGUAGE sql
-RETURN NOT rowship.has_statistics() OR pg_stat_get_xact_tuples_inserted(relation) + pg_stat_get_xact_tuples_updated(relation) > 0;
+RETURN (NOT rowship.has_statistics() OR pg_stat_get_xact_tuples_inserted(relation) + pg_stat_get_xact_tuples_updated(relation) > 0)
+  AND rowship.may_own_counters(true);
 
 -- Returns the token epoch of an insert over a tombstone. A first token outranks a concurrent unprotected insert of its key.
 CREATE OR REPLACE FUNCTION rowship.get_next_epoch(base_epoch int, base_holder int, holder int) RETURNS int LANGUAGE sql IMMUTABLE
 RETURN base_epoch + (base_holder = 0 AND holder <> 0)::int;
 
 REVOKE ALL ON FUNCTION rowship.redefine_has_rows, rowship.check_first_copy, rowship.capture_evicted_delete,
-  rowship.check_image, rowship.is_stamp_final, rowship.is_lookup_useful, rowship.may_have_written, rowship.get_next_epoch FROM PUBLIC;
+  rowship.check_image, rowship.is_stamp_final, rowship.is_lookup_useful, rowship.extend_lookup_limit,
+  rowship.may_have_written, rowship.get_next_epoch FROM PUBLIC;

@@ -6,8 +6,8 @@ CREATE SEQUENCE rowship.counter_block MINVALUE ${first_block_counter} INCREMENT 
 CREATE UNLOGGED SEQUENCE rowship.block_offset
   MINVALUE ${min_block_offset} MAXVALUE ${max_block_offset} CACHE ${block_size} CYCLE;
 
--- Its currval() is the ID of the transaction that reserved the session's last block.
-CREATE UNLOGGED SEQUENCE rowship.block_owner;
+-- Its currval() is the ID of the transaction that drew the session's last counter, negated unless it has a block.
+CREATE UNLOGGED SEQUENCE rowship.counter_owner MINVALUE -9223372036854775807;
 
 -- Takes the value that lastval() had before a counter was drawn.
 CREATE UNLOGGED SEQUENCE rowship.restored_lastval MINVALUE -9223372036854775808 CYCLE;

@@ -177,6 +177,7 @@ final class CounterGapIT {
       connection.commit();
     }
     Fixtures.waitUntilAppliedInOrder(cluster, "head", id, id + 1, id + 2);
+    cluster.execute("depot", "DELETE FROM event WHERE id >= " + id);
   }
 
   @Test

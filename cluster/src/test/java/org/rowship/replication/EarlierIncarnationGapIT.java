@@ -35,6 +35,7 @@ final class EarlierIncarnationGapIT {
       }
       long origin = cluster.queryLong("depot", "SELECT rowship.get_origin()");
       cluster.kill("depot", ProcessKind.AGENT);
+      cluster.execute("depot", "INSERT INTO item VALUES (-2)");
       Backups backups = new Backups(cluster, "depot");
       Path backup;
       long counter;

@@ -53,8 +53,14 @@ final class CaptureSql {
         appendRows(
             STAMP,
             "o._origin, o._origin_counter",
-            "%1$s n, %2$s o WHERE n.version > o._version AND n.local_counter = n.counter AND NOT EXISTS (SELECT FROM %2$s o OFFSET 1)"
-                .formatted(selectRows(newRows, ", r._counter AS local_counter"), oldRows)));
+            """
+            (SELECT o._origin, o._origin_counter, o._version FROM %s o WHERE %s %s) o, %s n
+            WHERE n.version > o._version AND n.local_counter = n.counter"""
+                .formatted(
+                    oldRows,
+                    getSingleRowCondition(oldRows),
+                    isRowLevel ? "" : "OFFSET 0",
+                    selectRows(newRows, ", r._counter AS local_counter"))));
     variables.put(
         "append_updates",
         appendRows(
@@ -68,6 +74,7 @@ final class CaptureSql {
     variables.put("capture_new_keys", captureInserts(selectKeyChanges(newRows)));
     variables.put("restamp_old_keys", restampRows(oldKeys));
     variables.put("capture_inserts", captureInserts(selectRows(newRows, "")));
+    variables.put("capture_row_delete", isRowLevel ? captureRowDelete(deletedRows) : "");
     variables.put("capture_deletes", captureDeletes(deletedRows));
     variables.put("restamp_deleted_keys", restampRows(deletedRows));
     variables.put(
@@ -81,6 +88,7 @@ final class CaptureSql {
             .formatted(rows, tombstones.getName());
     Map<String, String> variables = new HashMap<>();
     variables.put("rows", rows);
+    variables.put("is_single_row", getSingleRowCondition(newRows));
     variables.put("pairs", pairs);
     variables.put("outranks_tombstone", OUTRANKS_TOMBSTONE);
     variables.put("token_insert_guard", TokenSql.getInsertGuard(table, pairs));
@@ -91,6 +99,9 @@ final class CaptureSql {
             "0, 0",
             "%1$s n WHERE NOT EXISTS (SELECT FROM %1$s n, LATERAL %2$s d)"
                 .formatted(rows, findTombstone())));
+    variables.put("has_tokens", String.valueOf(table.token()));
+    variables.put(
+        "append_with_base", appendRows(STAMP, "tombstone_origin, tombstone_counter", rows + " n"));
     variables.put("append_without_bases", appendRows(STAMP, "0, 0", rows + " n"));
     variables.put(
         "append_with_bases",
@@ -101,8 +112,29 @@ final class CaptureSql {
             %s LEFT JOIN LATERAL (SELECT d.origin, d.counter, d.version + 1 AS version, %s AS token_epoch
               WHERE CASE WHEN d.tid IS NOT NULL THEN %s OR n.counter = (SELECT t.counter FROM %s t) END OFFSET 0) b ON true"""
                 .formatted(pairs, NEXT_EPOCH, OUTRANKS_TOMBSTONE, findStoredRow())));
-    variables.put("restamp", restampRows(rows));
+    // IS NOT NULL would let the planner replace the FULL JOIN by a nested loop.
+    variables.put(
+        "restamp", restampRows("(SELECT n.* FROM " + pairs + " WHERE num_nulls(d.tid) = 0 OFFSET 0)"));
     return render("inserts", variables);
+  }
+
+  private String getSingleRowCondition(String source) {
+    return isRowLevel ? "true" : "NOT EXISTS (SELECT FROM " + source + " OFFSET 1)";
+  }
+
+  private String captureRowDelete(String rows) {
+    String stamp =
+        "rowship.get_origin(), delete_counter, OLD._version + 1, delete_time, OLD._token_epoch, OLD._token_holder";
+    String change =
+        "VALUES (%s, %s, OLD._origin, OLD._origin_counter, %s, %s)"
+            .formatted(stamp, table.id(), schemaVersion.id(), schemaVersion.getKeyImage("OLD"));
+    return render(
+        "row_delete",
+        Map.of(
+            "stamp", stamp,
+            "compact_key", tombstones.getCompactKey("OLD"),
+            "append_delete", append("", change, ""),
+            "restamp", restampRows(rows)));
   }
 
   private String captureDeletes(String rows) {
