@@ -71,7 +71,8 @@ BEGIN
     NEW._counter := CASE WHEN OLD._version IS NULL THEN NEW._origin_counter ELSE NEW._origin_counter OPERATOR(pg_catalog.+) 1 END;
     NEW._edited_at := pg_catalog.clock_timestamp();
     -- The lookup only saves a restamp, which resets the session's plans, takes predicate locks and fires replica triggers.
-    IF rowship.has_replica_triggers(${relations}) OR rowship.is_lookup_useful(NEW._origin_counter) THEN
+    -- A row trigger would restamp each row separately.
+    IF ${is_row_level} OR rowship.has_replica_triggers(${relations}) OR rowship.is_lookup_useful(NEW._origin_counter) THEN
       NEW := rowship.look_up_base_${table_id}(NEW);
     END IF;
   END IF;

@@ -45,6 +45,7 @@ final class CaptureSql {
     String deletedRows = selectRows(oldRows, "");
     String oldKeys = selectKeyChanges(oldRows);
     Map<String, String> variables = new HashMap<>();
+    variables.put("is_row_level", String.valueOf(isRowLevel));
     variables.put("new_rows", newRows);
     variables.put("old_rows", oldRows);
     variables.put("token_write_guard", TokenSql.getWriteGuard(table, deletedRows));
