@@ -115,6 +115,25 @@ class ScenarioIT {
     assertThat(result.at("/native_replication/1/seconds").asDouble()).isPositive();
   }
 
+  @Test
+  void writeBenchmarkTimesEachKindOfWrite() throws Exception {
+    JsonNode result =
+        CommandResult.runRowship(
+                "bench",
+                "writes",
+                "--directory=" + directory,
+                "--base-port=" + PortRange.reservePorts(9),
+                "--workload=partitions",
+                "--rows=2000",
+                "--transactions=10",
+                "--json")
+            .assertSuccess()
+            .parseJson();
+    assertThat(result.get("measurements"))
+        .hasSize(9)
+        .allMatch(measurement -> measurement.get("rows_per_second").asDouble() > 0);
+  }
+
   private Process startUntilLiveTraffic(String command) throws IOException {
     Process process =
         CommandResult.createRowshipBuilder(buildArguments(command, 2))

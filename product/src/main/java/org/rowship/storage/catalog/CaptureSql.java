@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.rowship.core.change.Change;
 import org.rowship.platform.database.SqlTemplate;
 import org.rowship.platform.database.WireType;
@@ -37,8 +38,8 @@ final class CaptureSql {
     this.isRowLevel = isRowLevel;
     schemaVersion = table.schemaVersion();
     tombstones = new TombstoneTable(schemaVersion);
-    newRows = isRowLevel ? "(SELECT NEW.*)" : "new_rows";
-    oldRows = isRowLevel ? "(SELECT OLD.*)" : "old_rows";
+    newRows = isRowLevel ? selectFields("NEW") : "new_rows";
+    oldRows = isRowLevel ? selectFields("OLD") : "old_rows";
   }
 
   Map<String, String> getVariables() {
@@ -117,6 +118,14 @@ final class CaptureSql {
     variables.put(
         "restamp", restampRows("(SELECT n.* FROM " + pairs + " WHERE num_nulls(d.tid) = 0 OFFSET 0)"));
     return render("inserts", variables);
+  }
+
+  /** A statement starts faster with a parameter for each field than with {@code NEW.*}. */
+  private String selectFields(String record) {
+    return Stream.concat(
+            schemaVersion.getColumns().stream().map(Column::getQuotedName), StampColumns.NAMES.stream())
+        .map(name -> record + "." + name + " AS " + name)
+        .collect(Collectors.joining(", ", "(SELECT ", ")"));
   }
 
   private String getSingleRowCondition(String source) {
