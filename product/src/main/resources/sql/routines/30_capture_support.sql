@@ -15,7 +15,7 @@ ALTER TABLE rowship.local_state ENABLE ALWAYS TRIGGER redefine_has_rows;
 CREATE OR REPLACE FUNCTION rowship.check_first_copy(relation regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF NOT (SELECT has_rows FROM rowship.local_state) THEN
+  IF (SELECT has_rows FROM rowship.local_state) IS NOT TRUE THEN
     RAISE object_not_in_prerequisite_state USING
       MESSAGE = format('cannot write to %s: this office does not have its first copy of the rows', relation),
       HINT = 'Run "rowship status" to see the progress of the copy.';
@@ -56,6 +56,11 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.is_stamp_final(VARIADIC relations regclass[]) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
+  -- An answer from a snapshot that precedes the triggers would stay in the session's plan.
+  IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') AND EXISTS (SELECT FROM unnest(relations) relation
+      WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = '~rowship_stamp')) THEN
+    RAISE serialization_failure USING MESSAGE = format('%s or a partition became replicated after this transaction began', relations[1]);
+  END IF;
   -- The bits of tgtype are 1 for ROW, 2 for BEFORE, 4 for INSERT and 16 for UPDATE.
   RETURN NOT EXISTS (SELECT FROM unnest(relations) relation WHERE '~rowship_stamp' IS DISTINCT FROM (
     SELECT tgname FROM pg_trigger WHERE tgrelid = relation AND tgtype & 3 = 3 AND tgtype & 20 <> 0 AND tgenabled IN ('O', 'A')
