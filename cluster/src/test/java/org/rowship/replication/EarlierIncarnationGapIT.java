@@ -44,9 +44,11 @@ final class EarlierIncarnationGapIT {
         counter = Fixtures.queryLong(open, "SELECT _counter FROM item WHERE id = -1");
         cluster.execute("depot", UPSERTS);
         backup = backups.createBaseBackup();
+        cluster.start("depot", ProcessKind.AGENT);
+        // In a segment of its own, the change is a witness of the depot's history.
+        cluster.waitUntilValue("head", "SELECT sum(amount) FROM item", 10_000);
         open.commit();
       }
-      cluster.start("depot", ProcessKind.AGENT);
       cluster.waitUntilConverged();
 
       cluster.cutLink("depot");

@@ -80,8 +80,7 @@ public final class WriteBenchmark {
   private final List<Measurement> measurements = new ArrayList<>();
 
   /** Each bulk statement writes as many rows as {@code options} seeds. */
-  public WriteBenchmark(
-      Deployment deployment, ScenarioOptions options, int keysPerClient) {
+  public WriteBenchmark(Deployment deployment, ScenarioOptions options, int keysPerClient) {
     this.deployment = deployment;
     this.keysPerClient = keysPerClient;
     network = new FreightNetwork(options);
@@ -95,7 +94,8 @@ public final class WriteBenchmark {
       Sql.execute(connection, network.renderSeed());
       Sql.execute(connection, "CREATE TABLE source AS TABLE shipment ORDER BY id DESC");
       getCopyManager(connection)
-          .copyOut("COPY (" + SOURCE.replace("-id", "-id - " + bulkRowCount) + ") TO STDOUT", copyData);
+          .copyOut(
+              "COPY (" + SOURCE.replace("-id", "-id - " + bulkRowCount) + ") TO STDOUT", copyData);
     }
     long firstKey = bulkRowCount + 1L;
     long keyCount = (long) CLIENT_COUNT * keysPerClient;
@@ -185,7 +185,9 @@ public final class WriteBenchmark {
     try (Connection depot = getDepot().connect()) {
       while (!Sql.queryBoolean(depot, "SELECT EXISTS (SELECT FROM probe WHERE id = ?)", probeId)) {
         checkState(
-            System.nanoTime() - startNanos < TIMEOUT.toNanos(), "the depot lacks the writes after %s", TIMEOUT);
+            System.nanoTime() - startNanos < TIMEOUT.toNanos(),
+            "the depot lacks the writes after %s",
+            TIMEOUT);
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
       }
     }

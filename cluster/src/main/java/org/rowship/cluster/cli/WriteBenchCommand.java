@@ -43,7 +43,8 @@ public final class WriteBenchCommand implements Callable<Integer> {
       names = "--transactions",
       paramLabel = "N",
       defaultValue = "5000",
-      description = "Single-row transactions of each kind, for each of 8 clients. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Single-row transactions of each kind, for each of 8 clients. Default: ${DEFAULT-VALUE}.")
   private int transactionCount;
 
   @Override
@@ -60,8 +61,7 @@ public final class WriteBenchCommand implements Callable<Integer> {
         cluster -> {
           cluster.slowAllLinks(temporary.getDelayMs(), 0);
           WriteBenchmark.Result result =
-              new WriteBenchmark(new LocalDeployment(cluster), options, transactionCount)
-                  .run();
+              new WriteBenchmark(new LocalDeployment(cluster), options, transactionCount).run();
           json.print(result, result::formatText);
         });
     return 0;

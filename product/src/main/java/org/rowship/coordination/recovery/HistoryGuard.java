@@ -19,6 +19,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.HistoryCheck;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.storage.log.SegmentLog;
+import org.rowship.storage.store.ComparisonRequests;
 
 /**
  * Compares histories when a link opens, before anything is shipped. It halts an office that went
@@ -77,9 +78,16 @@ public final class HistoryGuard implements HistoryCheck {
       // A snapshot transfer includes rows that are not captured yet.
       captureCommitted.get().get();
     }
+    // Closing gaps without proof requests this comparison, which delivers what they hide.
+    boolean willCompare =
+        pool.call(connection -> ComparisonRequests.hasUrgentRequest(connection, peerId));
     Map<ChangeId, Boolean> matches =
         Witnesses.checkWitnesses(
-            log, ChangeId.getOfficeId(origin), mark, hello.history().witnesses());
+            log,
+            ChangeId.getOfficeId(origin),
+            mark,
+            hello.history().witnesses(),
+            earlier -> willCompare && earlier != origin);
     pool.run(
         connection -> new UnprovenHistory(connection, peerId).withdrawRequests(matches.keySet()));
     if (!log.getLogged().getCounters(origin).containsAll(stated) || matches.containsValue(false)) {

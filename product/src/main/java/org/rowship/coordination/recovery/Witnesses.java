@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.Mark;
@@ -105,10 +106,16 @@ final class Witnesses {
   /**
    * Returns, for each witness that the log has, whether it has the same change under that ID. What
    * {@code mark} covers was shipped from this history or checked before, so only the entries beyond
-   * it are read.
+   * it are read. A change that the log has as a gap is no evidence if its origin {@code
+   * hasUnprovenGaps}.
    */
   static Map<ChangeId, Boolean> checkWitnesses(
-      SegmentLog log, int channel, Mark mark, List<Witness> witnesses) throws SQLException {
+      SegmentLog log,
+      int channel,
+      Mark mark,
+      List<Witness> witnesses,
+      LongPredicate hasUnprovenGaps)
+      throws SQLException {
     List<Witness> unchecked = new ArrayList<>(witnesses);
     unchecked.removeIf(
         witness ->
@@ -124,10 +131,13 @@ final class Witnesses {
       for (Witness witness : List.copyOf(unchecked)) {
         if (segment.origin() == witness.id().origin()
             && segment.counters().contains(witness.id().counter())) {
-          matches.merge(
-              witness.id(),
-              findEditTime(log.getStore(), segment, witness.id()) == witness.editedAtMicros(),
-              Boolean::logicalAnd);
+          long editTime = findEditTime(log.getStore(), segment, witness.id());
+          boolean isMatch = editTime == witness.editedAtMicros();
+          if (isMatch
+              || editTime != Witness.CLOSED_GAP
+              || !hasUnprovenGaps.test(segment.origin())) {
+            matches.merge(witness.id(), isMatch, Boolean::logicalAnd);
+          }
           unchecked.remove(witness);
         }
       }

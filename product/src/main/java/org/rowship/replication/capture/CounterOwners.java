@@ -91,8 +91,8 @@ final class CounterOwners {
   }
 
   /**
-   * Any other single counter that was drawn before this call is unused, or its outbox row is visible to
-   * later queries, because a transaction releases its locks after it has become visible.
+   * Any other single counter that was drawn before this call is unused, or its outbox row is
+   * visible to later queries, because a transaction releases its locks after it has become visible.
    */
   static CounterSet readOpenCounters(Connection connection) throws SQLException {
     CounterSet.Builder counters = new CounterSet.Builder();

@@ -116,14 +116,16 @@ final class CaptureSql {
                 .formatted(pairs, NEXT_EPOCH, OUTRANKS_TOMBSTONE, findStoredRow())));
     // IS NOT NULL would let the planner replace the FULL JOIN by a nested loop.
     variables.put(
-        "restamp", restampRows("(SELECT n.* FROM " + pairs + " WHERE num_nulls(d.tid) = 0 OFFSET 0)"));
+        "restamp",
+        restampRows("(SELECT n.* FROM " + pairs + " WHERE num_nulls(d.tid) = 0 OFFSET 0)"));
     return render("inserts", variables);
   }
 
   /** A statement starts faster with a parameter for each field than with {@code NEW.*}. */
   private String selectFields(String record) {
     return Stream.concat(
-            schemaVersion.getColumns().stream().map(Column::getQuotedName), StampColumns.NAMES.stream())
+            schemaVersion.getColumns().stream().map(Column::getQuotedName),
+            StampColumns.NAMES.stream())
         .map(name -> record + "." + name + " AS " + name)
         .collect(Collectors.joining(", ", "(SELECT ", ")"));
   }

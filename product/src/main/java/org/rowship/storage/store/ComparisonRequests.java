@@ -23,6 +23,13 @@ public final class ComparisonRequests {
     insertRequests(connection, Office.NONE, true);
   }
 
+  public static boolean hasUrgentRequest(Connection connection, int peerId) throws SQLException {
+    return Sql.queryBoolean(
+        connection,
+        "SELECT EXISTS (SELECT FROM rowship.comparison_request WHERE peer_id = ? AND is_urgent AND unproven IS NULL)",
+        peerId);
+  }
+
   /**
    * Counts rows that were repaired from {@code sourceId}, which the other neighbors may lack too.
    */
