@@ -91,7 +91,7 @@ final class Agent implements OfficeProgress {
             ticker);
     peers = new Peers(local, this::getTopology, retiredId -> false, link -> null, taskStarter);
 
-    continuity.startSession(() -> log.getLogged().union(applied.get()));
+    continuity.startSession(this::getSeenVersionVector);
     resumptionStore =
         new FakeResumptionStore(server.database, server.origin, environment.membership());
     if (environment.hasFault(Fault.SKIP_SUSPENSION)) {
@@ -194,6 +194,11 @@ final class Agent implements OfficeProgress {
   @Override
   public VersionVector getAppliedVersionVector() {
     return applied.get();
+  }
+
+  @Override
+  public VersionVector getSnapshotVersionVector() {
+    return snapshotSender.getSentVersionVector().union(snapshotReceiver.getUnmergedVersionVector());
   }
 
   @Override

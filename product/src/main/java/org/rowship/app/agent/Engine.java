@@ -223,6 +223,14 @@ final class Engine implements Replication {
   }
 
   @Override
+  public VersionVector getSnapshotVersionVector() {
+    return snapshots
+        .sender
+        .getSentVersionVector()
+        .union(snapshots.receiver.getUnmergedVersionVector());
+  }
+
+  @Override
   public VersionVector getCheckedVersionVector() {
     return apply.constraintMonitor.getCheckedVersionVector();
   }

@@ -26,8 +26,7 @@ final class TokenWiring {
 
   TokenService start(Engine engine, Rpc rpc, AdminServer admin, ContinuityProof continuity)
       throws Exception {
-    continuity.startSession(
-        () -> engine.getLoggedVersionVector().union(engine.getAppliedVersionVector()));
+    continuity.startSession(engine::getSeenVersionVector);
     ParentFinder parentFinder =
         new ParentFinder(
             engine,

@@ -67,7 +67,7 @@ public final class Suspension {
         sessionId,
         state == ResumptionState.CAUGHT_UP,
         settledMoves.getInitialIds(),
-        office.getLoggedVersionVector().union(office.getAppliedVersionVector()));
+        office.getSeenVersionVector());
   }
 
   /** Resumes the tokens once no office is pending, and notices {@code office vouch}. */

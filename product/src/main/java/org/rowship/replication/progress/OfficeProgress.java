@@ -21,6 +21,21 @@ public interface OfficeProgress {
   /** Returns what is visible in this office's tables, uncaptured local changes aside. */
   VersionVector getAppliedVersionVector();
 
+  /** Returns the changes in the snapshots that this session has sent, or has yet to merge. */
+  default VersionVector getSnapshotVersionVector() {
+    return VersionVector.EMPTY;
+  }
+
+  /**
+   * Returns each change that has left this office or has arrived here. Snapshots are read first, so
+   * that a merge that commits meanwhile is not missed.
+   */
+  default VersionVector getSeenVersionVector() {
+    return getSnapshotVersionVector()
+        .union(getLoggedVersionVector())
+        .union(getAppliedVersionVector());
+  }
+
   /** Returns false until a new or rebuilt office has its first copy of the rows. */
   boolean hasRows();
 

@@ -96,6 +96,13 @@ public final class SnapshotReceiver {
     return merger == null ? TransferProgress.REQUESTED : merger.getProgress();
   }
 
+  /** Returns what a snapshot covers that will be merged even if its sender is lost. */
+  public synchronized VersionVector getUnmergedVersionVector() {
+    return incoming != null && incoming.hasAllChunks()
+        ? incoming.getHeader().covered()
+        : VersionVector.EMPTY;
+  }
+
   /** Returns why the merge keeps failing, if it does. */
   public synchronized List<ChannelStatus> getFailures() {
     return Stream.ofNullable(merger == null ? null : merger.getFailure()).toList();

@@ -44,6 +44,7 @@ public final class SnapshotSender {
   private final Lock lock = new ReentrantLock();
 
   private volatile boolean isRelaying;
+  private volatile VersionVector sent = VersionVector.EMPTY;
 
   public SnapshotSender(TransferContext context, SnapshotSource source) {
     officeId = context.officeId();
@@ -64,6 +65,11 @@ public final class SnapshotSender {
     context
         .tasks()
         .start("snapshot-builder-" + peerId, () -> provideSnapshot(peerId, applied, subscriber));
+  }
+
+  /** Returns what the complete snapshots of this session cover, which can be uncaptured. */
+  public VersionVector getSentVersionVector() {
+    return sent;
   }
 
   /** Returns the number of replicated rows, from the server's statistics. */
@@ -196,6 +202,7 @@ public final class SnapshotSender {
   }
 
   private void completeSnapshot(SnapshotStore store, SnapshotHeader header) throws SQLException {
+    sent = sent.union(header.covered());
     for (Map.Entry<Integer, Subscriber> entry : growing.takeSubscribers().entrySet()) {
       store.assignSnapshot(entry.getKey(), header);
       entry.getValue().headerConsumer.accept(header);
