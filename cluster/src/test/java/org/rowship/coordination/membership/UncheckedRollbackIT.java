@@ -32,17 +32,11 @@ class UncheckedRollbackIT {
   @Test
   void haltsIfTheNeighborHasAnotherRowUnderAReusedId() throws Exception {
     rollBack(
+        "",
         "UPDATE item SET name = 'first' WHERE id = 1",
         "",
         "UPDATE item SET name = 'second' WHERE id = 2");
-    cluster.waitUntilValue(DEPOT, "SELECT max(kind) FROM rowship.halt", "ROLLBACK");
-    cluster.kill(DEPOT, ProcessKind.BOTH);
-    cluster.start(DEPOT, ProcessKind.DATABASE);
-    cluster.runCommand("office", "recover", "--office", DEPOT).assertSuccess();
-    cluster.start(DEPOT, ProcessKind.AGENT);
-    cluster.waitUntilConverged();
-    cluster.runCommand("office", "adopt", "--office", DEPOT).assertSuccess();
-    cluster.waitUntilConverged();
+    recoverFromHalt();
     assertValues(1, "first");
     assertValues(2, "seed", "second");
   }
@@ -51,6 +45,7 @@ class UncheckedRollbackIT {
   @Test
   void keepsAnEditThatTheOtherHistoryOverwrites() throws Exception {
     rollBack(
+        "",
         "UPDATE item SET name = 'first' WHERE id = 4",
         "UPDATE item SET name = 'later' WHERE id = 4",
         "UPDATE item SET name = 'second' WHERE id = 4");
@@ -61,12 +56,37 @@ class UncheckedRollbackIT {
   @Test
   void deliversAnInsertWhoseIdNoRowOfTheNeighborHas() throws Exception {
     rollBack(
+        "",
         "UPDATE item SET name = 'first' WHERE id = 5",
         "UPDATE item SET name = 'later' WHERE id = 5",
         "INSERT INTO item VALUES (11, 'second')");
     cluster.waitUntilConverged();
     assertValues(5, "later");
     assertValues(11, "second");
+  }
+
+  /** The rows of a large transaction have higher counters than all later edits of single rows. */
+  @Test
+  void haltsAlthoughBothHistoriesShareALargeTransaction() throws Exception {
+    rollBack(
+        "INSERT INTO item SELECT generate_series(-3000, -1)",
+        "UPDATE item SET name = 'first' WHERE id = 6",
+        "",
+        "UPDATE item SET name = 'second' WHERE id = 7");
+    recoverFromHalt();
+    assertValues(6, "first");
+    assertValues(7, "seed", "second");
+  }
+
+  private static void recoverFromHalt() throws Exception {
+    cluster.waitUntilValue(DEPOT, "SELECT max(kind) FROM rowship.halt", "ROLLBACK");
+    cluster.kill(DEPOT, ProcessKind.BOTH);
+    cluster.start(DEPOT, ProcessKind.DATABASE);
+    cluster.runCommand("office", "recover", "--office", DEPOT).assertSuccess();
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    cluster.runCommand("office", "adopt", "--office", DEPOT).assertSuccess();
+    cluster.waitUntilConverged();
   }
 
   /** Asserts the row's name and those of its conflicts, at both offices. */
@@ -87,10 +107,11 @@ class UncheckedRollbackIT {
    * Runs {@code secondEdit} under the change ID of {@code firstEdit}, whose segment the neighbor
    * has deleted.
    */
-  private static void rollBack(String firstEdit, String laterEdit, String secondEdit)
+  private static void rollBack(String sharedEdit, String firstEdit, String laterEdit, String secondEdit)
       throws Exception {
     cluster.waitUntilConverged();
     String definition = HaltIT.pinOrigin(cluster, DEPOT);
+    cluster.execute(DEPOT, sharedEdit);
     Path snapshot = cluster.copyDisk(DEPOT);
     cluster.start(DEPOT, ProcessKind.BOTH);
     long counter = cluster.queryLong(DEPOT, firstEdit + " RETURNING _origin_counter");
@@ -112,7 +133,7 @@ class UncheckedRollbackIT {
     cluster.restoreDisk(DEPOT, snapshot);
     cluster.start(DEPOT, ProcessKind.DATABASE);
     cluster.executeAsAdmin(
-        DEPOT, "SELECT setval('rowship.change_counter', " + counter + ", false)");
+        DEPOT, "SELECT setval('rowship.change_counter', greatest(1, %1$s - 1), %1$s > 1)".formatted(counter));
     cluster.execute(DEPOT, secondEdit);
     cluster.executeAsAdmin(DEPOT, definition);
     cluster.start(DEPOT, ProcessKind.AGENT);

@@ -126,9 +126,8 @@ public final class HistoryGuard implements HistoryCheck {
           own.subtract(own.subtract(claimed))
               .subtract(mark.versionVector())
               .subtract(log.getLogStart());
-      for (ChangeId id : provenIds) {
-        unproven =
-            unproven.subtract(VersionVector.of(id.origin(), CounterSet.ofRange(1, id.counter())));
+      if (!provenIds.isEmpty()) {
+        unproven = unproven.subtract(Witnesses.findProvenChanges(log, officeId, mark, provenIds));
       }
       // Only the incarnation that went back in time can have two histories.
       history.recordChanges(

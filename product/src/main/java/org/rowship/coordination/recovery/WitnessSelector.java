@@ -10,6 +10,7 @@ import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterBlocks;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
@@ -65,7 +66,7 @@ final class WitnessSelector {
     VersionVector unwitnessed =
         candidates.filterOrigins(
             earlier ->
-                !ids.contains(new ChangeId(earlier, candidates.getCounters(earlier).getMax())));
+                !ids.contains(new ChangeId(earlier, candidates.getCounters(earlier).subtract(CounterBlocks.BLOCK_COUNTERS).getMax())));
     if (!unwitnessed.isEmpty()) {
       witnesses.addAll(
           pool.call(connection -> Witnesses.findStoredWitnesses(connection, unwitnessed)));
@@ -90,8 +91,7 @@ final class WitnessSelector {
         position = entry.getKey();
         Segment segment = entry.getValue();
         if (witnesses.size() < WITNESS_COUNT) {
-          Witnesses.findWitness(log.getStore(), segment, candidates.getCounters(segment.origin()))
-              .ifPresent(witnesses::add);
+          witnesses.addAll(Witnesses.findWitnesses(log.getStore(), segment, candidates.getCounters(segment.origin())));
         }
       }
     }

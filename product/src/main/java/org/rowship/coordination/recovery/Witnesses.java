@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -16,6 +16,7 @@ import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History.Witness;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterBlocks;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -47,19 +48,23 @@ final class Witnesses {
                     Witness.CLOSED_GAP));
   }
 
-  /** Returns a witness among those counters of {@code segment} that are in {@code candidates}. */
-  static Optional<Witness> findWitness(SegmentStore store, Segment segment, CounterSet candidates)
+  /** Returns the last single counter and the last block counter of {@code segment} that are in {@code candidates}. */
+  static List<Witness> findWitnesses(SegmentStore store, Segment segment, CounterSet candidates)
       throws SQLException {
     CounterSet shared = segment.counters().subtract(segment.counters().subtract(candidates));
-    if (shared.isEmpty()) {
-      return Optional.empty();
+    CounterSet singleCounters = shared.subtract(CounterBlocks.BLOCK_COUNTERS);
+    List<Witness> witnesses = new ArrayList<>();
+    for (CounterSet counters : List.of(singleCounters, shared.subtract(singleCounters))) {
+      if (!counters.isEmpty()) {
+        ChangeId id = new ChangeId(segment.origin(), counters.getMax());
+        witnesses.add(new Witness(id, findEditTime(store, segment, id)));
+      }
     }
-    ChangeId id = new ChangeId(segment.origin(), shared.getMax());
-    return Optional.of(new Witness(id, findEditTime(store, segment, id)));
+    return witnesses;
   }
 
   /**
-   * Returns, for each origin, the last of {@code candidates} that is still a row, a tombstone or a
+   * Returns, for each origin and range of counters, the last of {@code candidates} that is still a row, a tombstone or a
    * loser. It scans all tables, so it is for changes whose segments are deleted.
    */
   static List<Witness> findStoredWitnesses(Connection connection, VersionVector candidates)
@@ -79,16 +84,16 @@ final class Witnesses {
                     "origin = %s AND counter <@ '%s'::int8multirange"
                         .formatted(entry.getKey(), entry.getValue()))
             .collect(Collectors.joining(" OR "));
-    Map<Long, Witness> witnesses = new HashMap<>();
+    Map<Map.Entry<Long, Boolean>, Witness> witnesses = new HashMap<>();
     for (String relation : relations) {
       Sql.forEachRow(
           connection,
-          "SELECT origin, max(ARRAY[counter, (extract(epoch FROM edited_at - '2000-01-01 UTC') * 1e6)::int8]) FROM %s t WHERE %s GROUP BY origin"
-              .formatted(relation, isCandidate),
+          "SELECT origin, max(ARRAY[counter, (extract(epoch FROM edited_at - '2000-01-01 UTC') * 1e6)::int8]), counter < %s FROM %s t WHERE %s GROUP BY 1, 3"
+              .formatted(CounterBlocks.FIRST_COUNTER, relation, isCandidate),
           row -> {
             Long[] last = (Long[]) row.getArray(2).getArray();
             witnesses.merge(
-                row.getLong(1),
+                Map.entry(row.getLong(1), row.getBoolean(3)),
                 new Witness(new ChangeId(row.getLong(1), last[0]), last[1]),
                 BinaryOperator.maxBy(Comparator.comparing(Witness::id)));
           });
@@ -143,6 +148,27 @@ final class Witnesses {
       }
     }
     return matches;
+  }
+
+  /**
+   * Returns the changes that precede one of {@code matchedIds}. Only counters of the same range are in order. A transaction
+   * starts with single counters, so a segment whose single counters are all proven has proven blocks too.
+   */
+  static VersionVector findProvenChanges(SegmentLog log, int channel, Mark mark, Set<ChangeId> matchedIds) throws SQLException {
+    VersionVector.Builder proven = new VersionVector.Builder();
+    for (ChangeId id : matchedIds) {
+      long firstCounter = id.counter() < CounterBlocks.FIRST_COUNTER ? 1 : CounterBlocks.FIRST_COUNTER;
+      proven.add(id.origin(), CounterSet.ofRange(firstCounter, id.counter()));
+    }
+    ChannelCursor cursor = new ChannelCursor(log, channel, mark.getPosition(channel));
+    for (LogEntry entry; (entry = cursor.peek()) != null; cursor.advance()) {
+      Segment segment = entry.segment();
+      CounterSet singleCounters = segment.counters().subtract(CounterBlocks.BLOCK_COUNTERS);
+      if (!singleCounters.isEmpty() && proven.getCounters(segment.origin()).containsAll(singleCounters)) {
+        proven.add(segment.getVersionVector());
+      }
+    }
+    return proven.build();
   }
 
   private static long findEditTime(SegmentStore store, Segment segment, ChangeId id)

@@ -16,6 +16,8 @@ public final class CounterBlocks {
 
   public static final long MAX_COUNTER = 4 * FIRST_COUNTER - 1;
 
+  public static final CounterSet BLOCK_COUNTERS = CounterSet.ofRange(FIRST_COUNTER, MAX_COUNTER);
+
   private CounterBlocks() {}
 
   /** Returns the {@code counters} of ended transactions together with the rest of their blocks. */

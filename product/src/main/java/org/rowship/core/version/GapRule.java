@@ -13,8 +13,6 @@ public final class GapRule {
   public static final int MAX_RANGE_COUNT = 4096;
 
   private static final int KEPT_COUNTER_COUNT = 2 * CounterBlocks.SIZE;
-  private static final CounterSet BLOCKS =
-      CounterSet.ofRange(CounterBlocks.FIRST_COUNTER, CounterBlocks.MAX_COUNTER);
 
   private GapRule() {}
 
@@ -22,7 +20,7 @@ public final class GapRule {
     if (!isCurrentOrigin && !isFragmented(logged)) {
       return CounterSet.EMPTY;
     }
-    long lastCounter = getLastClosableCounter(logged.subtract(BLOCKS).getMax(), isCurrentOrigin);
+    long lastCounter = getLastClosableCounter(logged.subtract(CounterBlocks.BLOCK_COUNTERS).getMax(), isCurrentOrigin);
     return CounterSet.ofRange(1, lastCounter)
         .union(
             CounterSet.ofRange(
