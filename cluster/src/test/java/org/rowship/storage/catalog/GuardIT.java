@@ -157,8 +157,27 @@ final class GuardIT {
         .hasMessageContaining(expectedError);
   }
 
+  /** The session's cached plans must not keep what such a snapshot sees of the catalog. */
   @Test
-  void installationYieldsToATransactionWithAnotherLockOrder() throws Exception {
+  void refusesOnlyTheTransactionWhoseSnapshotPrecedesTheInstallation() throws SQLException {
+    Database database = createDatabase("");
+    try (var early = database.connectWithDefaults(); var late = database.connectWithDefaults()) {
+      Sql.execute(early, "CREATE TABLE t (id int PRIMARY KEY)");
+      for (var connection : List.of(early, late)) {
+        Sql.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      }
+      installTables(database, List.of(new TableConfig("t", false, null)));
+      assertThatThrownBy(() -> Sql.execute(early, "INSERT INTO t VALUES (1)")).hasMessageContaining("first copy");
+      Sql.execute(early, "ROLLBACK; UPDATE rowship.local_state SET has_rows = true");
+      assertThatThrownBy(() -> Sql.execute(late, "INSERT INTO t VALUES (1)")).hasFieldOrPropertyWithValue("SQLState", "40001");
+      Sql.execute(late, "ROLLBACK; INSERT INTO t VALUES (1)");
+    }
+  }
+
+  /** The installation also locks a superuser's view, to change its owner. */
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "report"})
+  void installationYieldsToATransactionWithAnotherLockOrder(String relation) throws Exception {
     Database database = createDatabase("");
     List<TableConfig> tables =
         List.of(new TableConfig("a", false, null), new TableConfig("b", false, null));
@@ -166,11 +185,11 @@ final class GuardIT {
     try (var application = database.connectWithDefaults()) {
       Sql.execute(
           application,
-          "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (LIKE a INCLUDING ALL)");
-      Sql.execute(application, "BEGIN; TABLE b");
+          "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (LIKE a INCLUDING ALL); CREATE VIEW report AS SELECT 1");
+      Sql.execute(application, "BEGIN; TABLE " + relation);
       new Thread(installation).start();
       String isWaiting =
-          "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'b'::regclass AND NOT granted)";
+          "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = '%s'::regclass AND NOT granted)".formatted(relation);
       Waits.waitUntilAsserted(() -> assertThat(Sql.queryBoolean(application, isWaiting)).isTrue());
       // A waiter checks for a deadlock only once, after a second.
       Sql.execute(application, "SELECT pg_sleep(1.2); TABLE a; COMMIT");

@@ -20,6 +20,19 @@ final class TableLocks {
 
   private static final int MAX_ATTEMPT_COUNT = 100;
 
+  /**
+   * Locks the other relations whose owner owner_role.sql changes. LOCK TABLE would refuse a materialized view, and
+   * lock all that a view reads. Views go first, as in a query.
+   */
+  private static final String OWNER_LOCKS =
+      """
+      WITH t AS (SELECT relnamespace, relowner FROM pg_class WHERE oid = ANY (?::text[]::regclass[])),
+        superuser AS (SELECT oid FROM pg_roles WHERE rolsuper)
+      SELECT format('ALTER TABLE %s OWNER TO %s', oid::regclass, relowner::regrole) FROM pg_class
+      WHERE relnamespace IN (SELECT relnamespace FROM t) AND relowner IN (TABLE superuser) AND relkind IN ('r', 'p', 'v', 'm')
+        AND EXISTS (SELECT FROM t WHERE relowner IN (TABLE superuser)) ORDER BY relkind <> 'v', oid
+      """;
+
   private TableLocks() {}
 
   /** Retries for about a minute. It must come first in the transaction, which it rolls back. */
@@ -40,11 +53,13 @@ final class TableLocks {
 
   private static boolean tryLockTables(Connection connection, List<String> names)
       throws SQLException {
+    List<String> statements = new ArrayList<>(Sql.query(connection, OWNER_LOCKS, row -> row.getString(1), (Object) names.toArray(String[]::new)));
+    statements.add("LOCK TABLE " + String.join(", ", names));
     try {
       // PostgreSQL cancels a blocking autovacuum only at the waiter's deadlock check.
       Sql.execute(connection, "SET LOCAL deadlock_timeout = 1");
       Sql.execute(connection, "SET LOCAL statement_timeout = " + ATTEMPT_TIMEOUT_MILLIS);
-      Sql.execute(connection, "LOCK TABLE " + String.join(", ", names));
+      Sql.execute(connection, "DO " + Sql.quoteLiteral("BEGIN " + String.join("; ", statements) + "; END"));
       Sql.execute(connection, "SET LOCAL statement_timeout = 0");
       return true;
     } catch (SQLException e) {
