@@ -93,10 +93,26 @@ final class ExchangeConditions {
   /** The shadows take the tables' size, and their WAL and sort files as much again. */
   static void checkSpace(Connection connection, List<String> names, long freeBytes)
       throws SQLException {
+    checkRequiredBytes(connection, "2 * live", names, freeBytes);
+  }
+
+  /**
+   * Repeats the check after the load, which can have filled the disk with new rows and WAL. Each copied row and
+   * index entry is also written to the WAL, and to a sort file or a spill file of logical decoding.
+   */
+  static void checkSpaceAfterLoad(Connection connection, List<String> names) throws SQLException {
+    checkRequiredBytes(connection, "3 * greatest(live - shadow, shadow / 3)", names, readFreeBytes(connection));
+  }
+
+  /** {@code expression} has the sizes {@code live} and {@code shadow} of each table. */
+  private static void checkRequiredBytes(Connection connection, String expression, List<String> names, long freeBytes) throws SQLException {
     long requiredBytes =
         Sql.queryOne(
             connection,
-            "SELECT 2 * sum(pg_total_relation_size(name::regclass))::int8 FROM unnest(?::text[]) name",
+            """
+            SELECT sum(%s)::int8 FROM unnest(?::text[]::regclass[]) relation, pg_total_relation_size(relation) live,
+              pg_total_relation_size(to_regclass(rowship.get_shadow_name(relation))) shadow
+            """.formatted(expression),
             row -> row.getLong(1),
             (Object) names.toArray(String[]::new));
     if (freeBytes < requiredBytes) {

@@ -166,6 +166,7 @@ public final class TableExchange implements AutoCloseable {
   public List<String> exchangeTables(Committer committer)
       throws SQLException, InterruptedException {
     workers.finish();
+    ExchangeConditions.checkSpaceAfterLoad(control, shadows.getLiveNames());
     observer.startPhase(TransferProgress.Phase.COPYING);
     for (Map.Entry<String, String> script : ChangeMirror.getScripts(shadows).entrySet()) {
       retryWhileBusy(
