@@ -182,7 +182,7 @@ Four more local seeds on commit 07d96fa had no violation. They ran for 100 s eac
 
 ## On 40 hosts, with commit cba04c1
 
-Seed 3 ran once and had no violation. `docs/fault-testing.md` has its figures. Convergence took 42.3 s, against 18.5 and
+Seed 3 ran once and had no violation. The next section has its figures. Convergence took 42.3 s, against 18.5 and
 4.2 s on a12915e. The runs are not comparable: 32 depots had 2 cores instead of 4, and there were 10 cuts instead of 4.
 The cause of the difference was not measured.
 
@@ -216,3 +216,70 @@ The first version of that fix never reached the deadlock check that cancels an a
 - **`acquire_token` exceeds its timeout while a first copy is merged.** At each of the 6 wiped offices, 5 calls with a timeout
   of 1 s returned `RS002` after 4 to 12 s, at the end of the merge, which locks the tables (`FirstCopyGuard.removePolicies`).
   The checker has no check of a call's duration.
+
+## The runs for release 0.1.0
+
+One run of 200 seconds on 40 hosts, with commit cba04c1, found **no violation**. The options were
+`--edit-rate 3000 --token-rate 500 --backlog-office depot-1 --backlog-rows 3000000 --seed 3`. That depot was cut off for 137 s,
+while it inserted 2,062,000 of those rows.
+
+The hosts were AMD EPYC virtual machines with 4 GiB for each core, Java 17, PostgreSQL 15 and 20 ms round trips. The head
+office, the 6 hubs, `depot-1` and a separate client host had 4 cores, and the other 32 depots had 2. Their speed varies
+between runs, and by up to a factor of 2 between hosts.
+
+| Faults | Count |
+|---|---|
+| Kills of the agent, the database or both, besides those of restores and wipes | 18 |
+| Pauses of the agent, the database or both, for 3 to 14 s | 12 |
+| Periods of SIGKILL to single backends | 10 |
+| Periods of SIGTERM to single backends | 10 |
+| Power losses that drop unsynced writes, two at the head office and four at hubs | 10 |
+| Restores of an old disk, including the head office, and a hub with its depot | 8 |
+| Wipes, including a hub with its depot | 6 |
+| Cut links | 10 |
+| Links cut in one direction | 2 |
+| Clocks set 2 or 5 days off, and reset under load | 4 |
+
+| Checked | Result |
+|---|---|
+| Committed transactions | 157,173 |
+| Of those, lost because they had not left a disk that was then destroyed | 606 |
+| Transactions with an unknown outcome | 11 |
+| Writes without the token that were refused | 49,422 |
+| Row edits, without the backlog | 599,998, or 2,994 a second |
+| Row edits, with the backlog | 3,329,362, or 16,615 a second |
+| Token requests | 41,716, or 208 a second |
+| Token requests granted | 7,466 |
+| Token requests that timed out, with a timeout of 1 s | 32,982 |
+| Token requests that met an office that was down or being rebuilt, or a step of its clock | 1,268 |
+| Readers' snapshots | 14,729 |
+| Open conflicts | 16,150 concurrent edits and 849 unique violations |
+| Time from the last edit or fault until the copies were equal | 42.3 s |
+
+The checker caught a loss, a duplicate, a reordering, a second writer and an unlogged conflict, each planted in this record.
+
+79% of the token requests timed out, so the clients reached less than the offered rate. A token is unavailable while the head
+office or its holder is down, cut off or suspended, and the faults overlap
+for most of the run.
+
+| Cause | `during_fault` | `after_fault` | `no_recent_fault` |
+|---|---|---|---|
+| `manager_unreachable` | 12,494 | 1,633 | 3 |
+| `holder_suspended` | 7,356 | 681 | 107 |
+| `holder_unreachable` | 3,712 | 455 | 24 |
+| `behind_backlog` | 508 | 1,164 | 1,534 |
+| `pending` | 886 | 664 | 393 |
+| `agent_unresponsive` | 508 | 116 | 0 |
+| `requester_suspended` | 402 | 14 | 4 |
+| `agent_stopped` | 294 | 26 | 0 |
+| `row_locked` | 2 | 1 | 1 |
+| Total | 26,162 | 4,754 | 2,066 |
+
+A call can outlast its timeout. At the wiped offices, 30 calls took 4 to 12 s, until the first copy was merged. Calls at a
+paused database or across a backward step of the clock took up to 16 s.
+
+Three local runs of 120 seconds with commit 8069f53, on 30 AMD EPYC cores, also found **no violation**. Each had every local
+kind of fault, including two wipes. With `--offices 40 --edit-rate 1000 --token-rate 100 --seed 8069`, 40,208 transactions
+committed, and the copies were equal after 3.1 s. Two simultaneous runs on 15 cores each, with `--offices 7 --edit-rate 3000` and
+the seeds 8070 and 8071, committed 91,408 and 90,108, and took 23.4 and 2.7 s. In the three runs, 216, 228 and 4,564
+transactions were lost because they had not left a disk that was then destroyed.

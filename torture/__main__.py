@@ -73,7 +73,7 @@ def run_local(arguments: argparse.Namespace) -> int:
             injection = threads.submit(inject_faults, cluster, faults, directory / "faults.txt")
             run_workload(cluster.read_urls(), get_workload_options(arguments), directory / "record")
             injection.result()
-        collect_results(cluster.read_urls(), directory / "record", arguments.cold_rows)
+        collect_results(cluster.read_urls("admin_url"), directory / "record", arguments.cold_rows)
         violations = verify_copies(cluster)
     finally:
         if not arguments.keep:
@@ -141,7 +141,7 @@ def build_parser() -> argparse.ArgumentParser:
     local.set_defaults(run=run_local)
 
     workload = add_command("workload", "Run the workload on a new network, and record the results.", "urls.json record")
-    workload.add_argument("urls", type=Path, help="the offices' URLs, in the format of cluster.json")
+    workload.add_argument("urls", type=Path, help="the offices' superuser URLs, in the format of cluster.json")
     workload.add_argument("record", type=Path, help="a new directory for the record")
     add_workload_arguments(workload)
     workload.set_defaults(run=run_remote)

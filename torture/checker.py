@@ -32,6 +32,7 @@ def find_violations(history: History, seeded_item_keys: Collection[int], counter
         *conflicts.check_items(history, seeded_item_keys),
         *conflicts.check_labels(history),
         *conflicts.check_losing_offices(history),
+        *conflicts.check_unproven_edits(history),
         *merges.check_parcels(history),
         *merges.check_tags(history),
         *merges.check_resolutions(history),
@@ -73,6 +74,7 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
         "snapshot_transfers": record.agent_logs.transfer_counts,
         "resolved_conflicts": Counter(conflict.table for conflict in logged_conflicts if conflict.state == "resolved"),
         "open_conflicts": Counter(conflict.kind for conflict in logged_conflicts if conflict.state == "open"),
+        "unproven_edits": max((len(contents.unproven_edits) for contents in record.contents.values()), default=0),
         "convergence_seconds": None if convergence_seconds is None else round(convergence_seconds, 1),
         "violations": {
             promise: {"count": len(texts), "examples": texts[:EXAMPLES_PER_PROMISE]} for promise, texts in messages.items()

@@ -30,6 +30,7 @@ FIRST_PROBE_STREAM_ID = 10**9
 PROBED_TABLES = ("stream", "counter")
 
 IS_UNEDITED_COLD_ITEM = f"(id < 0 AND edit_id = {SEED_EDIT_ID})"
+IS_UNPROVEN = "conflict_id IN (SELECT conflict_id FROM rowship.conflict_entry WHERE version = 0)"
 DIGEST_SOURCES = {
     "stream": ("stream", "id, sequence"),
     "entry": ("entry", "stream_id, entry_index, transaction_id, payload"),
@@ -134,8 +135,9 @@ def probe_counters(urls: dict[str, str], record_directory: Path) -> None:
 
 def read_contents(cursor: Cursor) -> Contents:
     cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
-    conflict_sql = """SELECT table_name, (row_key ->> 'id')::bigint, kind, state, losing_office,
-        (losing_row ->> 'edit_id')::bigint FROM rowship.conflict"""
+    conflict_sql = f"""SELECT table_name, (row_key ->> 'id')::bigint, kind, state, losing_office,
+        (losing_row ->> 'edit_id')::bigint FROM rowship.conflict WHERE NOT {IS_UNPROVEN}"""
+    unproven_sql = f"SELECT losing_office, date_part('epoch', losing_edited_at) FROM rowship.conflict WHERE {IS_UNPROVEN}"
     entry_sql = "SELECT stream_id, count(*), sum(transaction_id) FROM entry GROUP BY 1"
     received_sql = "SELECT DISTINCT stream_id FROM entry WHERE _source <> _origin >> 48"
     cold_item_sql = f"SELECT count(*), coalesce(sum(id), 0)::bigint FROM item WHERE {IS_UNEDITED_COLD_ITEM}"
@@ -156,6 +158,7 @@ def read_contents(cursor: Cursor) -> Contents:
         cells=[(stream_id, int(checksum)) for stream_id, checksum in query_rows(cursor, QUERIES["toasted_cells"])],
         parcels=query_rows(cursor, parcel_sql),
         edited_tags=[row[0] for row in query_rows(cursor, tag_sql)],
+        unproven_edits=query_rows(cursor, unproven_sql),
         conflicts=[Conflict(*row) for row in query_rows(cursor, conflict_sql)],
     )
 
@@ -175,6 +178,7 @@ def get_convergence_time(
 
 
 def collect_results(urls: dict[str, str], record_directory: Path, cold_item_count: int) -> None:
+    """urls must be a superuser's."""
     LOG.info("Waiting for equal copies")
     converged_at, digests = wait_until_equal(urls, QUIET_SECONDS)
     rewriting_offices = find_rewriting_offices(urls) if converged_at else []

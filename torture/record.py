@@ -1,6 +1,6 @@
 """The record of a run: what clients sent and got back, and the final contents of the offices.
 
-All times are Unix times on the client host. No check uses an office's clock.
+All times are Unix times on the client host. Only unproven_edits uses an office's clock.
 """
 
 import json
@@ -136,7 +136,8 @@ class Contents(NamedTuple):
     cells: list[tuple[int, int]]  # stream ID, checksum
     parcels: list[tuple[int, list[int], int, int]]  # key, edit IDs, total, movement count
     edited_tags: list[int]  # inserted and deleted keys
-    conflicts: list[Conflict]
+    unproven_edits: list[tuple[str, float]]  # office and edit time of each conflict that a restored office published
+    conflicts: list[Conflict]  # all others
 
 
 class Settlement(NamedTuple):

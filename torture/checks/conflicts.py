@@ -2,11 +2,14 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
+from itertools import pairwise
 
+from ..fault_events import FaultEvent
 from ..record import Conflict
 from ..schema import SEED_EDIT_ID
 from .history import History, Violation, Write, describe_transaction
 
+MAX_TRANSACTION_SECONDS = 2
 EXPECTED_KINDS = {("label", "unique_violation"), *((table, "concurrent_edit") for table in ("item", "parcel", "tag"))}
 
 
@@ -128,6 +131,26 @@ def check_losing_offices(history: History) -> Iterator[Violation]:
                     "conflict_logged",
                     f"{office} logs {conflict}, expected key {write.edit.key} and office {write.transaction.office}",
                 )
+
+
+def check_unproven_edits(history: History) -> Iterator[Violation]:
+    """Only the last edits in a backup may be unproven. An entry is never overwritten, so it proves all edits before it."""
+    edit_times: dict[FaultEvent, list[float]] = defaultdict(list)
+    restores = [fault for fault in history.record.faults if fault.kind == "restore"]
+    for office, time in {tuple(edit) for contents in history.record.contents.values() for edit in contents.unproven_edits}:
+        for restore in restores:
+            if restore.office == office and restore.backup_time - MAX_TRANSACTION_SECONDS < time < restore.started_at:
+                edit_times[restore].append(time)
+                break
+        else:
+            yield Violation("no_false_conflict", f"{office} published its edit of {time:.3f}, which ends no backup")
+    for restore, times in edit_times.items():
+        first_time, last_time = min(times), max(times)
+        for transactions in history.streams.values():
+            for previous, transaction in pairwise(transactions):
+                is_between = first_time < previous.finished_at and transaction.finished_at < last_time
+                if is_between and transaction.office == restore.office and transaction.entry_count:
+                    yield Violation("no_false_conflict", f"edits before {describe_transaction(transaction)} count as unproven")
 
 
 def check_labels(history: History) -> Iterator[Violation]:

@@ -10,8 +10,8 @@ from .history import History, Violation, Write, describe_snapshot, describe_tran
 
 # A lost connection, a shutdown, a statement timeout, a serialization failure, a label's code and a missing token.
 EXPECTED_ERRORS = {"connection", "57P01", "57P02", "57014", "40001", "23505", "RS001"}
-# A missing first copy, table or stamp column.
-REBUILD_ERRORS = {"55000", "42P01", "42703"}
+# A missing first copy, table or stamp column, and a COPY under the first copy's row security policy.
+REBUILD_ERRORS = {"55000", "42P01", "42703", "0A000"}
 
 
 def is_visible(write: Write, sequences: dict[int, int]) -> bool:

@@ -46,6 +46,7 @@ def create_record() -> Record:
             cells=[],
             parcels=[],
             edited_tags=[],
+            unproven_edits=[],
             conflicts=[
                 Conflict("item", 0, "concurrent_edit", "open", "b", 31),
                 Conflict("label", 32, "unique_violation", "open", "b", 32),

@@ -189,3 +189,11 @@ class CheckerTest(RecordTestCase):
         self.assert_violated()
         self.record.token_holds.append(TokenHold(2, 5.5, 7))
         self.assert_violated("token_hold")
+
+    def test_accepts_only_last_edits_of_backup_as_unproven(self) -> None:
+        self.replace_contents(unproven_edits=[("a", 2.9)])
+        self.assert_violated("no_false_conflict")
+        self.record.faults = [FaultEvent("a", "restore", 10, 11, backup_time=2.5)]
+        self.assert_violated()
+        self.replace_contents(unproven_edits=[("a", 0.9), ("a", 2.9)])
+        self.assert_violated("no_false_conflict")

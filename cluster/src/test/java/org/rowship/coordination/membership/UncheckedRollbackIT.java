@@ -107,8 +107,8 @@ class UncheckedRollbackIT {
    * Runs {@code secondEdit} under the change ID of {@code firstEdit}, whose segment the neighbor
    * has deleted.
    */
-  private static void rollBack(String sharedEdit, String firstEdit, String laterEdit, String secondEdit)
-      throws Exception {
+  private static void rollBack(
+      String sharedEdit, String firstEdit, String laterEdit, String secondEdit) throws Exception {
     cluster.waitUntilConverged();
     String definition = HaltIT.pinOrigin(cluster, DEPOT);
     cluster.execute(DEPOT, sharedEdit);
@@ -133,7 +133,9 @@ class UncheckedRollbackIT {
     cluster.restoreDisk(DEPOT, snapshot);
     cluster.start(DEPOT, ProcessKind.DATABASE);
     cluster.executeAsAdmin(
-        DEPOT, "SELECT setval('rowship.change_counter', greatest(1, %1$s - 1), %1$s > 1)".formatted(counter));
+        DEPOT,
+        "SELECT setval('rowship.change_counter', greatest(1, %1$s - 1), %1$s > 1)"
+            .formatted(counter));
     cluster.execute(DEPOT, secondEdit);
     cluster.executeAsAdmin(DEPOT, definition);
     cluster.start(DEPOT, ProcessKind.AGENT);

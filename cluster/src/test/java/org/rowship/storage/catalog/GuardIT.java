@@ -161,15 +161,18 @@ final class GuardIT {
   @Test
   void refusesOnlyTheTransactionWhoseSnapshotPrecedesTheInstallation() throws SQLException {
     Database database = createDatabase("");
-    try (var early = database.connectWithDefaults(); var late = database.connectWithDefaults()) {
+    try (var early = database.connectWithDefaults();
+        var late = database.connectWithDefaults()) {
       Sql.execute(early, "CREATE TABLE t (id int PRIMARY KEY)");
       for (var connection : List.of(early, late)) {
         Sql.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
       }
       installTables(database, List.of(new TableConfig("t", false, null)));
-      assertThatThrownBy(() -> Sql.execute(early, "INSERT INTO t VALUES (1)")).hasMessageContaining("first copy");
+      assertThatThrownBy(() -> Sql.execute(early, "INSERT INTO t VALUES (1)"))
+          .hasMessageContaining("first copy");
       Sql.execute(early, "ROLLBACK; UPDATE rowship.local_state SET has_rows = true");
-      assertThatThrownBy(() -> Sql.execute(late, "INSERT INTO t VALUES (1)")).hasFieldOrPropertyWithValue("SQLState", "40001");
+      assertThatThrownBy(() -> Sql.execute(late, "INSERT INTO t VALUES (1)"))
+          .hasFieldOrPropertyWithValue("SQLState", "40001");
       Sql.execute(late, "ROLLBACK; INSERT INTO t VALUES (1)");
     }
   }
@@ -189,7 +192,8 @@ final class GuardIT {
       Sql.execute(application, "BEGIN; TABLE " + relation);
       new Thread(installation).start();
       String isWaiting =
-          "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = '%s'::regclass AND NOT granted)".formatted(relation);
+          "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = '%s'::regclass AND NOT granted)"
+              .formatted(relation);
       Waits.waitUntilAsserted(() -> assertThat(Sql.queryBoolean(application, isWaiting)).isTrue());
       // A waiter checks for a deadlock only once, after a second.
       Sql.execute(application, "SELECT pg_sleep(1.2); TABLE a; COMMIT");

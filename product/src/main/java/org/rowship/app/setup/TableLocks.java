@@ -21,8 +21,8 @@ final class TableLocks {
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   /**
-   * Locks the other relations whose owner owner_role.sql changes. LOCK TABLE would refuse a materialized view, and
-   * lock all that a view reads. Views go first, as in a query.
+   * Locks the other relations whose owner owner_role.sql changes. LOCK TABLE would refuse a
+   * materialized view, and lock all that a view reads. Views go first, as in a query.
    */
   private static final String OWNER_LOCKS =
       """
@@ -53,13 +53,20 @@ final class TableLocks {
 
   private static boolean tryLockTables(Connection connection, List<String> names)
       throws SQLException {
-    List<String> statements = new ArrayList<>(Sql.query(connection, OWNER_LOCKS, row -> row.getString(1), (Object) names.toArray(String[]::new)));
+    List<String> statements =
+        new ArrayList<>(
+            Sql.query(
+                connection,
+                OWNER_LOCKS,
+                row -> row.getString(1),
+                (Object) names.toArray(String[]::new)));
     statements.add("LOCK TABLE " + String.join(", ", names));
     try {
       // PostgreSQL cancels a blocking autovacuum only at the waiter's deadlock check.
       Sql.execute(connection, "SET LOCAL deadlock_timeout = 1");
       Sql.execute(connection, "SET LOCAL statement_timeout = " + ATTEMPT_TIMEOUT_MILLIS);
-      Sql.execute(connection, "DO " + Sql.quoteLiteral("BEGIN " + String.join("; ", statements) + "; END"));
+      Sql.execute(
+          connection, "DO " + Sql.quoteLiteral("BEGIN " + String.join("; ", statements) + "; END"));
       Sql.execute(connection, "SET LOCAL statement_timeout = 0");
       return true;
     } catch (SQLException e) {

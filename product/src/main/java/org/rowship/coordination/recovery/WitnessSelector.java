@@ -66,7 +66,13 @@ final class WitnessSelector {
     VersionVector unwitnessed =
         candidates.filterOrigins(
             earlier ->
-                !ids.contains(new ChangeId(earlier, candidates.getCounters(earlier).subtract(CounterBlocks.BLOCK_COUNTERS).getMax())));
+                !ids.contains(
+                    new ChangeId(
+                        earlier,
+                        candidates
+                            .getCounters(earlier)
+                            .subtract(CounterBlocks.BLOCK_COUNTERS)
+                            .getMax())));
     if (!unwitnessed.isEmpty()) {
       witnesses.addAll(
           pool.call(connection -> Witnesses.findStoredWitnesses(connection, unwitnessed)));
@@ -91,7 +97,9 @@ final class WitnessSelector {
         position = entry.getKey();
         Segment segment = entry.getValue();
         if (witnesses.size() < WITNESS_COUNT) {
-          witnesses.addAll(Witnesses.findWitnesses(log.getStore(), segment, candidates.getCounters(segment.origin())));
+          witnesses.addAll(
+              Witnesses.findWitnesses(
+                  log.getStore(), segment, candidates.getCounters(segment.origin())));
         }
       }
     }

@@ -48,7 +48,10 @@ final class Witnesses {
                     Witness.CLOSED_GAP));
   }
 
-  /** Returns the last single counter and the last block counter of {@code segment} that are in {@code candidates}. */
+  /**
+   * Returns the last single counter and the last block counter of {@code segment} that are in
+   * {@code candidates}.
+   */
   static List<Witness> findWitnesses(SegmentStore store, Segment segment, CounterSet candidates)
       throws SQLException {
     CounterSet shared = segment.counters().subtract(segment.counters().subtract(candidates));
@@ -64,8 +67,9 @@ final class Witnesses {
   }
 
   /**
-   * Returns, for each origin and range of counters, the last of {@code candidates} that is still a row, a tombstone or a
-   * loser. It scans all tables, so it is for changes whose segments are deleted.
+   * Returns, for each origin and range of counters, the last of {@code candidates} that is still a
+   * row, a tombstone or a loser. It scans all tables, so it is for changes whose segments are
+   * deleted.
    */
   static List<Witness> findStoredWitnesses(Connection connection, VersionVector candidates)
       throws SQLException {
@@ -151,20 +155,24 @@ final class Witnesses {
   }
 
   /**
-   * Returns the changes that precede one of {@code matchedIds}. Only counters of the same range are in order. A transaction
-   * starts with single counters, so a segment whose single counters are all proven has proven blocks too.
+   * Returns the changes that precede one of {@code matchedIds}. Only counters of the same range are
+   * in order. A transaction starts with single counters, so a segment whose single counters are all
+   * proven has proven blocks too.
    */
-  static VersionVector findProvenChanges(SegmentLog log, int channel, Mark mark, Set<ChangeId> matchedIds) throws SQLException {
+  static VersionVector findProvenChanges(
+      SegmentLog log, int channel, Mark mark, Set<ChangeId> matchedIds) throws SQLException {
     VersionVector.Builder proven = new VersionVector.Builder();
     for (ChangeId id : matchedIds) {
-      long firstCounter = id.counter() < CounterBlocks.FIRST_COUNTER ? 1 : CounterBlocks.FIRST_COUNTER;
+      long firstCounter =
+          id.counter() < CounterBlocks.FIRST_COUNTER ? 1 : CounterBlocks.FIRST_COUNTER;
       proven.add(id.origin(), CounterSet.ofRange(firstCounter, id.counter()));
     }
     ChannelCursor cursor = new ChannelCursor(log, channel, mark.getPosition(channel));
     for (LogEntry entry; (entry = cursor.peek()) != null; cursor.advance()) {
       Segment segment = entry.segment();
       CounterSet singleCounters = segment.counters().subtract(CounterBlocks.BLOCK_COUNTERS);
-      if (!singleCounters.isEmpty() && proven.getCounters(segment.origin()).containsAll(singleCounters)) {
+      if (!singleCounters.isEmpty()
+          && proven.getCounters(segment.origin()).containsAll(singleCounters)) {
         proven.add(segment.getVersionVector());
       }
     }

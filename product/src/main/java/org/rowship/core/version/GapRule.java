@@ -20,7 +20,9 @@ public final class GapRule {
     if (!isCurrentOrigin && !isFragmented(logged)) {
       return CounterSet.EMPTY;
     }
-    long lastCounter = getLastClosableCounter(logged.subtract(CounterBlocks.BLOCK_COUNTERS).getMax(), isCurrentOrigin);
+    long lastCounter =
+        getLastClosableCounter(
+            logged.subtract(CounterBlocks.BLOCK_COUNTERS).getMax(), isCurrentOrigin);
     return CounterSet.ofRange(1, lastCounter)
         .union(
             CounterSet.ofRange(

@@ -53,7 +53,10 @@ public final class SqlStates {
         .anyMatch(cause -> hasState(cause, "(08|57P).*"));
   }
 
-  /** Returns whether a type, a constraint, a size limit or a function has refused a row. An eviction resolves a collision. */
+  /**
+   * Returns whether a type, a constraint, a size limit or a function has refused a row. An eviction
+   * resolves a collision.
+   */
   public static boolean isRowRejection(@Nullable Throwable failure) {
     return hasState(failure, "(?!23505|23P01)(22|23|27|2F|38|39|44|54|P0).*");
   }

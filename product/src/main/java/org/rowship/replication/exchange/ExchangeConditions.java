@@ -97,22 +97,27 @@ final class ExchangeConditions {
   }
 
   /**
-   * Repeats the check after the load, which can have filled the disk with new rows and WAL. Each copied row and
-   * index entry is also written to the WAL, and to a sort file or a spill file of logical decoding.
+   * Repeats the check after the load, which can have filled the disk with new rows and WAL. Each
+   * copied row and index entry is also written to the WAL, and to a sort file or a spill file of
+   * logical decoding.
    */
   static void checkSpaceAfterLoad(Connection connection, List<String> names) throws SQLException {
-    checkRequiredBytes(connection, "3 * greatest(live - shadow, shadow / 3)", names, readFreeBytes(connection));
+    checkRequiredBytes(
+        connection, "3 * greatest(live - shadow, shadow / 3)", names, readFreeBytes(connection));
   }
 
   /** {@code expression} has the sizes {@code live} and {@code shadow} of each table. */
-  private static void checkRequiredBytes(Connection connection, String expression, List<String> names, long freeBytes) throws SQLException {
+  private static void checkRequiredBytes(
+      Connection connection, String expression, List<String> names, long freeBytes)
+      throws SQLException {
     long requiredBytes =
         Sql.queryOne(
             connection,
             """
             SELECT sum(%s)::int8 FROM unnest(?::text[]::regclass[]) relation, pg_total_relation_size(relation) live,
               pg_total_relation_size(to_regclass(rowship.get_shadow_name(relation))) shadow
-            """.formatted(expression),
+            """
+                .formatted(expression),
             row -> row.getLong(1),
             (Object) names.toArray(String[]::new));
     if (freeBytes < requiredBytes) {
