@@ -34,10 +34,7 @@ public final class WriteBenchmark {
       "customer_id, tracking_code, origin_depot, destination_depot, status, weight_kg, price, note, updated_at";
   private static final String TARGET = "shipment (id, " + VALUE_COLUMNS + ")";
 
-  /** Bulk statements use the negative keys. */
-  private static final String SOURCE = "SELECT -id, " + VALUE_COLUMNS + " FROM plain.source";
-
-  private static final String BULK_INSERT = "INSERT INTO " + TARGET + " " + SOURCE;
+  private static final String BULK_INSERT = "INSERT INTO " + TARGET + " " + selectNewRows(0);
   private static final String UPDATE =
       "UPDATE shipment SET status = 'in_transit', updated_at = now(), revision = revision + 1 WHERE id";
   private static final String DELETE = "DELETE FROM shipment WHERE id";
@@ -95,7 +92,7 @@ public final class WriteBenchmark {
       Sql.execute(connection, "CREATE TABLE source AS TABLE shipment ORDER BY id DESC");
       getCopyManager(connection)
           .copyOut(
-              "COPY (" + SOURCE.replace("-id", "-id - " + bulkRowCount) + ") TO STDOUT", copyData);
+              "COPY (" + selectNewRows(bulkRowCount) + ") TO STDOUT", copyData);
     }
     long firstKey = bulkRowCount + 1L;
     long keyCount = (long) CLIENT_COUNT * keysPerClient;
@@ -123,6 +120,12 @@ public final class WriteBenchmark {
             .equals(TableDigests.computeDigests(getDepot().adminUrl(), tables)),
         "the two copies of shipment differ");
     return new Result(List.copyOf(measurements.subList(1, measurements.size())));
+  }
+
+  /** Returns a query for rows with keys below {@code -offset} and unique tracking codes. */
+  private static String selectNewRows(int offset) {
+    return "SELECT -id - %s, %s FROM plain.source"
+        .formatted(offset, VALUE_COLUMNS.replace("tracking_code", "tracking_code || " + offset));
   }
 
   private void measureBulk(String name, String sql) throws IOException, SQLException {

@@ -123,7 +123,7 @@ class ScenarioIT {
                 "writes",
                 "--directory=" + directory,
                 "--base-port=" + PortRange.reservePorts(9),
-                "--workload=partitions",
+                "--workload=unique",
                 "--rows=2000",
                 "--transactions=10",
                 "--json")
