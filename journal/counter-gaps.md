@@ -14,12 +14,13 @@ holds back all gaps. And two bulk statements draw in turn, so the first to commi
   also for a prepared transaction after a restart.
 - After that it reserves **blocks** of 1,024 from a second sequence, at and above 2^48. A segment claims its blocks whole, so skipped
   counters leave no gap. An open transaction holds back at most the 512 gaps of its window, and later blocks that stayed wholly unused.
+  A block closes only after every transaction that had an ID when its gap was seen has ended.
 - A gap closes if no lock covers it, the outbox lacks it and the log lacks it, read in that order. Decoding is not part of the proof.
 - At its start, the agent reads a fragmented backlog into a bitmap, and segments include the unused counters between their changes.
 - The gaps of a transaction that the agent saw prepared stay open unless it commits, because a restored backup can still commit it.
   For one that no agent saw, anti-entropy runs again when a transaction that was prepared before the server's start has ended.
 - An earlier incarnation's gap has no proof: it may be a transaction that was open in a backup. Those gaps stay open up to 4,096 ranges.
-  Above that, all but those among the newest 2,048 counters close, and the comparison after a restore is what delivers a hidden change.
+  Above that, all but those among the newest 2,048 counters close, and an urgent comparison delivers a hidden change.
 
 ## Options that were rejected on paper
 
@@ -47,3 +48,23 @@ A higher counter no longer means a later draw. Token transfers, whose watermarks
 
 The first draft reserved the next block in a function call. A cancellation between the last offset and that call, followed by a
 rollback to a savepoint, would have reused the block. Both are now in one expression, which checks for no interrupt.
+
+## State that an application can change
+
+The first version trusted the setting `rowship.counter_window`. A review found three ways to break it. A value of `block` or an old
+window drew counters that were closed or claimed. `RESET ALL` after a block drew a lower counter, so the agent misordered the transaction.
+A reset within a delete hid a row that was inserted again, and the copies differed. No setting is both private and exempt from `RESET ALL`.
+
+| Fact | What proves it now | Rejected |
+|---|---|---|
+| The window is locked | Each draw takes the lock again, and checks both bounds | A signed value can be replayed |
+| The block is this transaction's | `currval` of a private sequence holds the transaction ID | A new block for each statement inflates every count of counters |
+| The block is still in use | Transaction IDs | Its lock: a rollback to a savepoint releases it, and the session keeps the block |
+| The transaction has no block, or has stamped no row | The session's pending statistics, and only if they are not zero, that `currval` | `currval` alone needs an exception block, because `DISCARD SEQUENCES` undefines it. Statistics alone include the last second's transactions |
+
+This costs about 20 thousand instructions for each single counter, 3 for a row of a bulk statement, and 30 more for a delete in a session
+that has just written the table.
+
+The test of a hidden change (`EarlierIncarnationGapIT`) failed in one run of three: the link stayed down after the restore. The history check
+takes a witness that the own log has as a gap for a rollback, and the hidden change is a witness only if it has a segment of its own. The
+test now arranges that. While the comparison is pending, such a witness of an earlier incarnation counts as no evidence.

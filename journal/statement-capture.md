@@ -44,23 +44,58 @@ Thousands a row on PostgreSQL 15 (`experiments/trigger_instructions.py`, with st
 wrong for single rows: starting its executor takes 110 to 160, and the counter window (`counter-gaps.md`) about 60.
 Not tried: capturing a small transaction's updates in the BEFORE trigger, and several changes in one outbox row.
 
+## Other kinds of table
+
+The same script, now with statements of 4,000 rows on empty tables. "Before" is the table's bold row. "Now" includes the checks of the
+counter window (`counter-gaps.md`). Deletes are dearer here for release 0.1.0 than above; the cause was not examined.
+
+| Table | Insert | Update | Delete | Bulk insert | Bulk update | Bulk delete | Bulk re-insert |
+|---|---|---|---|---|---|---|---|
+| Plain | 87 | 90 | 69 | 22 | 39 | 6 | 31 |
+| Ordinary, release 0.1.0 | 428 | 307 | 360 | 242 | 158 | 257 | 403 |
+| Before | 446 | 452 | 324 | 78 | 108 | 44 | 313 |
+| Now | 477 | 455 | 386 | 82 | 111 | 47 | 271 |
+| With a `CHECK`, release 0.1.0 | 451 | 330 | 360 | 242 | 158 | 257 | 403 |
+| Before | 590 | 474 | 328 | 111 | 109 | 47 | 314 |
+| Now | 541 | 478 | 390 | 115 | 111 | 50 | 270 |
+| With a second unique index, now | 527 | 458 | 380 | 122 | 128 | 50 | 287 |
+| With a domain, now | 518 | 454 | 390 | 114 | 111 | 50 | 270 |
+| Partitioned, release 0.1.0 | 452 | 323 | 376 | 245 | 158 | 257 | 406 |
+| Before | 590 | 439 | 347 | 351 | 226 | 300 | Stopped after minutes |
+| Now | 594 | 437 | 399 | 323 | 207 | 169 | 362 |
+
+| Change | Effect |
+|---|---|
+| Two plain statements for a row trigger's delete, not a `WITH` query | Partitioned bulk delete 300 to 166 |
+| Generic plans. The placeholder's delete was planned again at each call | A placeholder costs 46 less, a bulk re-insert 23 |
+| Partitioned tables always look up the tombstone. All rows are stamped before the first is captured, so no hint comes in time, and each restamp reset the session's plans (2 ms a row) | Re-inserts end; other inserts cost 57 more |
+| One row in 127 looks up its tombstone, and a hit starts a run of lookups. The restamp reads only the keys that need it | Bulk re-insert 313 to 291 |
+| Parameters for each field instead of `NEW.*` | 7 to 10 less |
+| The single-row test inside the join, and no marker for updates | Single update 19 less |
+
+A single update spends 149 in the stamp trigger, 78 of it on the counter, and 175 in capture, 133 of it in one statement. Nearly all of that
+initializes expressions, which PostgreSQL repeats in each transaction, so trimming cannot reach release 0.1.0. Capturing in the BEFORE trigger
+was rejected: `write_lsn` would precede the wait for a unique index, and outbox recovery orders by it.
+
 ## With the agents running
 
-`experiments/write_cost.py`, two offices on PostgreSQL 15, 50,000 rows a statement: medians and ranges of three runs, each in turn with a
-plain table. **The machine was overloaded** (a load of 20 to 100 on 32 cores), and the releases ran one after the other, so these need
-repeating on an idle one.
+`rowship bench writes --executable` ran both releases in turn on an idle machine, as `docs/performance.md` describes. Each run:
 
-| Measure | Release 0.1.0 | Now | Goal |
-|---|---|---|---|
-| Bulk insert, times slower | 7.0 (6.7 to 9.2) | 2.7 (2.5 to 3.5) | 4 |
-| `COPY` | 7.2 (4.7 to 8.3) | 2.2 (1.5 to 3.5) | 5 |
-| Bulk update | 2.8 (2.3 to 3.0) | 1.6 (1.6 to 3.3) | 2.5 |
-| Bulk delete | 14.7 (12.5 to 20.8) | 7.8 (6.8 to 8.5) | 8 |
-| Bulk insert of deleted keys, which restamps each row | 7.8 (5.9 to 8.1) | 11.6 (6.0 to 12.5) | |
-| Single inserts, percent of the plain rate | 57 (49 to 64) | 84 (64 to 110) | 80 |
-| Single updates | 83 (68 to 85) | 58 (57 to 74) | 80, missed |
-| Single deletes | 76 (73 to 88) | 61 (54 to 86) | 80, missed |
-| WAL sender, µs a row: insert / update / delete | 21 / 9 / 20 | 10 / 12 / 12 | 3, missed |
+| Measure | Release 0.1.0 | Now |
+|---|---|---|
+| Single insert, percent of the plain rate | 72, 74, 75 | 70, 74, 73 |
+| Single update | 78, 77, 78 | 71, 72, 71 |
+| Single delete | 75, 73, 82 | 72, 76, 75 |
+| Each in turn | 72, 75, 72 | 63, 58, 61 |
+| Bulk insert, times as long | 13.0, 10.9, 10.8 | 3.2, 2.3, 3.1 |
+| `COPY` | 8.8, 7.8, 8.7 | 3.4, 3.3, 4.5 |
+| Bulk update | 3.1, 3.2, 3.1 | 2.1, 2.4, 2.3 |
+| Bulk delete | 26.5, 16.9, 15.1 | 4.4, 5.0, 5.3 |
+| Bulk re-insert | 12.6, 11.3, 10.3 | 8.8, 6.8, 10.6 |
+
+Why the mixed case is worse than its parts is not known. The runs were to continue with a unique index and partitions, but their timeout ended
+them first. An earlier measurement on an overloaded machine had suggested that bulk re-inserts had become slower than in release 0.1.0; by instructions they had not.
+There, the WAL sender took 10 to 12 µs a row, against 9 to 21 in release 0.1.0 and a goal of 3.
 
 The WAL sender takes 1 to 3.5 µs for a row of the plain table. A deleted `bigint` key takes 117 bytes, against 189 before. In a
 table with placeholders, each insert also leaves about 95 dead bytes until the next vacuum.

@@ -91,8 +91,7 @@ public final class WriteBenchmark {
       Sql.execute(connection, network.renderSeed());
       Sql.execute(connection, "CREATE TABLE source AS TABLE shipment ORDER BY id DESC");
       getCopyManager(connection)
-          .copyOut(
-              "COPY (" + selectNewRows(bulkRowCount) + ") TO STDOUT", copyData);
+          .copyOut("COPY (" + selectNewRows(bulkRowCount) + ") TO STDOUT", copyData);
     }
     long firstKey = bulkRowCount + 1L;
     long keyCount = (long) CLIENT_COUNT * keysPerClient;
