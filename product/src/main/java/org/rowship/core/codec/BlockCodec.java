@@ -36,14 +36,16 @@ public final class BlockCodec {
   public static byte[] encode(List<Change> changes) {
     Encoder output = new Encoder((int) Change.sumByteCounts(changes) + 128);
     output.writeUnsigned(changes.size());
-    Map<Integer, Group> groups = new LinkedHashMap<>();
+    // The links of all tables have the same schema version ID.
+    Map<List<Integer>, Group> groups = new LinkedHashMap<>();
     Group group = null;
     for (Change change : changes) {
       int nextIndex = groups.size();
-      if (group == null || group.schemaVersionId != change.schemaVersionId()) {
+      int tableId = change.key().tableId();
+      if (group == null || group.tableId != tableId || group.schemaVersionId != change.schemaVersionId()) {
         group =
             groups.computeIfAbsent(
-                change.schemaVersionId(), id -> new Group(nextIndex, change.key().tableId(), id));
+                List.of(tableId, change.schemaVersionId()), ids -> new Group(nextIndex, tableId, change.schemaVersionId()));
       }
       output.writeUnsigned(group.index * 2L + (change.isDelete() ? 1 : 0));
       if (group.index == nextIndex) {

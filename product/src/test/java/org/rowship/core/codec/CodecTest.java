@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.core.Samples;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
@@ -100,6 +101,15 @@ class CodecTest {
       Mark mark = Samples.createMark(random);
       assertThat(Mark.decode(mark.encode())).isEqualTo(mark);
     }
+  }
+
+  @Test
+  void linksKeepTheirTables() {
+    List<Change> links =
+        Samples.createChanges(random, 9).stream()
+            .map(change -> new Change(new RowKey(random.nextInt(3), change.key().image()), Change.LINK_SCHEMA_VERSION_ID, null, change.stamp(), change.base()))
+            .toList();
+    assertThat(BlockCodec.decode(BlockCodec.encode(links))).usingRecursiveComparison().isEqualTo(links);
   }
 
   @Test
