@@ -36,6 +36,8 @@ public final class ApplyScheduler {
   /** A channel with more pending changes has a backlog. */
   private static final int BACKLOG_ROW_COUNT = 1000;
 
+  private static final int STALLED_FAILURE_COUNT = 3;
+
   /** The log's commits already space the live batches, so this only bounds their rate. */
   private static final double LIVE_INTERVAL_COUNT = 0.5;
 
@@ -157,6 +159,10 @@ public final class ApplyScheduler {
           && countRunning(batch -> batch.getLockPolicy().isQueued()) >= maxBacklogBatchCount - 1) {
         continue;
       }
+      // Many channels can collide until one backlog is applied. Their retries must not starve it.
+      if (!policy.isQueued() && channel.getFailureCount() >= STALLED_FAILURE_COUNT && isRetryDelayingBacklog(applied, nowNanos)) {
+        continue;
+      }
       // Smaller batches isolate a failing transaction. A lock that took a wait serves a full one.
       int shift = policy.isQueued() ? 0 : Math.min(30, 2 * channel.getFailureCount());
       List<LogEntry> entries =
@@ -167,6 +173,20 @@ public final class ApplyScheduler {
       return true;
     }
     return false;
+  }
+
+  /** Returns whether a stalled channel has a connection, while a backlog without failures could use one. */
+  private boolean isRetryDelayingBacklog(VersionVector applied, long nowNanos) throws SQLException {
+    boolean hasRetry = false;
+    boolean hasBacklog = false;
+    for (ApplyChannel channel : channels.values()) {
+      hasRetry |= channel.isRunning() && channel.getFailureCount() >= STALLED_FAILURE_COUNT;
+      if (channel.getFailureCount() == 0 && channel.getPendingRowCount() > BACKLOG_ROW_COUNT) {
+        LogEntry next = channel.peekEntry(applied, nowNanos);
+        hasBacklog |= next != null && !waitsForStream(channel, next);
+      }
+    }
+    return hasRetry && hasBacklog;
   }
 
   /** Only one stream runs at a time, and nothing else of its channel. */

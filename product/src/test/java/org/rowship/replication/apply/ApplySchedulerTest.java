@@ -114,6 +114,18 @@ class ApplySchedulerTest {
     assertThat(scheduleOneBatch().getEntries()).isEqualTo(backlog);
   }
 
+  @Test
+  void stalledChannelsShareOneConnectionBesideABacklog() throws SQLException {
+    for (int channel = 1; channel <= CONNECTION_COUNT; channel++) {
+      appendEntries(channel, 1, 1);
+    }
+    for (int attemptIndex = 0; attemptIndex < 3; attemptIndex++) {
+      scheduleBatches().forEach(batch -> failBatch(batch, ApplyFailure.Kind.OTHER));
+    }
+    appendEntries(9, CONNECTION_COUNT, BACKLOG_ROW_COUNT);
+    assertThat(scheduleBatches()).flatMap(batch -> batch.getChannelEnds().keySet()).containsExactly(1, 9, 9);
+  }
+
   private List<LogEntry> appendEntries(int channel, int entryCount, long rowCount) {
     List<LogEntry> entries = new ArrayList<>();
     for (long position = 1; position <= entryCount; position++) {
