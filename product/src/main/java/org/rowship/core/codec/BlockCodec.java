@@ -42,10 +42,13 @@ public final class BlockCodec {
     for (Change change : changes) {
       int nextIndex = groups.size();
       int tableId = change.key().tableId();
-      if (group == null || group.tableId != tableId || group.schemaVersionId != change.schemaVersionId()) {
+      if (group == null
+          || group.tableId != tableId
+          || group.schemaVersionId != change.schemaVersionId()) {
         group =
             groups.computeIfAbsent(
-                List.of(tableId, change.schemaVersionId()), ids -> new Group(nextIndex, tableId, change.schemaVersionId()));
+                List.of(tableId, change.schemaVersionId()),
+                ids -> new Group(nextIndex, tableId, change.schemaVersionId()));
       }
       output.writeUnsigned(group.index * 2L + (change.isDelete() ? 1 : 0));
       if (group.index == nextIndex) {

@@ -160,7 +160,9 @@ public final class ApplyScheduler {
         continue;
       }
       // Many channels can collide until one backlog is applied. Their retries must not starve it.
-      if (!policy.isQueued() && channel.getFailureCount() >= STALLED_FAILURE_COUNT && isRetryDelayingBacklog(applied, nowNanos)) {
+      if (!policy.isQueued()
+          && channel.getFailureCount() >= STALLED_FAILURE_COUNT
+          && isRetryDelayingBacklog(applied, nowNanos)) {
         continue;
       }
       // Smaller batches isolate a failing transaction. A lock that took a wait serves a full one.
@@ -175,7 +177,10 @@ public final class ApplyScheduler {
     return false;
   }
 
-  /** Returns whether a stalled channel has a connection, while a backlog without failures could use one. */
+  /**
+   * Returns whether a stalled channel has a connection, while a backlog without failures could use
+   * one.
+   */
   private boolean isRetryDelayingBacklog(VersionVector applied, long nowNanos) throws SQLException {
     boolean hasRetry = false;
     boolean hasBacklog = false;

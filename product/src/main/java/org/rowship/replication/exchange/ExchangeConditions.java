@@ -58,19 +58,25 @@ final class ExchangeConditions {
             (Object) names.toArray(String[]::new)));
   }
 
-  static void checkConnections(Connection connection, int requiredCount) throws SQLException {
-    int freeCount =
-        Sql.queryOne(
-            connection,
-            """
+  static boolean hasConnections(Connection connection, int requiredCount) throws SQLException {
+    return countFreeConnections(connection) >= requiredCount + SPARE_CONNECTION_COUNT;
+  }
+
+  private static int countFreeConnections(Connection connection) throws SQLException {
+    return Sql.queryOne(
+        connection,
+        """
             SELECT current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int - count(*)
             FROM pg_stat_activity WHERE backend_type = 'client backend'
             """,
-            row -> row.getInt(1));
-    if (freeCount < requiredCount + SPARE_CONNECTION_COUNT) {
+        row -> row.getInt(1));
+  }
+
+  static void checkConnections(Connection connection, int requiredCount) throws SQLException {
+    if (!hasConnections(connection, requiredCount)) {
       throw new ExchangeRefusedException(
           "locking the tables and partitions needs %s connections, and max_connections leaves %s"
-              .formatted(requiredCount + SPARE_CONNECTION_COUNT, freeCount));
+              .formatted(requiredCount + SPARE_CONNECTION_COUNT, countFreeConnections(connection)));
     }
   }
 

@@ -44,12 +44,12 @@ final class ExchangeLock implements AutoCloseable {
       TaskGroup tasks,
       Connection monitor,
       ShadowSet shadows,
-      boolean hasReaders,
+      boolean usesBarriers,
       int timeoutMillis)
       throws SQLException {
     this.monitor = monitor;
     this.timeoutMillis = timeoutMillis;
-    barrierTables = hasReaders ? getBarrierTables(shadows) : List.of();
+    barrierTables = usesBarriers ? getBarrierTables(shadows) : List.of();
     lockedTables = getLockedTables(shadows);
     Sql.execute(monitor, "DROP INDEX IF EXISTS " + MARKER + "_index");
     // With cold catalog caches, a waiting barrier holds an MVCC snapshot, for which the index build

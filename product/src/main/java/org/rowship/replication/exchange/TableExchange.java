@@ -185,12 +185,16 @@ public final class TableExchange implements AutoCloseable {
     // Writers do not pay for the mirror while a long report runs.
     awaitOldSnapshots();
     changedKeys.mergeQueuedKeys(control, workers);
+    // A first copy has only the readers that bypass row security, so it can do without barriers.
+    boolean usesBarriers =
+        !source.isFirstCopy()
+            || ExchangeConditions.hasConnections(
+                control, ExchangeLock.getBarrierTables(shadows).size());
     retryWhileBusy(
         timeoutMillis -> {
           synchronizeShadows(changedKeys);
           try (ExchangeLock lock =
-              new ExchangeLock(
-                  database, tasks, control, shadows, !source.isFirstCopy(), timeoutMillis)) {
+              new ExchangeLock(database, tasks, control, shadows, usesBarriers, timeoutMillis)) {
             committer.commit(transaction -> exchangeFiles(transaction, lock, changedKeys));
           }
         });

@@ -107,9 +107,18 @@ class CodecTest {
   void linksKeepTheirTables() {
     List<Change> links =
         Samples.createChanges(random, 9).stream()
-            .map(change -> new Change(new RowKey(random.nextInt(3), change.key().image()), Change.LINK_SCHEMA_VERSION_ID, null, change.stamp(), change.base()))
+            .map(
+                change ->
+                    new Change(
+                        new RowKey(random.nextInt(3), change.key().image()),
+                        Change.LINK_SCHEMA_VERSION_ID,
+                        null,
+                        change.stamp(),
+                        change.base()))
             .toList();
-    assertThat(BlockCodec.decode(BlockCodec.encode(links))).usingRecursiveComparison().isEqualTo(links);
+    assertThat(BlockCodec.decode(BlockCodec.encode(links)))
+        .usingRecursiveComparison()
+        .isEqualTo(links);
   }
 
   @Test

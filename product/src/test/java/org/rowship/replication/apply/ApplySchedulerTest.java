@@ -123,7 +123,9 @@ class ApplySchedulerTest {
       scheduleBatches().forEach(batch -> failBatch(batch, ApplyFailure.Kind.OTHER));
     }
     appendEntries(9, CONNECTION_COUNT, BACKLOG_ROW_COUNT);
-    assertThat(scheduleBatches()).flatMap(batch -> batch.getChannelEnds().keySet()).containsExactly(1, 9, 9);
+    assertThat(scheduleBatches())
+        .flatMap(batch -> batch.getChannelEnds().keySet())
+        .containsExactly(1, 9, 9);
   }
 
   private List<LogEntry> appendEntries(int channel, int entryCount, long rowCount) {
