@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import org.rowship.replication.apply.LocalJob;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
@@ -32,7 +33,7 @@ import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.TombstoneStore;
 
 /** Restores the edits that a {@link StaleTransfer} to this office has put in the conflict log. */
-record HiddenEdits(List<Entry> entries) implements ApplyJob {
+record HiddenEdits(List<Entry> entries) implements LocalJob {
   private static final int BATCH_KEY_COUNT = 100;
 
   /** {@code edit} is without its values. */
@@ -74,16 +75,6 @@ record HiddenEdits(List<Entry> entries) implements ApplyJob {
       }
     }
     return entries;
-  }
-
-  @Override
-  public VersionVector getVersionVector() {
-    return VersionVector.EMPTY;
-  }
-
-  @Override
-  public Arrival getArrival(Change change) {
-    return new Arrival(change.id().getOfficeId(), change.id().counter());
   }
 
   @Override

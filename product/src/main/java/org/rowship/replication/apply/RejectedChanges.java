@@ -26,7 +26,7 @@ import org.rowship.storage.store.Arrival;
  * Finds the changes of a blocked channel that this office's tables reject, by a trial that it rolls
  * back.
  */
-public final class RejectedChanges implements ApplyJob {
+public final class RejectedChanges implements LocalJob {
   /** The trial ends after the segment that reaches either limit, because it pauses all channels. */
   private static final int MAX_CHANGE_COUNT = 50_000;
 
@@ -66,16 +66,6 @@ public final class RejectedChanges implements ApplyJob {
   /** Returns the last rejected change of each row, without its values. */
   public List<Rejection> getRejections() {
     return List.copyOf(rejections.values());
-  }
-
-  @Override
-  public VersionVector getVersionVector() {
-    return VersionVector.EMPTY;
-  }
-
-  @Override
-  public Arrival getArrival(Change change) {
-    return new Arrival(0, 0);
   }
 
   @Override

@@ -17,17 +17,7 @@ import org.rowship.storage.store.OutboxStore;
  *
  * @param changes of distinct rows; each is either the stored winner or not applied yet
  */
-public record SetAsideJob(List<Change> changes) implements ApplyJob {
-  @Override
-  public VersionVector getVersionVector() {
-    return VersionVector.EMPTY;
-  }
-
-  @Override
-  public Arrival getArrival(Change change) {
-    return new Arrival(change.id().getOfficeId(), change.id().counter());
-  }
-
+public record SetAsideJob(List<Change> changes) implements LocalJob {
   @Override
   public void apply(ApplyTransaction transaction) throws SQLException {
     Connection connection = transaction.getConnection();
