@@ -1,6 +1,5 @@
 package org.rowship.coordination.token;
 
-import org.rowship.replication.apply.LocalJob;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
@@ -19,13 +18,11 @@ import org.rowship.core.change.Stamp;
 import org.rowship.core.conflict.Loser;
 import org.rowship.core.token.StaleTransfer;
 import org.rowship.core.token.Token;
-import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
-import org.rowship.replication.apply.ApplyJob;
 import org.rowship.replication.apply.ApplyTransaction;
+import org.rowship.replication.apply.LocalJob;
 import org.rowship.replication.apply.SlowPath;
 import org.rowship.storage.catalog.SchemaVersion;
-import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.OutboxStore;
 import org.rowship.storage.store.RowStore;

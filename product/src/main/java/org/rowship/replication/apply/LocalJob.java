@@ -1,9 +1,12 @@
 package org.rowship.replication.apply;
 
-import org.rowship.storage.store.Arrival;
-import org.rowship.core.version.VersionVector;
 import org.rowship.core.change.Change;
-/** A job that writes this office's own changes, so it adds nothing to the applied version vector. */
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.store.Arrival;
+
+/**
+ * A job that writes this office's own changes, so it adds nothing to the applied version vector.
+ */
 public interface LocalJob extends ApplyJob {
   @Override
   default VersionVector getVersionVector() {

@@ -12,7 +12,6 @@ import java.util.regex.Pattern;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.Segment;
-import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.log.AppliedVersionVector;
@@ -20,7 +19,6 @@ import org.rowship.storage.log.ChannelCursor;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentLog;
-import org.rowship.storage.store.Arrival;
 
 /**
  * Finds the changes of a blocked channel that this office's tables reject, by a trial that it rolls

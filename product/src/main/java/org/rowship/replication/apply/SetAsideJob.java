@@ -7,8 +7,6 @@ import java.util.List;
 import org.rowship.core.change.Change;
 import org.rowship.core.conflict.SetAsideRule;
 import org.rowship.core.version.ChangeId;
-import org.rowship.core.version.VersionVector;
-import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.OutboxStore;
 
 /**
