@@ -8,7 +8,7 @@ these settings, and that the WAL and the p99 of a commit are about half.
 
 ## Runs
 
-Ten hosts of 4 cores, as in `docs/performance.md`. Each row is one run, in this order and not alternating. The same host varied by
+Ten hosts of 4 cores, with the workload of `docs/performance.md`, so each depot also served 300 to 750 local edits/s. Each row is one run, in this order and not alternating. The same host varied by
 tens of percent for no visible reason, so only the WAL and the commit latency are firm.
 
 | Build | `shared_buffers`, `max_wal_size`, compression | Offices, s | WAL, GB | Depots' commit p99, ms | Live p99, ms |
