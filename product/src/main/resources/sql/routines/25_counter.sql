@@ -45,7 +45,8 @@ BEGIN
   RETURN pg_catalog.txid_current() OPERATOR(pg_catalog.=) CASE WHEN includes_window
     THEN pg_catalog.abs(pg_catalog.currval('rowship.counter_owner')) ELSE pg_catalog.currval('rowship.counter_owner') END;
 EXCEPTION WHEN object_not_in_prerequisite_state THEN
-  RETURN true;
+  -- The installing transaction has statistics of counter_block because it created it.
+  RETURN includes_window OR pg_catalog.pg_sequence_last_value('rowship.counter_block') IS NOT NULL;
 END $$;
 
 -- Returns what lastval() would return on a plain table, or else a value that is no key.
