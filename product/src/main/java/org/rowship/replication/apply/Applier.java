@@ -36,9 +36,9 @@ import org.slf4j.LoggerFactory;
 public final class Applier {
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
-  /** One core is left for live changes and applications. */
+  /** One for each core, because a batch idles until its commit turn (journal/replay-tuning.md). */
   private static final int MAX_BACKLOG_BATCH_COUNT =
-      Ints.constrainToRange(Runtime.getRuntime().availableProcessors() - 1, 2, 8);
+      Ints.constrainToRange(Runtime.getRuntime().availableProcessors(), 2, 8);
 
   private static final Duration RETRY_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(500);
