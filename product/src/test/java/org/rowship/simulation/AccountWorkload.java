@@ -168,8 +168,7 @@ final class AccountWorkload {
             && !environment.hasFault(Fault.MERGE_DESPITE_MISSING_BASE);
     boolean areRows =
         (!winner.isDelete() && !loser.isDelete()) || environment.hasFault(Fault.MERGE_DELETES);
-    boolean isSuspended =
-        agent.suspension.isSuspended() && !environment.hasFault(Fault.MERGE_WHILE_SUSPENDED);
+    boolean isSuspended = !agent.mayMerge() && !environment.hasFault(Fault.MERGE_WHILE_SUSPENDED);
     MergeRule.Action action =
         new MergeRule(winner.isDelete() && loser.isDelete(), areRows, false, hasMissingBase)
             .chooseAction(true, isSuspended);

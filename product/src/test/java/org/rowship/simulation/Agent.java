@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.rowship.coordination.token.Suspension;
+import org.rowship.core.conflict.MergeBarrier;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
@@ -34,6 +35,7 @@ final class Agent implements OfficeProgress {
   final Peers peers;
   final Suspension suspension;
   final ContinuityProof continuity;
+  private final MergeBarrier mergeBarrier = new MergeBarrier();
   private final Environment environment;
   private final FakeLogStorage storage;
   private final FakeResumptionStore resumptionStore;
@@ -149,6 +151,10 @@ final class Agent implements OfficeProgress {
 
   void updateSuspension() throws SQLException {
     suspension.updateState(resumptionStore, List.of());
+  }
+
+  boolean mayMerge() {
+    return mergeBarrier.isPassed(suspension.isCaughtUp(), log.getLogged(), applied.get());
   }
 
   void refreshTopology() {

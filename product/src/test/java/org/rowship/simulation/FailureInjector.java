@@ -19,6 +19,7 @@ final class FailureInjector {
   private final Environment environment;
   private final Network network;
   private final Map<Integer, Disk> backups = new HashMap<>();
+  private Disk previousHeadDisk = new Disk();
 
   /** The saved changes that some disk held just after the last loss of data. */
   private Set<ChangeId> survivingIds = Set.of();
@@ -50,6 +51,19 @@ final class FailureInjector {
       case 11 -> agent.retention.deleteSegments(List.of());
       default -> moveOffice(officeId);
     }
+  }
+
+  /** Restores the head office to its disk at the previous call, and delays one of its channels. */
+  void revertHeadOffice() throws SQLException {
+    Agent head = network.getAgent(Membership.HEAD_ID);
+    Disk current = head.server.database.durable.copy();
+    if (tryReplaceDisk(head, previousHeadDisk, false)) {
+      network
+          .getAgent(Membership.HEAD_ID)
+          .applier
+          .blockChannel(environment.pickItem(network.getAgents()).getOfficeId());
+    }
+    previousHeadDisk = current;
   }
 
   private void moveOffice(int officeId) {

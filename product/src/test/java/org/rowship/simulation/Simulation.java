@@ -15,6 +15,7 @@ import org.rowship.core.version.VersionVector;
 /** One seeded run: random work and failures in a tree of offices, and then healing. */
 final class Simulation {
 
+  private static final int BLOCKED_ROUND_COUNT = 12;
   private static final int MAX_HEALING_ROUND_COUNT = 300;
   private static final long HEALING_ROUND_MILLIS = 500;
 
@@ -60,8 +61,19 @@ final class Simulation {
         healNetwork();
       }
       for (int phase = 0; phase < schedule.phaseCount; phase++) {
+        if (schedule == Schedule.MERGES && environment.isOneIn(2)) {
+          failures.revertHeadOffice();
+        }
         for (int step = 0; step < schedule.stepCount; step++) {
           runStep(environment.pickItem(network.getAgents()));
+        }
+        // Without new edits, the merges that run while channels are still blocked are the last
+        // ones.
+        for (int round = 0; schedule == Schedule.MERGES && round < BLOCKED_ROUND_COUNT; round++) {
+          environment.ticker().advanceMillis(HEALING_ROUND_MILLIS);
+          for (Agent agent : network.getAgents()) {
+            runRound(agent);
+          }
         }
         checkHealedNetwork(healNetwork());
       }

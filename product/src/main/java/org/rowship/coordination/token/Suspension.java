@@ -12,6 +12,7 @@ import org.rowship.core.token.RecoveryProgress;
 import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.token.ResumptionState;
 import org.rowship.core.token.TokenMessage.Watermark;
+import org.rowship.core.version.VersionVector;
 import org.rowship.replication.progress.OfficeProgress;
 
 /** Tells the database's guard which tokens are usable after a database start. */
@@ -82,7 +83,9 @@ public final class Suspension {
         store.writeWatermark(watermark);
       }
     }
-    if (office.hasRows()) {
+    // The log can have the last copy of a recovered change, which no report then states.
+    VersionVector ownLogged = office.getLoggedVersionVector().filterOffice(office.getOfficeId());
+    if (office.hasRows() && office.getAppliedVersionVector().containsAll(ownLogged)) {
       storeProgress(store);
     }
     state = store.readState();

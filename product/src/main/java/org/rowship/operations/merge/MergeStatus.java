@@ -42,6 +42,8 @@ public record MergeStatus(
   }
 
   static boolean isSuspended(Connection connection) throws SQLException {
-    return !Sql.queryBoolean(connection, "SELECT rowship.are_tokens_resumed()");
+    return !Sql.queryBoolean(
+        connection,
+        "SELECT EXISTS (SELECT FROM rowship.token_resumption WHERE origin = rowship.get_origin() AND pending_ids = '{}' AND is_caught_up)");
   }
 }

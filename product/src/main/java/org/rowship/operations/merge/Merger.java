@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.conflict.MergeBarrier;
 import org.rowship.core.conflict.MergeRule;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
@@ -38,6 +39,7 @@ public final class Merger {
   private final ConnectionPool pool;
   private final MergeSession.Connector connector;
   private final Supplier<Catalog> catalogs;
+  private final MergeBarrier barrier = new MergeBarrier();
   private final Signal signal = new Signal();
   private final Queue<Drain> drains = new ConcurrentLinkedQueue<>();
   private volatile long destroyedSequenceNumber;
@@ -162,7 +164,12 @@ public final class Merger {
 
     Pass() throws SQLException {
       functions = pool.call(MergeFunction::readFunctions);
-      isSuspended = !functions.isEmpty() && pool.call(MergeStatus::isSuspended);
+      isSuspended =
+          !functions.isEmpty()
+              && !barrier.isPassed(
+                  !pool.call(MergeStatus::isSuspended),
+                  replication.getLoggedVersionVector(),
+                  replication.getAppliedVersionVector());
       pool.run(connection -> new MergeQueue(connection).recordFunctions(functions.values()));
     }
 
