@@ -171,18 +171,18 @@ final class CaptureTriggersIT {
   @Test
   void largeTransactionReinsertsRowsOfTwoTables() throws SQLException {
     String reinsert =
-        "WITH d AS (DELETE FROM %1$s WHERE id = -7 RETURNING id) INSERT INTO %1$s (id) TABLE d;";
-    cluster.execute("head", "INSERT INTO item VALUES (-7); INSERT INTO ticket VALUES (-7)");
+        "WITH d AS (DELETE FROM %1$s WHERE id < 0 RETURNING id) INSERT INTO %1$s (id) TABLE d;";
+    cluster.execute("head", "INSERT INTO item VALUES (-7); INSERT INTO ticket VALUES (-1)");
     cluster.execute(
         "head",
         reinsert.formatted("item")
             + reinsert.formatted("ticket")
             + "INSERT INTO ticket (id) SELECT generate_series(-10000, -2)");
-    cluster.waitUntilValue("depot", "SELECT count(*) FROM ticket WHERE id < -7", 9999);
+    cluster.waitUntilValue("depot", "SELECT count(*) FROM ticket WHERE id < -1", 9999);
     assertThat(
             cluster.queryStrings(
                 "depot",
-                "SELECT _version FROM item WHERE id = -7 UNION ALL SELECT _version FROM ticket WHERE id = -7"))
+                "SELECT _version FROM item WHERE id = -7 UNION ALL SELECT _version FROM ticket WHERE id = -1"))
         .containsExactly("3", "3");
   }
 
