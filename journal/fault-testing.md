@@ -283,3 +283,86 @@ kind of fault, including two wipes. With `--offices 40 --edit-rate 1000 --token-
 committed, and the copies were equal after 3.1 s. Two simultaneous runs on 15 cores each, with `--offices 7 --edit-rate 3000` and
 the seeds 8070 and 8071, committed 91,408 and 90,108, and took 23.4 and 2.7 s. In the three runs, 216, 228 and 4,564
 transactions were lost because they had not left a disk that was then destroyed.
+
+## Why those runs missed a lost commit
+
+Release 0.1.0 lost a commit that was flushed but not yet visible when a snapshot transfer was built. The checks would have
+reported that, but nothing provoked it. The interval is normally far below a millisecond, and a run had only a few transfers,
+all after lost disks. The fault `held_commit` stretches it to 20 s and rebuilds a child meanwhile.
+
+| Run on c697abc, 5 offices | Result |
+|---|---|
+| 60 s without a held commit | No violation, so the new checks raise no false alarm there |
+| 60 s with one held commit, which suspended no inserting transaction | Only `token_order`. The fault now picks backends that run `COMMIT` |
+| 50 s with `--faults held_commit --merge-rate 0` | `no_loss` at two offices, and seven other checks |
+
+Two more holes would have hidden the new code. The replica trigger at every office prevents table exchanges, so one office in
+three has it now. Anti-entropy would repair a loss before the final comparison, so its findings are violations.
+
+In the first 9 exchanges no reader's snapshot spanned one, because the agent waits for older snapshots and its lock request lasts
+milliseconds. A client now holds a table lock without a snapshot for 250 ms at a time, and the readers start when they see the
+request. The next 20 exchanges were spanned 24 times.
+
+## The runs for release 0.2.0
+
+Local runs shared 32 cores with other work, at load averages of 25 to 140. In all but run 8, about half of the offices ran
+PostgreSQL 18 and the others 15. A restore or wipe also counts as one or two kills. Transfers include the first copies.
+
+| Run | Commit | Offices | Emphasis | Commits | Faults | Exchanges, in place | Snapshots across an exchange | Convergence | Findings |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | b6e5e54 | 7 | All faults | 26,202 | 25 | 9, 6 | 0 | Never | 1, 2 |
+| 2 | ad865c1 with fix 1 | 7 | Log expiry | 39,761 | 27 | 20, 34 | 24 | 9 s | None |
+| 3 | 3d029f4 | 7 | All faults | 39,847 | 55 | 15, 9 | 6 | 17 s | 3, 4 |
+| 4 | 3d029f4 | 7 | Upgrade from c697abc | 31,784 | 54 | 5, 23 | 4 | 5 s | None |
+| 5 | e953f0b | 7 | 16 wipes, 16 restores | 30,296 | 84 | 10, 10 | 0 | 5 s | 3, 15 |
+| 6 | e953f0b | 9 | Log expiry, 19 migrations | 76,307 | 112 | 58, 22 | 52 | Never | 5, 13 |
+| 7 | e953f0b | 40 hosts | See below | 224,380 | 147 | 45, 17 | 12 | Never | 3, 4, 6 to 9 |
+| 8 | 3edf879 | 5 | Cuts, migrations | 10,796 | 21 | 4, 0 | 0 | 0.2 s | None |
+| 9 | 3edf879 | 7 | 15 restores, 5 wipes | 37,728 | 81 | 19, 7 | 12 | 13 s | 14 |
+| 10 | 75ab2b8 | 9 | Run 6 again | 76,872 | 112 | 64, 23 | 76 | Tables equal | 13 |
+| 11 | 75ab2b8 | 40 hosts | Run 7 again | 229,674 | 138 | 62, 73 | 18 | **465 s** | 10, 11 |
+
+A second upgrade run on 75ab2b8 ended at finding 12, before its check.
+
+### Fixed
+
+| | Symptom | Cause | Commit |
+|---|---|---|---|
+| 1 | After the head office and a hub lost their disks, its channel was blocked everywhere, for good | A grant waited for a destroyed release, and nothing started `DestroyedBases` | c601907 |
+| 2 | Each later collision then waited another minute | The stall timeout began again after each commit | c601907 |
+| 3 | A connection kept failing with `09000` after a rebuild | A snapshot from before the triggers decided a cached plan | 5358f57 |
+| 4 | A plain restore made 18 false conflicts, and a test showed an undetected rollback | Witnesses took a block counter for a later one | 0ed94e0 |
+| 5 | **882 rows existed only at their origin**, while `status` said OK | A block kept one table ID for the links of all tables, so a large transaction's re-inserts lost to their own deletes | ecf47b4 |
+| 6 | A hub was 2.4 million rows behind after 2 minutes | The retries of about 20 colliding channels starved the backlog that they waited for. The gain was not measured alone | 29368f2 |
+| 7 | 3 of 6 rebuilds failed with a deadlock | `join` locked a superuser's view after its tables | b6301ce |
+| 8 | Exchanges filled 8 GiB disks, and 3 servers stopped | The space check missed the load, and the spill files of logical decoding. See 11 | 3954ea4 |
+| 9 | A superuser's snapshot read empty tables and then full ones | A first copy had no barriers. It still has none if connections are lacking | 75ab2b8 |
+
+### Open at 75ab2b8
+
+| | Finding |
+|---|---|
+| 10 | Convergence on 40 hosts took 465 s; see below |
+| 11 | An exchange still filled one 8 GiB disk. The agent then failed at each start, because it drops shadows only after capture has caught up. A build that drops them first recovered that office |
+| 12 | The starting agent can terminate the connection with which `rowship upgrade` waits for it. The command must then be repeated |
+| 13 | `losing_row` has a dropped column's value at some offices and not at others. `verify` does not report it |
+| 14 | A hub that was restored five times, beside a child that was wiped twice, published 37 edits of 3 s as unproven. The cause was not found |
+| 15 | `COPY FROM` fails with `0A000` after a first copy, until its row security policy is removed. The checker accepts that at a rebuilt office |
+
+### On 40 hosts, with 12 million rows
+
+Each office had 4 cores and 20 ms round trips; the speed of such virtual machines varies by up to a factor of 2. The options were
+`--seconds 300 --edit-rate 3000 --token-rate 500 --cell-rate 2000 --cold-rows 12000000 --backlog-rows 3600000`. The backlog's depot was
+cut off for 170 s. Run 11 had 11 power losses, 8 cuts, 2 slow disks, 4 clock steps, 7 restores, 6 wipes, 3 held commits, 3 migrations
+and 2 moves. Every disk had 8 GiB in run 7, which an in-place first copy filled. In run 11 only the 10 offices with a power loss had such a disk.
+
+Run 11 lost, repeated and misordered nothing, and its 29,886 snapshots were right. `verify` found 40 identical copies. Two commits were
+lost with their only disk. 81% of the token requests timed out. It **missed the 2 minutes** for three reasons:
+
+- An exchange merges every key that other channels write meanwhile a second time. Beside the replayed backlog that took 36 to 82 s, and
+  whole transfers up to 207 s, with retries after migrations. A hub's children start only afterwards. 38 offices had no long merge left after 215 s.
+- A rebuilt depot with a replica trigger merged in place. A migration restarted it after 10 million rows. It then needed 137 s, and 145 s for the backlog.
+- The office of finding 11 was given the corrected agent after 230 s, and merged in place for 143 s.
+
+Anti-entropy found nothing in any run, but on 12 million rows only 13 of the 40 offices had completed a comparison. After the check, rows
+were deleted behind the triggers and an urgent comparison was requested. The checker's reader found its first repair after about 2 minutes.
