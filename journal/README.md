@@ -37,6 +37,7 @@ channel, *sealing* for capture, *state* for snapshot, *shape* for schema version
 - [Snapshot transfer in place](state-transfer.md): the merge of release 0.1.0, and why one backend missed the goal.
 - [Table exchange](table-exchange.md): a large snapshot is built in shadow tables, whose files then replace the live ones.
 - [Replay on four cores](replay-four-cores.md): what bounds a catch-up of the heavy workload, and why its goal is missed.
+- [Replay tuning](replay-tuning.md): a backlog gets one connection for each core, but no larger batches.
 - [Server settings](server-settings.md): set-up sizes the buffers and the write-ahead log for a catch-up.
 
 ## Conflicts and tokens

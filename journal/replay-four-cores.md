@@ -61,7 +61,8 @@ host 35 more, presumably in the command's own JVMs.
 
 So this case became a quarter slower. Turning lz4 off did not lower the backends' CPU time. The agent uses about 3 µs more for each
 row, which matches its scheduler thread's CPU time. The likely cause is `TokenGate`: if any table is protected, it reads and
-decompresses each segment on that one thread before a worker does so again. A flag from the segment's origin would avoid that.
+decompresses each segment on that one thread before a worker does so again.
+`replay-tuning.md` later refuted that guess.
 
 Sixteen connections, batches of 2,000 and a young generation of 160 MB all stayed within the noise, at 1.4 to 2.4 s for 250,000
 changes. Against commit 2a40418, alternately on a busy machine, 200,000 changes took 2.1 / 2.5 / 2.8 s instead of 3.6 / 4.6 / 4.4;
