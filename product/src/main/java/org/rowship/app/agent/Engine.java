@@ -29,6 +29,7 @@ import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.apply.Applier;
 import org.rowship.replication.capture.SegmentWriter;
 import org.rowship.replication.capture.UnloggedChanges;
+import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.replication.progress.Receipts;
 import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.LocalOffice;
@@ -92,6 +93,8 @@ final class Engine implements Replication {
 
   private void start(TaskGroup tasks) throws Exception {
     LogWiring.startWriter(office);
+    // Capture may need the disk space that an interrupted exchange has left in use.
+    office.pool.run(ShadowCleaner::tryDropShadows);
     segmentWriter.start(office.database, tasks);
     tasks.start("capture-requests", this::serveCaptureRequests);
     tasks.start("flush-requests", this::serveFlushRequests);
