@@ -15,6 +15,9 @@ public final class OfficeUpgrade {
   /** Each attempt waits a few seconds for the claim. */
   private static final int MAX_CLAIM_ATTEMPT_COUNT = 5;
 
+  /** An agent that takes the claim terminates a connection that waits for it. */
+  private static final String TERMINATED_STATE = "57P01";
+
   private OfficeUpgrade() {}
 
   /** Upgrades the office, or waits briefly for a running agent to do so. */
@@ -25,7 +28,7 @@ public final class OfficeUpgrade {
         upgradeOffice(directory, progress);
         return;
       } catch (SQLException e) {
-        if (!DatabaseClaim.isRefusal(e)) {
+        if (!DatabaseClaim.isRefusal(e) && !TERMINATED_STATE.equals(e.getSQLState())) {
           throw e;
         }
       }
