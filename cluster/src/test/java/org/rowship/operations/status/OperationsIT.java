@@ -160,13 +160,16 @@ class OperationsIT {
     cluster.execute("depot-1", "UPDATE account SET balance = 1");
     cluster.execute("head", "UPDATE account SET balance = 2");
     cluster.execute("head", "UPDATE account SET balance = 3");
-    String definition =
-        cluster.queryString(
-            "head", "SELECT pg_get_functiondef('rowship.are_tokens_resumed'::regproc)");
     // A real suspension needs a link that is down, for which wait would wait first.
+    cluster.kill("head", ProcessKind.AGENT);
     cluster.executeAsAdmin(
         "head",
-        "CREATE OR REPLACE FUNCTION rowship.are_tokens_resumed() RETURNS boolean RETURN false");
+        """
+        CREATE FUNCTION public.deny_catch_up() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.is_caught_up := false; RETURN NEW; END';
+        CREATE TRIGGER deny_catch_up BEFORE INSERT OR UPDATE ON rowship.token_resumption FOR EACH ROW EXECUTE FUNCTION public.deny_catch_up();
+        UPDATE rowship.token_resumption SET is_caught_up = false
+        """);
+    cluster.start("head", ProcessKind.AGENT);
     try {
       cluster.healLink("depot-1");
       waitUntilAsserted(
@@ -177,7 +180,9 @@ class OperationsIT {
       assertThat(cluster.runCommand("status", "--office", "depot-1").stdout())
           .contains("head: merging conflicts is suspended");
     } finally {
-      cluster.executeAsAdmin("head", definition);
+      cluster.executeAsAdmin(
+          "head",
+          "DROP FUNCTION public.deny_catch_up CASCADE; UPDATE rowship.token_resumption SET is_caught_up = true");
     }
     cluster.runCommand("wait").assertSuccess();
     waitUntilAsserted(
