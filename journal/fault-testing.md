@@ -343,8 +343,8 @@ A second upgrade run on 75ab2b8 ended at finding 12, before its check.
 | | Finding |
 |---|---|
 | 10 | Convergence on 40 hosts took 465 s; see below |
-| 11 | An exchange still filled one 8 GiB disk. The agent then failed at each start, because it drops shadows only after capture has caught up. A build that drops them first recovered that office |
-| 12 | The starting agent can terminate the connection with which `rowship upgrade` waits for it. The command must then be repeated |
+| 11 | An exchange still filled one 8 GiB disk. The agent then failed at each start, because it dropped shadows only after capture had caught up. It now drops them first, which recovered that office |
+| 12 | The starting agent can terminate the connection with which `rowship upgrade` waits for it. The command now retries; no test forces that race |
 | 13 | `losing_row` has a dropped column's value at some offices and not at others. `verify` does not report it |
 | 14 | A hub that was restored five times, beside a child that was wiped three times, published 37 edits of 3 s as unproven. The cause was not found |
 | 15 | `COPY FROM` fails with `0A000` after a first copy, until its row security policy is removed. The checker accepts that at a rebuilt office |
