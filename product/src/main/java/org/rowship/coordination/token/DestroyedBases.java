@@ -14,7 +14,6 @@ final class DestroyedBases {
   static final Duration INTERVAL = Duration.ofSeconds(10);
 
   private static final Logger LOG = LoggerFactory.getLogger(DestroyedBases.class);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   /** One round misses a change that moves to an office that has answered, and is lost behind it. */
   private static final int ROUND_COUNT = 2;
@@ -45,7 +44,9 @@ final class DestroyedBases {
             return;
           }
           RecoveryReport report =
-              context.rpc().call(office.id(), RecoveryCheck.REPORT, true, REQUEST_TIMEOUT);
+              context
+                  .rpc()
+                  .call(office.id(), RecoveryCheck.REPORT, true, RecoveryCheck.REQUEST_TIMEOUT);
           surviving = surviving.union(report.versionVector());
         }
       }

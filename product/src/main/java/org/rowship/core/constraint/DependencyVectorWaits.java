@@ -45,10 +45,10 @@ public final class DependencyVectorWaits {
       VersionVector appliedAtProgress) {}
 
   /**
-   * {@code applied} is from the start of a wait that timed out. Destroyed changes would otherwise
-   * cost each later collision that timeout too.
+   * {@code applied} is from the start of a wait for {@code channels} that timed out. Destroyed
+   * changes would otherwise cost each later collision that timeout too.
    */
-  private record Stall(VersionVector applied, long lastEvictionNanos) {}
+  private record Stall(Set<Integer> channels, VersionVector applied, long lastEvictionNanos) {}
 
   private final Map<Integer, Wait> waitsByChannel = new HashMap<>();
   private final Map<Integer, Long> interleavedAtNanosByChannel = new HashMap<>();
@@ -71,11 +71,12 @@ public final class DependencyVectorWaits {
     }
     if (stall != null
         && nowNanos - stall.lastEvictionNanos() < INTERLEAVED_LIFETIME.toNanos()
+        && stall.channels().containsAll(missingCounts.keySet())
         && dependencyVector
             .getMissingCounts(stall.applied())
             .entrySet()
             .containsAll(missingCounts.entrySet())) {
-      stall = new Stall(stall.applied(), nowNanos);
+      stall = new Stall(stall.channels(), stall.applied(), nowNanos);
       return Decision.EVICT;
     }
     Wait previous = waitsByChannel.get(channel);
@@ -103,7 +104,7 @@ public final class DependencyVectorWaits {
       return Decision.EVICT_UNREPORTED;
     }
     if (nowNanos - progressNanos >= STALL_TIMEOUT.toNanos()) {
-      stall = new Stall(appliedAtProgress, nowNanos);
+      stall = new Stall(missingCounts.keySet(), appliedAtProgress, nowNanos);
       return Decision.EVICT;
     }
     return nowNanos - progressNanos >= CYCLE_TIMEOUT.toNanos() && isInCycle(channel, applied)

@@ -74,6 +74,8 @@ class DependencyVectorWaitsTest {
     assertThat(waits.decide(1, createDependencyVector(2, 1), none, STALL_NANOS))
         .isEqualTo(Decision.EVICT);
     waits.recordCommit(1);
+    assertThat(waits.decide(5, createDependencyVector(4, 1), none, STALL_NANOS + 1))
+        .isEqualTo(Decision.WAIT);
     DependencyVector later = createDependencyVector(2, 1, 2);
     assertThat(waits.decide(1, later, none, STALL_NANOS + 1)).isEqualTo(Decision.EVICT);
     assertThat(waits.decide(1, later, createVersionVector(2, 1), STALL_NANOS + 2))
