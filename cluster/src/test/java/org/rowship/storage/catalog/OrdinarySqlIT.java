@@ -375,9 +375,14 @@ final class OrdinarySqlIT {
         "--client=4",
         "--transactions=50",
         "--protocol=prepared",
+        "--random-seed=25",
         server.getApplicationUrl());
     cluster.waitUntilConverged();
-    assertThat(cluster.queryLong("head", "SELECT _version FROM pgbench_branches")).isEqualTo(201);
+    // An update with a delta of 0 changes no value, so it creates no version.
+    long unchangedCount =
+        cluster.queryLong("depot-1", "SELECT count(*) FROM pgbench_history WHERE delta = 0");
+    assertThat(cluster.queryLong("head", "SELECT _version FROM pgbench_branches"))
+        .isEqualTo(201 - unchangedCount);
     assertThat(cluster.queryLong("head", "SELECT sum(abalance) FROM pgbench_accounts"))
         .isEqualTo(cluster.queryLong("depot-1", "SELECT sum(delta) FROM pgbench_history"));
   }
