@@ -1,4 +1,4 @@
--- Without it: a large state transfer is merged in place, which is slower and blocks writers
+-- Without it: a large snapshot is merged in place, which is slower and blocks writers
 
 -- Exchanges the files of a table with those of its shadow. The table keeps its OID, so views, foreign keys,
 -- grants and triggers are untouched. A superuser owns these functions, and they read only system catalogs.

@@ -2,11 +2,11 @@
 CREATE TABLE rowship.local_state (
   format_version int NOT NULL,
   office_id int NOT NULL,
-  -- False until a new or rebuilt office has merged its first state transfer.
+  -- False until a new or rebuilt office has merged its first snapshot.
   has_rows boolean NOT NULL,
-  -- The slot that will deliver each unsealed outbox row, or null while it is being replaced.
+  -- The slot that will deliver each uncaptured outbox row, or null while it is being replaced.
   slot_name text,
-  -- The last origin under which the agent has sealed all that earlier incarnations left.
+  -- The last origin under which the agent has captured all that earlier incarnations left.
   started_origin bigint
 );
 GRANT SELECT ON rowship.local_state TO PUBLIC;

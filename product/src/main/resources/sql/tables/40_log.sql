@@ -31,7 +31,7 @@ ALTER TABLE rowship.part SET (autovacuum_vacuum_scale_factor = 0.02, toast.autov
 CREATE TABLE rowship.knowledge (kind text NOT NULL CHECK (kind IN ('applied', 'floor')), encoded bytea NOT NULL);
 
 -- The mark of each peer. The row with this office's own ID is the applier's.
--- Its knowledge is that in encoded together with base, which is rarely rewritten.
+-- Its version vector is that in encoded together with base, which is rarely rewritten.
 CREATE TABLE rowship.mark (reader_id int PRIMARY KEY, encoded bytea NOT NULL, base bytea);
 
 -- The changes whose version numbers the parent has confirmed.
@@ -42,7 +42,7 @@ GRANT SELECT ON rowship.confirmed_change TO PUBLIC;
 CREATE TABLE rowship.retention (
   -- The newest part of the log stays, so that a restored or moved peer can be served by replay.
   recent_log_bytes bigint NOT NULL DEFAULT pg_size_bytes('64MB') CHECK (recent_log_bytes >= 0),
-  -- Older segments are deleted even if a peer lacks them. That peer then gets a state transfer.
+  -- Older segments are deleted even if a peer lacks them. That peer then gets a snapshot.
   max_log_bytes bigint NOT NULL DEFAULT pg_size_bytes('8GB') CHECK (max_log_bytes >= recent_log_bytes),
   resolved_conflict_age interval NOT NULL DEFAULT '90 days' CHECK (resolved_conflict_age >= '0'),
   -- A segment that every peer has is deleted at this age, even within recent_log_bytes.

@@ -10,7 +10,7 @@ CREATE TABLE rowship.halt (
   kind text NOT NULL CHECK (kind IN ('CLONE', 'ROLLBACK')),
   message text NOT NULL,
   origin bigint NOT NULL,
-  -- The knowledge that the neighbor had acknowledged before the histories diverged.
+  -- The version vector that the neighbor had acknowledged before the histories diverged.
   delivered bytea NOT NULL,
   peer_id int NOT NULL,
   -- The office that was rolled back, and those of its changes that both histories certainly share.

@@ -1,7 +1,7 @@
 -- The tables that the office was installed with. A new office starts from them and replays the migrations.
 CREATE TABLE rowship.initial_table (name text PRIMARY KEY, token boolean NOT NULL, token_condition text);
 
--- The migrations that this office has received, numbered from 1. They do not travel in the lanes,
+-- The migrations that this office has received, numbered from 1. They do not travel in the channels,
 -- because one batch of changes can hold both a migration and changes that need it.
 CREATE TABLE rowship.migration (version int PRIMARY KEY, encoded bytea NOT NULL, applied_at timestamptz);
 
@@ -12,10 +12,10 @@ CREATE TABLE rowship.migration_failure (cause text NOT NULL, needs_backfill bool
 -- The origin under which this office last had all migrations of each neighbor.
 CREATE TABLE rowship.migration_sync (neighbor_id int PRIMARY KEY, origin bigint NOT NULL);
 
--- How to convert a change of an earlier shape to the next one. Null if the table was removed.
+-- How to convert a change of an earlier schema version to the next one. Null if the table was removed.
 CREATE TABLE rowship.earlier_shape (shape_id int PRIMARY KEY, step bytea);
 
--- Replicated. Each migration gives this table a new shape, and a row from each office that runs it. So before
+-- Replicated. Each migration gives this table a new schema version, and a row from each office that runs it. So before
 -- the migration, an office cannot apply the later changes of another, and "rowship wait" cannot end.
 CREATE TABLE rowship.schema_version (id bigint PRIMARY KEY DEFAULT rowship.next_key(), version int NOT NULL);
 

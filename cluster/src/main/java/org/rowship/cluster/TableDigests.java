@@ -38,9 +38,9 @@ public final class TableDigests {
     try (Connection connection = new Database(adminUrl).connect()) {
       Sql.execute(connection, "SET search_path = public");
       for (String table : tables) {
-        String columns = Sql.queryOne(connection, COLUMNS_QUERY, row -> row.getString(1), table);
+        String columns = Sql.queryString(connection, COLUMNS_QUERY, table);
         String query = DIGEST_QUERY.formatted(columns, table);
-        digests.put(table, Sql.queryOne(connection, query, row -> row.getString(1)));
+        digests.put(table, Sql.queryString(connection, query));
       }
     }
     return digests;

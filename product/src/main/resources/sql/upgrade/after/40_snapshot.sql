@@ -1,4 +1,4 @@
--- Format 1 lowered a table's fillfactor during a state transfer. A value that a user has set since then stays.
+-- Format 1 lowered a table's fillfactor during a snapshot transfer. A value that a user has set since then stays.
 DO $$
 DECLARE
   command text;

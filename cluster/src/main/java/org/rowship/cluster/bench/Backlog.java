@@ -25,11 +25,10 @@ record Backlog(ScenarioOptions options, ShipmentNumbers numbers) {
     long deletedRevisions;
     try (Connection connection = depot.connect()) {
       deletedRevisions =
-          Sql.queryOne(
+          Sql.queryLong(
               connection,
               "SELECT sum((SELECT revision FROM shipment WHERE id = get_shipment_key(%s))) FROM generate_series(0::bigint, ? - 1) i"
                   .formatted(numbers.getDeletedSql()),
-              row -> row.getLong(1),
               options.computeDeleteCount());
     }
     int updateCount = options.computeUpdateCount();

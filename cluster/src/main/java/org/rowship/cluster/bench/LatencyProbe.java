@@ -77,7 +77,7 @@ final class LatencyProbe {
     try (Connection connection = target.connect()) {
       Sql.execute(connection, "SET enable_seqscan = off");
       while (true) {
-        long lastId = Sql.queryOne(connection, "SELECT max(id) FROM probe", row -> row.getLong(1));
+        long lastId = Sql.queryLong(connection, "SELECT max(id) FROM probe");
         recordArrivals(lastId - idOffset, System.nanoTime());
         Thread.sleep(POLL_INTERVAL_MS);
       }

@@ -132,7 +132,7 @@ final class LiveWriter {
   }
 
   private long insertShipment(Connection connection) throws SQLException {
-    return Sql.queryOne(
+    return Sql.queryLong(
         connection,
         """
         INSERT INTO shipment (id, customer_id, tracking_code, origin_depot, destination_depot, status,
@@ -141,7 +141,6 @@ final class LiveWriter {
           'booked', random() * 900, random() * 3000, now())
         RETURNING id
         """,
-        row -> row.getLong(1),
         1 + drawRowIndex(network.getCustomerCount()),
         office.id());
   }

@@ -60,10 +60,8 @@ public record MergeBenchmark(LocalDeployment deployment, int conflictCount, Dura
       probe.stopWriting();
       Polling.waitUntil("the probes", timeout, () -> probe.hasArrived(endNanos));
       int mergedCount =
-          Sql.queryOne(
-              depot,
-              "SELECT count(*) FROM parcel WHERE num_nulls(delivered_at, paid_at) = 0",
-              row -> row.getInt(1));
+          Sql.queryInt(
+              depot, "SELECT count(*) FROM parcel WHERE num_nulls(delivered_at, paid_at) = 0");
       checkState(
           mergedCount == conflictCount,
           "the depot has %s merged parcels, expected %s",

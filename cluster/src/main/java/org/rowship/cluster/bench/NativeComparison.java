@@ -169,7 +169,7 @@ public final class NativeComparison {
           both,
           office -> {
             try (Connection connection = office.connect()) {
-              digests.add(Sql.queryOne(connection, DIGEST, row -> row.getString(1)));
+              digests.add(Sql.queryString(connection, DIGEST));
             }
           });
       if (digests.size() > 1) {

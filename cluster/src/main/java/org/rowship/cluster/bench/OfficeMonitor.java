@@ -25,10 +25,9 @@ final class OfficeMonitor implements AutoCloseable {
     this.office = office;
     connection = office.connectAsAdmin();
     agentPid =
-        Sql.queryOne(
+        Sql.queryInt(
             connection,
             AGENT_PID,
-            row -> row.getInt(1),
             (Object) office.agentArgument().getBytes(StandardCharsets.UTF_8));
   }
 
@@ -42,8 +41,7 @@ final class OfficeMonitor implements AutoCloseable {
       if (connection.isClosed()) {
         connection = office.connectAsAdmin();
       }
-      return Sql.queryOne(
-          connection, "SELECT count(*) FROM marker WHERE round = ?", row -> row.getInt(1), round);
+      return Sql.queryInt(connection, "SELECT count(*) FROM marker WHERE round = ?", round);
     } catch (SQLException e) {
       connection.close();
       return 0;
@@ -62,17 +60,13 @@ final class OfficeMonitor implements AutoCloseable {
                 .put(row.getInt(2), row.getLong(3)),
         agentPid);
     return new OfficeSample(
-        nanos,
-        Sql.queryOne(
-            connection, "SELECT pg_current_wal_insert_lsn() - '0/0'", row -> row.getLong(1)),
-        cpuTicks);
+        nanos, Sql.queryLong(connection, "SELECT pg_current_wal_insert_lsn() - '0/0'"), cpuTicks);
   }
 
   long readAgentPeakRssBytes() throws SQLException {
-    return Sql.queryOne(
+    return Sql.queryLong(
         connection,
         "SELECT 1024 * substring(pg_read_file('/proc/' || ? || '/status', 0, 65536, true), 'VmHWM:\\s*(\\d+)')::bigint",
-        row -> row.getLong(1),
         agentPid);
   }
 

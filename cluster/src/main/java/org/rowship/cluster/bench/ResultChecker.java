@@ -20,10 +20,8 @@ final class ResultChecker {
 
   /** Leaves out the table in which only the demo makes a conflict, after the scenario. */
   static long countConflicts(Connection connection) throws SQLException {
-    return Sql.queryOne(
-        connection,
-        "SELECT count(*) FROM rowship.conflict WHERE table_name <> 'parcel'",
-        row -> row.getLong(1));
+    return Sql.queryLong(
+        connection, "SELECT count(*) FROM rowship.conflict WHERE table_name <> 'parcel'");
   }
 
   /** Returns a description of each difference from the expected result. */

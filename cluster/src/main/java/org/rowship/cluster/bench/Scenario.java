@@ -55,11 +55,7 @@ public final class Scenario {
     int runIndex;
     try (Connection connection = deployment.getHead().connect()) {
       runIndex =
-          Sql.queryOne(
-              connection,
-              "SELECT max(round) / ? + 1 FROM marker",
-              row -> row.getInt(1),
-              MARKER_ROUND_COUNT);
+          Sql.queryInt(connection, "SELECT max(round) / ? + 1 FROM marker", MARKER_ROUND_COUNT);
     }
     markerRound = runIndex * MARKER_ROUND_COUNT;
     numbers = new ShipmentNumbers(options, runIndex);

@@ -304,6 +304,6 @@ public final class TokenBenchmark {
   }
 
   private static long queryLong(Connection connection, String sql) throws SQLException {
-    return Sql.queryOne(connection, sql, row -> row.getLong(1));
+    return Sql.queryLong(connection, sql);
   }
 }

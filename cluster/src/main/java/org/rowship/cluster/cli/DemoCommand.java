@@ -65,11 +65,7 @@ public final class DemoCommand extends ScenarioCommand {
     String depotName = "depot-1";
     try (Connection head = cluster.getHead().connect();
         Connection depot = cluster.getOffice(depotName).connect()) {
-      long id =
-          Sql.queryOne(
-              head,
-              "INSERT INTO parcel VALUES (rowship.next_key()) RETURNING id",
-              row -> row.getLong(1));
+      long id = Sql.queryLong(head, "INSERT INTO parcel VALUES (rowship.next_key()) RETURNING id");
       Convergence.await(headDirectory, timeout);
       log.println(
           "Cut off again, "

@@ -45,7 +45,7 @@ class RestoreIT {
       editAfterRestore("depot-1", 200);
       traffic.assertDelivered();
       assertBothTimelinesSurvive(200);
-      assertThat(readNames(210, 211)).isEqualTo("open,unsealed");
+      assertThat(readNames(210, 211)).isEqualTo("open,uncaptured");
     }
   }
 
@@ -63,7 +63,7 @@ class RestoreIT {
       editAfterRestore("head", 300);
       traffic.assertDelivered();
       assertBothTimelinesSurvive(300);
-      assertThat(readNames(310, 311)).isEqualTo("open,unsealed");
+      assertThat(readNames(310, 311)).isEqualTo("open,uncaptured");
     }
   }
 
@@ -91,7 +91,7 @@ class RestoreIT {
     Connection open = cluster.connect(office);
     open.setAutoCommit(false);
     Sql.update(open, "UPDATE item SET name = 'open' WHERE id = ?", id);
-    cluster.execute(office, "UPDATE item SET name = 'unsealed' WHERE id = " + (id + 1));
+    cluster.execute(office, "UPDATE item SET name = 'uncaptured' WHERE id = " + (id + 1));
     return open;
   }
 

@@ -42,7 +42,7 @@ final class SnapshotFixtures {
     return cluster
         .readAgentLog("depot")
         .lines()
-        .filter(line -> line.contains("merged a state transfer"))
+        .filter(line -> line.contains("merged a snapshot"))
         .reduce("", (first, second) -> second);
   }
 

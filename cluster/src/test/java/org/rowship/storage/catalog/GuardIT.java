@@ -340,7 +340,7 @@ final class GuardIT {
   }
 
   @Test
-  void holdsBackAStateTransferThatAReplicaTriggerModifies() throws Exception {
+  void holdsBackASnapshotThatAReplicaTriggerModifies() throws Exception {
     cluster.execute("head", "INSERT INTO ticket (note) VALUES ('quiet')");
     cluster.waitUntilConverged();
     cluster.deleteDisk("depot");

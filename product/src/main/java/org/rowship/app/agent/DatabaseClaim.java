@@ -10,6 +10,7 @@ import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.FatalAgentException;
+import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.StoredFormat;
 
 /** Makes this agent the only one on its database. */
@@ -21,7 +22,7 @@ final class DatabaseClaim {
   static long acquire(Connection connection, int officeId) throws SQLException {
     StoredFormat.requireCurrent(connection);
     acquireForUpgrade(connection, officeId);
-    return Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
+    return LocalState.readOrigin(connection);
   }
 
   /** Takes the same lock on a database of any format. */
@@ -64,8 +65,7 @@ final class DatabaseClaim {
   }
 
   private static void checkOfficeId(Connection connection, int officeId) throws SQLException {
-    int storedId =
-        Sql.queryOne(connection, "SELECT office_id FROM rowship.local_state", row -> row.getInt(1));
+    int storedId = LocalState.readOfficeId(connection);
     if (storedId != officeId) {
       throw new FatalAgentException(
           "the database belongs to office " + storedId + ", but office.yaml has id " + officeId);

@@ -5,6 +5,7 @@ import java.sql.DriverManager;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.link.LinkWarmUp;
+import org.rowship.platform.task.ThreadPools;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -17,30 +18,26 @@ public final class WarmUp {
    * Starts the part that needs no configuration, so it can overlap the parsing of the arguments.
    */
   public static void startLibraries() {
-    startThread(
-        () -> {
-          var unusedLoggers = LoggerFactory.getILoggerFactory();
-          var unusedDrivers = DriverManager.getDrivers();
-          LinkWarmUp.initializeTransport();
-          var unusedJson = Json.encode(new Json.Empty());
-        });
+    ThreadPools.getBackgroundPool()
+        .execute(
+            () -> {
+              var unusedLoggers = LoggerFactory.getILoggerFactory();
+              var unusedDrivers = DriverManager.getDrivers();
+              LinkWarmUp.initializeTransport();
+              var unusedJson = Json.encode(new Json.Empty());
+            });
   }
 
   static void startHandshake(OfficeDirectory directory) {
-    startThread(
-        () -> {
-          try {
-            LinkWarmUp.runHandshake(directory.getTlsDirectory());
-          } catch (IOException e) {
-            // The link manager reports unusable credentials.
-            LoggerFactory.getLogger(WarmUp.class).debug("the warm-up handshake failed", e);
-          }
-        });
-  }
-
-  private static void startThread(Runnable task) {
-    Thread thread = new Thread(task, "warm-up");
-    thread.setDaemon(true);
-    thread.start();
+    ThreadPools.getBackgroundPool()
+        .execute(
+            () -> {
+              try {
+                LinkWarmUp.runHandshake(directory.getTlsDirectory());
+              } catch (IOException e) {
+                // The link manager reports unusable credentials.
+                LoggerFactory.getLogger(WarmUp.class).debug("the warm-up handshake failed", e);
+              }
+            });
   }
 }

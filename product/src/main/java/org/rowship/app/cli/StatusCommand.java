@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:ok",
-      "1:warning: a link is down, a lane is blocked, tokens are suspended or --warning-lag is reached",
+      "1:warning: a link is down, a channel is blocked, tokens are suspended or --warning-lag is reached",
       "2:critical: --critical-lag is reached, or this office's agent or database is down",
       "3:unknown: the command or the office directory is not valid"
     },

@@ -65,10 +65,7 @@ public final class ConflictEndpoints {
         totalCount,
         readAt,
         reader.listTables(),
-        Sql.query(
-            connection,
-            "SELECT DISTINCT name FROM rowship.office ORDER BY 1",
-            row -> row.getString(1)));
+        Sql.queryStrings(connection, "SELECT DISTINCT name FROM rowship.office ORDER BY 1"));
   }
 
   private static Detail showConflict(Connection connection, long conflictId) throws SQLException {

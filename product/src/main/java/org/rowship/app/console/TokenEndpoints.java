@@ -36,10 +36,9 @@ public final class TokenEndpoints {
   private static Holders listHolders(Connection connection, HolderRequest request)
       throws SQLException {
     List<String> tables =
-        Sql.query(
+        Sql.queryStrings(
             connection,
-            "SELECT relation::text FROM rowship.replicated_table WHERE token ORDER BY 1",
-            row -> row.getString(1));
+            "SELECT relation::text FROM rowship.replicated_table WHERE token ORDER BY 1");
     if (tables.isEmpty()) {
       return new Holders(tables, List.of());
     }
@@ -60,11 +59,7 @@ public final class TokenEndpoints {
           .toList();
     }
     String keyColumns =
-        Sql.query(
-                connection,
-                "SELECT unnest(rowship.get_key_columns(?::regclass))",
-                row -> row.getString(1),
-                table)
+        Sql.queryStrings(connection, "SELECT unnest(rowship.get_key_columns(?::regclass))", table)
             .stream()
             .map(name -> "t." + Sql.quoteIdentifier(name))
             .collect(Collectors.joining(", "));

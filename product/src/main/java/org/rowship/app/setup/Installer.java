@@ -155,8 +155,7 @@ public record Installer(
   /** Returns the ID of the office that is installed, or {@link Office#NONE}. */
   static int readOfficeId(Connection connection) throws SQLException {
     return hasSchema(connection)
-        ? Sql.queryOne(
-            connection, "SELECT max(office_id) FROM rowship.local_state", row -> row.getInt(1))
+        ? Sql.queryInt(connection, "SELECT max(office_id) FROM rowship.local_state")
         : Office.NONE;
   }
 
@@ -179,7 +178,7 @@ public record Installer(
   /** Leaves the transaction open. */
   private void createSchema(Connection connection) throws SQLException {
     requireSuperuser(connection);
-    String encoding = Sql.queryOne(connection, "SHOW server_encoding", row -> row.getString(1));
+    String encoding = Sql.queryString(connection, "SHOW server_encoding");
     if (!encoding.equals("UTF8")) {
       throw new IllegalArgumentException(
           "the database has the encoding %s, which cannot hold all text of other offices; create it with ENCODING 'UTF8'"

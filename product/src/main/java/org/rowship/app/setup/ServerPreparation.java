@@ -60,8 +60,7 @@ public final class ServerPreparation {
       }
       List<SettingChange> sizes = ServerTuning.findSizeChanges(connection, host);
       Object names = sizes.stream().map(SettingChange::name).toArray(String[]::new);
-      List<String> chosenNames =
-          Sql.query(connection, CHOSEN_NAMES, row -> row.getString(1), names);
+      List<String> chosenNames = Sql.queryStrings(connection, CHOSEN_NAMES, names);
       if (chosenNames.contains("max_wal_size")) {
         chosenNames.add("min_wal_size");
       }

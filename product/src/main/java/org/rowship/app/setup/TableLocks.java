@@ -55,11 +55,7 @@ final class TableLocks {
       throws SQLException {
     List<String> statements =
         new ArrayList<>(
-            Sql.query(
-                connection,
-                OWNER_LOCKS,
-                row -> row.getString(1),
-                (Object) names.toArray(String[]::new)));
+            Sql.queryStrings(connection, OWNER_LOCKS, (Object) names.toArray(String[]::new)));
     statements.add("LOCK TABLE " + String.join(", ", names));
     try {
       // PostgreSQL cancels a blocking autovacuum only at the waiter's deadlock check.

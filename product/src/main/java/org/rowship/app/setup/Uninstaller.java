@@ -122,11 +122,8 @@ public final class Uninstaller {
   /** Counts this office's changes that no neighbor has acknowledged. */
   private long countUnshippedChanges() throws SQLException {
     List<Integer> peerIds =
-        Sql.query(
-            connection,
-            "SELECT id FROM rowship.office WHERE id <> ? AND NOT retired",
-            row -> row.getInt(1),
-            officeId);
+        Sql.queryInts(
+            connection, "SELECT id FROM rowship.office WHERE id <> ? AND NOT retired", officeId);
     VersionVector unshipped =
         VisibleVersionVector.readVersionVector(connection).filterOffice(officeId);
     Marks marks = new Marks(connection);
@@ -150,11 +147,10 @@ public final class Uninstaller {
               .formatted(table.name(), new TombstoneTable(table.schemaVersion()).getName()));
     }
     Map<Long, CounterSet> counters = changes.asMap();
-    return Sql.queryOne(
+    return Sql.queryLong(
         connection,
         "SELECT count(*) FROM (%s) s JOIN unnest(?::int8[], ?::int8multirange[]) u (origin, counters) USING (origin) WHERE counter <@ counters"
             .formatted(stamps),
-        row -> row.getLong(1),
         counters.keySet().toArray(Long[]::new),
         counters.values().stream().map(CounterSet::toString).toArray(String[]::new));
   }

@@ -48,10 +48,9 @@ public final class AdoptionPublisher {
       throws SQLException, InterruptedException, ExecutionException {
 
     List<Long> origins =
-        Sql.query(
+        Sql.queryLongs(
             connection,
-            "SELECT origin FROM rowship.approved_adoption, rowship.local_state WHERE has_rows",
-            row -> row.getLong(1));
+            "SELECT origin FROM rowship.approved_adoption, rowship.local_state WHERE has_rows");
     for (long origin : origins) {
       publishOrigin(catalog, headId, origin);
     }
@@ -76,10 +75,9 @@ public final class AdoptionPublisher {
   /** Skips the rows of other origins, which may not be approved. */
   private List<Change> readPage(long origin, long afterCounter) throws SQLException {
     List<Long> counters =
-        Sql.query(
+        Sql.queryLongs(
             connection,
             "SELECT counter FROM rowship.adopted_row WHERE origin = ? AND counter > ? ORDER BY counter LIMIT 1",
-            row -> row.getLong(1),
             origin,
             afterCounter);
     return counters.isEmpty() ? List.of() : rows.readPage(counters.get(0) - 1);

@@ -11,6 +11,7 @@ import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
@@ -158,7 +159,7 @@ public final class RowStaging {
 
   /** Adopted rows get an origin of their own, which no trigger uses. */
   private static long createOrigin(Connection connection) throws SQLException {
-    long origin = Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
+    long origin = LocalState.readOrigin(connection);
     return origin ^ RANDOM.nextLong(1, 1L << ChangeId.INCARNATION_BITS);
   }
 

@@ -67,20 +67,16 @@ public record SchemaDump(List<Role> roles, String databaseOptions, String script
             ROLES,
             row ->
                 new Role(
-                    row.getString(1),
-                    row.getBoolean(2),
-                    row.getString(3),
-                    List.of((String[]) row.getArray(4).getArray())));
+                    row.getString(1), row.getBoolean(2), row.getString(3), Sql.getStrings(row, 4)));
     List<String> properties =
-        Sql.query(
+        Sql.queryStrings(
             connection,
             DATABASE_PROPERTIES,
-            row -> row.getString(1),
             DATABASE_PLACEHOLDER,
             roles.stream().map(Role::name).toArray(String[]::new));
     return new SchemaDump(
         roles,
-        Sql.queryOne(connection, DATABASE_OPTIONS, row -> row.getString(1)),
+        Sql.queryString(connection, DATABASE_OPTIONS),
         String.join("\n", properties) + "\n" + new PgDump(database, connection).dumpSchema());
   }
 }

@@ -56,7 +56,7 @@ public record SchemaTemplate(
       Map<String, String> history = new HashMap<>();
       for (String table : HISTORY_TABLES) {
         String query = "SELECT coalesce(json_agg(t), '%s') FROM %s t".formatted(NO_ROWS, table);
-        history.put(table, Sql.queryOne(connection, query, row -> row.getString(1)));
+        history.put(table, Sql.queryString(connection, query));
       }
       List<TableEntry> tables = TableEntry.readAll(connection);
       SchemaDescription description =

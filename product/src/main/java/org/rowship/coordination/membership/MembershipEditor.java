@@ -70,10 +70,9 @@ public final class MembershipEditor {
     for (Table table : CatalogReader.readCatalog(connection).getTables()) {
       if (table.token()) {
         tokenCount +=
-            Sql.queryOne(
+            Sql.queryLong(
                 connection,
                 "SELECT count(*) FROM " + table.name() + " WHERE _token_holder = ?",
-                row -> row.getLong(1),
                 office.id());
       }
     }

@@ -47,9 +47,7 @@ public final class OfficeTable {
   /** Returns the retired offices that may still hand over their edits. */
   public static Set<Integer> readLateEditorIds(Connection connection) throws SQLException {
     return Set.copyOf(
-        Sql.query(
-            connection,
-            "SELECT id FROM rowship.office WHERE retired AND accepts_late_edits",
-            row -> row.getInt(1)));
+        Sql.queryInts(
+            connection, "SELECT id FROM rowship.office WHERE retired AND accepts_late_edits"));
   }
 }

@@ -19,6 +19,7 @@ import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Router;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.routing.RpcException;
+import org.rowship.platform.task.ThreadPools;
 import org.rowship.replication.progress.Replication;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,13 +130,9 @@ public final class ParentFinder {
 
   /** A socket ignores interrupts, so the probe has its own thread and cannot delay a restart. */
   private boolean isAdmittedBy(Office candidate) throws InterruptedException {
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    Thread thread =
-        new Thread(
-            () -> result.complete(AdmissionProbe.isAdmittedBy(config, candidate)),
-            "admission-probe");
-    thread.setDaemon(true);
-    thread.start();
+    CompletableFuture<Boolean> result =
+        CompletableFuture.supplyAsync(
+            () -> AdmissionProbe.isAdmittedBy(config, candidate), ThreadPools.getBackgroundPool());
     try {
       return result.get(MIN_INTERVAL.toMillis() * MAX_INTERVAL_FACTOR, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {

@@ -33,13 +33,11 @@ final class AlteredTables {
             .flatMap(match -> Stream.of(match.group(), match.group().toLowerCase(Locale.ROOT)))
             .distinct()
             .toArray(String[]::new);
-    return Sql.query(
-        connection, SELECT_IDS.formatted(NAMED_TABLES), row -> row.getInt(1), names, names);
+    return Sql.queryInts(connection, SELECT_IDS.formatted(NAMED_TABLES), names, names);
   }
 
   /** Returns at least each table that the current transaction has altered or dropped. */
   static List<Integer> findAlteredIds(Connection connection) throws SQLException {
-    return Sql.query(
-        connection, SELECT_IDS.formatted("rowship.find_altered_tables()"), row -> row.getInt(1));
+    return Sql.queryInts(connection, SELECT_IDS.formatted("rowship.find_altered_tables()"));
   }
 }

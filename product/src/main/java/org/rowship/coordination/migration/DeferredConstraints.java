@@ -23,10 +23,7 @@ final class DeferredConstraints {
   private DeferredConstraints() {}
 
   static List<Integer> readTableIds(Connection connection) throws SQLException {
-    return Sql.query(
-        connection,
-        "SELECT DISTINCT table_id FROM rowship.deferred_constraint",
-        row -> row.getInt(1));
+    return Sql.queryInts(connection, "SELECT DISTINCT table_id FROM rowship.deferred_constraint");
   }
 
   /** Drops the constraints that the emptied tables have gained, and puts their rows back. */
@@ -49,7 +46,7 @@ final class DeferredConstraints {
 
   private static void executeResults(Connection connection, String query, Object... parameters)
       throws SQLException {
-    for (String statement : Sql.query(connection, query, row -> row.getString(1), parameters)) {
+    for (String statement : Sql.queryStrings(connection, query, parameters)) {
       ApplicationSettings.executeScript(connection, statement);
     }
   }

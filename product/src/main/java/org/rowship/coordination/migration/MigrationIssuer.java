@@ -141,10 +141,7 @@ public final class MigrationIssuer {
           "this office does not have its first copy of the rows; try again later");
     }
     String head =
-        Sql.queryOne(
-            connection,
-            "SELECT name FROM rowship.office WHERE parent_id = 0",
-            row -> row.getString(1));
+        Sql.queryString(connection, "SELECT name FROM rowship.office WHERE parent_id = 0");
     if (!head.equals(office.getSettings().name())) {
       throw new IllegalArgumentException(
           "only the head office changes the schema; run this command at " + head);
@@ -158,7 +155,7 @@ public final class MigrationIssuer {
     for (long startNanos = System.nanoTime();
         !options.assumesCurrent();
         Thread.sleep(RETRY_DELAY.toMillis())) {
-      List<String> names = Sql.query(connection, UNSYNCED_NEIGHBORS, row -> row.getString(1));
+      List<String> names = Sql.queryStrings(connection, UNSYNCED_NEIGHBORS);
       if (names.isEmpty()) {
         return;
       } else if (System.nanoTime() - startNanos > SYNC_TIMEOUT.toNanos()) {
@@ -178,10 +175,9 @@ public final class MigrationIssuer {
     for (Table table : tables) {
       Sql.execute(connection, "LOCK TABLE " + table.name());
       long conflictCount =
-          Sql.queryOne(
+          Sql.queryLong(
               connection,
               "SELECT count(*) FROM rowship.conflict_detail WHERE relation = ?::regclass AND state = 'open'",
-              row -> row.getLong(1),
               table.name());
       if (conflictCount > 0) {
         throw new IllegalArgumentException(

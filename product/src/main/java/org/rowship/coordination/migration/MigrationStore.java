@@ -32,16 +32,13 @@ public final class MigrationStore {
   }
 
   static int readLastVersion(Connection connection) throws SQLException {
-    return Sql.queryOne(
-        connection, "SELECT max(version) FROM rowship.migration", row -> row.getInt(1));
+    return Sql.queryInt(connection, "SELECT max(version) FROM rowship.migration");
   }
 
   /** Returns the version of the first migration that has not run, or 0. */
   public static int readPendingVersion(Connection connection) throws SQLException {
-    return Sql.queryOne(
-        connection,
-        "SELECT min(version) FROM rowship.migration WHERE applied_at IS NULL",
-        row -> row.getInt(1));
+    return Sql.queryInt(
+        connection, "SELECT min(version) FROM rowship.migration WHERE applied_at IS NULL");
   }
 
   static Migration readMigration(Connection connection, int version) throws SQLException {
@@ -79,8 +76,7 @@ public final class MigrationStore {
   }
 
   public static @Nullable String readFailure(Connection connection) throws SQLException {
-    return Sql.queryOne(
-        connection, "SELECT max(cause) FROM rowship.migration_failure", row -> row.getString(1));
+    return Sql.queryString(connection, "SELECT max(cause) FROM rowship.migration_failure");
   }
 
   static boolean needsBackfill(Connection connection) throws SQLException {

@@ -38,8 +38,7 @@ final class ScriptRunner {
   static void runScript(Connection connection, SchemaChange change) throws SQLException {
     String role = change.role() != null ? change.role() : findOwner(connection);
     Set<Integer> emptiedTableIds = readWrittenTables(connection).keySet();
-    List<String> functions =
-        Sql.query(connection, PARTITION_TRIGGER_FUNCTIONS, row -> row.getString(1), role);
+    List<String> functions = Sql.queryStrings(connection, PARTITION_TRIGGER_FUNCTIONS, role);
     for (String function : functions) {
       Sql.execute(connection, "GRANT EXECUTE ON FUNCTION " + function + " TO PUBLIC");
     }
@@ -88,10 +87,9 @@ final class ScriptRunner {
 
   private static String findOwner(Connection connection) throws SQLException {
     List<String> owners =
-        Sql.query(
+        Sql.queryStrings(
             connection,
-            "SELECT DISTINCT pg_get_userbyid(relowner) FROM rowship.replicated_table JOIN pg_class ON oid = relation WHERE definition IS NOT NULL",
-            row -> row.getString(1));
+            "SELECT DISTINCT pg_get_userbyid(relowner) FROM rowship.replicated_table JOIN pg_class ON oid = relation WHERE definition IS NOT NULL");
     if (owners.size() != 1) {
       throw new IllegalArgumentException(
           "the replicated tables have the owners "

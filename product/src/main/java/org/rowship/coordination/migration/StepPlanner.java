@@ -193,10 +193,9 @@ final class StepPlanner {
             + column.name()
             + " must be a constant, so that all offices compute the same value; ALTER COLUMN SET DEFAULT can follow in the same file";
     String expression =
-        Sql.queryOne(
+        Sql.queryString(
             connection,
             "SELECT coalesce(first_default, 'NULL') FROM rowship.migration_column WHERE relation = ?::regclass AND column_number = ?",
-            row -> row.getString(1),
             after.table().name(),
             attribute.number());
     if (attribute.isNotNull() && expression.equals("NULL")) {

@@ -60,13 +60,9 @@ final class TableCopy {
     tableId = table.id();
     name = "pg_temp.copy_" + tableId;
     constraintIds =
-        Sql.query(
-            connection,
-            "SELECT id FROM rowship.list_constraints(?::regclass)",
-            row -> row.getString(1),
-            table.name());
-    String columns =
-        Sql.queryOne(connection, COPIED_COLUMNS, row -> row.getString(1), table.name());
+        Sql.queryStrings(
+            connection, "SELECT id FROM rowship.list_constraints(?::regclass)", table.name());
+    String columns = Sql.queryString(connection, COPIED_COLUMNS, table.name());
     String script =
         "LOCK TABLE %1$s; CREATE TEMP TABLE %2$s ON COMMIT DROP AS SELECT row_number() OVER (%3$s), %4$s AS key_image, %5$s FROM %1$s t; DELETE FROM %1$s"
             .formatted(
@@ -117,7 +113,7 @@ final class TableCopy {
 
   /** Returns the statement that puts the rows back, converted to the table's current columns. */
   String buildInsert() throws SQLException {
-    return Sql.queryOne(connection, INSERT, row -> row.getString(1), name, tableId) + name;
+    return Sql.queryString(connection, INSERT, name, tableId) + name;
   }
 
   void restoreRows() throws SQLException {
@@ -146,10 +142,9 @@ final class TableCopy {
     if (error == null || !ViolatingRows.isViolation(failure) || error.getTable() == null) {
       return List.of();
     }
-    return Sql.query(
+    return Sql.queryInts(
         connection,
         "SELECT table_id FROM rowship.replicated_table, to_regclass(format('%I.%I', ?::text, ?::text)) member WHERE relation IN (member, pg_partition_root(member))",
-        row -> row.getInt(1),
         error.getSchema(),
         error.getTable());
   }

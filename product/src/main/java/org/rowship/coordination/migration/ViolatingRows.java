@@ -114,8 +114,7 @@ public final class ViolatingRows {
 
   private void insertValidRows(TableCopy copy) throws SQLException {
     Sql.execute(connection, "CREATE INDEX ON " + copy.getName() + " (row_number)");
-    long rowCount =
-        Sql.queryOne(connection, "SELECT count(*) FROM " + copy.getName(), row -> row.getLong(1));
+    long rowCount = Sql.queryLong(connection, "SELECT count(*) FROM " + copy.getName());
     String insert = copy.buildInsert();
     List<Long> rejected = new ArrayList<>();
     ApplicationSettings.runUpdate(
@@ -160,12 +159,7 @@ public final class ViolatingRows {
   private void removeOrphans(TableCopy copy) throws SQLException {
     Table table = copy.readCurrentTable();
     for (String condition :
-        Sql.query(
-            connection,
-            ORPHAN_CONDITIONS,
-            row -> row.getString(1),
-            table.name(),
-            copy.getConstraintIds())) {
+        Sql.queryStrings(connection, ORPHAN_CONDITIONS, table.name(), copy.getConstraintIds())) {
       String delete =
           "DELETE FROM %s t WHERE %s RETURNING %s"
               .formatted(table.name(), condition, table.schemaVersion().getKeyImage("t"));

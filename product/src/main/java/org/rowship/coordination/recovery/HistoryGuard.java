@@ -187,10 +187,9 @@ public final class HistoryGuard implements HistoryCheck {
   private List<Long> readSupersededOrigins(int peerId) throws SQLException {
     return pool.call(
         connection ->
-            Sql.query(
+            Sql.queryLongs(
                 connection,
                 "SELECT origin FROM rowship.peer_origin WHERE peer_id = ? ORDER BY arrival_number DESC OFFSET 1",
-                row -> row.getLong(1),
                 peerId));
   }
 

@@ -28,10 +28,9 @@ record UnprovenHistory(Connection connection, int peerId) {
   static void recordDiscardedChanges(Connection connection, Halt halt, VersionVector changes)
       throws SQLException {
     for (int peerId :
-        Sql.query(
+        Sql.queryInts(
             connection,
             "SELECT DISTINCT peer_id FROM rowship.peer_origin WHERE peer_id <> ?",
-            row -> row.getInt(1),
             halt.peerId())) {
       new UnprovenHistory(connection, peerId).recordChanges(changes, true);
     }

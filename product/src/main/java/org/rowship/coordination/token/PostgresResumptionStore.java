@@ -79,8 +79,7 @@ public record PostgresResumptionStore(Connection connection, long origin)
 
   @Override
   public Set<Long> readSettledMoveIds() throws SQLException {
-    return Set.copyOf(
-        Sql.query(connection, "SELECT id FROM rowship.settled_move", row -> row.getLong(1)));
+    return Set.copyOf(Sql.queryLongs(connection, "SELECT id FROM rowship.settled_move"));
   }
 
   @Override

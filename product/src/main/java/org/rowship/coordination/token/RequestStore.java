@@ -165,7 +165,7 @@ final class RequestStore {
    */
   void cancelRequestsAfterClockStep() throws SQLException {
     List<Integer> pids =
-        Sql.query(
+        Sql.queryInts(
             connection,
             """
             WITH expired AS (
@@ -175,8 +175,7 @@ final class RequestStore {
               RETURNING pid, statement_started_at)
             SELECT pid FROM expired e JOIN pg_stat_activity a USING (pid)
             WHERE a.state = 'active' AND a.query_start = e.statement_started_at
-            """,
-            row -> row.getInt(1));
+            """);
     for (int pid : pids) {
       try {
         Sql.queryBoolean(connection, "SELECT pg_cancel_backend(?)", pid);

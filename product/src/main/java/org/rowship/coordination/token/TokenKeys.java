@@ -60,10 +60,9 @@ public final class TokenKeys {
     String json =
         text.stripLeading().startsWith("{")
             ? text
-            : Sql.queryOne(
+            : Sql.queryString(
                 connection,
                 "SELECT jsonb_object(?::text[], ?::text[])",
-                row -> row.getString(1),
                 names,
                 text.split(", *", names.length));
     Sql.forEachRow(

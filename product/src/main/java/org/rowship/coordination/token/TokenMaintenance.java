@@ -53,11 +53,10 @@ final class TokenMaintenance {
   /** A protected table rarely has conflicts, so only a change of their number starts a scan. */
   private void checkConflicts(Connection connection) throws SQLException {
     long count =
-        Sql.queryOne(
+        Sql.queryLong(
             connection,
             "SELECT count(*) FROM rowship.conflict_entry WHERE is_head AND is_reported AND token_holder <> 0"
-                + " AND table_id = ANY (ARRAY(SELECT table_id FROM rowship.replicated_table WHERE token))",
-            row -> row.getLong(1));
+                + " AND table_id = ANY (ARRAY(SELECT table_id FROM rowship.replicated_table WHERE token))");
     if (count != conflictCount || (count > 0 && ++runCount % RESCAN_RUN_COUNT == 0)) {
       conflictCount = count;
       restorer.restoreAllEdits(connection);

@@ -108,11 +108,10 @@ final class TokenTable {
   /** Returns each key as a JSON object. */
   List<String> formatKeys(List<RowKey> keys) throws SQLException {
     ChangeRelation relation = createKeyRelation(keys);
-    return Sql.query(
+    return Sql.queryStrings(
         connection,
         "SELECT %s FROM %s ORDER BY u.n"
             .formatted(TokenSql.getKeyJson(schemaVersion, "k"), getKeySource(relation)),
-        row -> row.getString(1),
         relation.getParameters());
   }
 
@@ -192,8 +191,7 @@ final class TokenTable {
   }
 
   private int readOutboxIndex() throws SQLException {
-    return Sql.queryOne(
-        connection, "SELECT pg_sequence_last_value('rowship.outbox_index')", row -> row.getInt(1));
+    return Sql.queryInt(connection, "SELECT pg_sequence_last_value('rowship.outbox_index')");
   }
 
   private ChangeRelation createTransferRelation(List<Transfer> transfers) {

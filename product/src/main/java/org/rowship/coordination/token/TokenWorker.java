@@ -138,10 +138,8 @@ final class TokenWorker {
   }
 
   private long readChangeCounter() throws SQLException {
-    return Sql.queryOne(
-        store.getConnection(),
-        "SELECT pg_sequence_last_value('rowship.change_counter')",
-        row -> row.getLong(1));
+    return Sql.queryLong(
+        store.getConnection(), "SELECT pg_sequence_last_value('rowship.change_counter')");
   }
 
   private void sendMessages(int officeId, List<TokenMessage> messages) {

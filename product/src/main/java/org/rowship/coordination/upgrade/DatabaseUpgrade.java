@@ -15,6 +15,7 @@ import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.DefaultPrivileges;
 import org.rowship.storage.catalog.InternalTables;
+import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.SchemaScripts;
 import org.rowship.storage.catalog.StoredFormat;
@@ -100,7 +101,7 @@ public final class DatabaseUpgrade {
 
   private void finishUpgrade() throws SQLException {
     SchemaScripts.runNewScripts(connection, "upgrade/after", officeId);
-    long origin = Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
+    long origin = LocalState.readOrigin(connection);
     for (String name : InternalTables.NAMES) {
       if (Sql.queryBoolean(
           connection,

@@ -93,7 +93,8 @@ public final class Decoder {
     for (int count = readCount("an origin count"); count > 0; count--) {
       long origin = readUnsigned();
       if (!builder.getCounters(origin).isEmpty()) {
-        throw new MalformedDataException("origin " + origin + " occurs twice in one knowledge");
+        throw new MalformedDataException(
+            "origin " + origin + " occurs twice in one version vector");
       }
       builder.add(origin, readCounters());
     }

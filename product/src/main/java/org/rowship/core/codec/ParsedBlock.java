@@ -110,7 +110,7 @@ public final class ParsedBlock {
     int maxCount = Math.min(MAX_CHANGE_COUNT, input.getBuffer().length);
     int[] values = new int[input.readInt("a change count", maxCount)];
     for (int index = 0; index < values.length; index++) {
-      values[index] = input.readInt("a shape index", groups.size() * 2 + 1);
+      values[index] = input.readInt("a schema version index", groups.size() * 2 + 1);
       if (values[index] / 2 == groups.size()) {
         groups.add(new Group((int) input.readSigned(), (int) input.readSigned()));
       }

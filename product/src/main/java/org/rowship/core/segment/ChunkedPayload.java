@@ -16,6 +16,6 @@ public record ChunkedPayload(long id, int chunkCount, long byteCount) {
     return new ChunkedPayload(
         input.readUnsigned(),
         input.readInt("a part count", Integer.MAX_VALUE),
-        input.readLong("a parcel size", Long.MAX_VALUE));
+        input.readLong("a payload size", Long.MAX_VALUE));
   }
 }

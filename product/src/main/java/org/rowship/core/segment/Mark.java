@@ -69,9 +69,9 @@ public record Mark(Map<Integer, ChannelPosition> positions, VersionVector versio
   public static Mark decode(byte[] bytes) {
     Decoder input = new Decoder(bytes);
     Map<Integer, ChannelPosition> positions = new HashMap<>();
-    for (int count = input.readCount("a lane count"); count > 0; count--) {
+    for (int count = input.readCount("a channel count"); count > 0; count--) {
       positions.put(
-          input.readInt("a lane", Office.MAX_ID),
+          input.readInt("a channel", Office.MAX_ID),
           new ChannelPosition(input.readUnsigned(), input.readUnsigned(), input.readUnsigned()));
     }
     return new Mark(positions, input.readVersionVector());

@@ -29,7 +29,7 @@ public enum SnapshotRole {
         return role;
       }
     }
-    throw new MalformedDataException("a state transfer has the unknown role " + change.base());
+    throw new MalformedDataException("a snapshot has the unknown role " + change.base());
   }
 
   /** Returns the heads and missing bases among the changes of one row, which may be repeated. */

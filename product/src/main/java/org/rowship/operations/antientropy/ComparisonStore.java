@@ -49,14 +49,13 @@ record ComparisonStore(Connection connection) {
                 row.getBoolean(3),
                 List.of((Long[]) row.getArray(4).getArray()),
                 row.getObject(5, Long.class),
-                new Result(row.getLong(6), List.of((String[]) row.getArray(7).getArray()))),
+                new Result(row.getLong(6), Sql.getStrings(row, 7))),
         parentId,
         Ints.toArray(neighborIds));
   }
 
   long readRepairedRowCount() throws SQLException {
-    return Sql.queryOne(
-        connection, "SELECT repaired_row_count FROM rowship.anti_entropy", row -> row.getLong(1));
+    return Sql.queryLong(connection, "SELECT repaired_row_count FROM rowship.anti_entropy");
   }
 
   /** Returns whether an urgent comparison, or the publication that follows it, has not ended. */

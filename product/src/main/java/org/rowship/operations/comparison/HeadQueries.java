@@ -79,9 +79,7 @@ final class HeadQueries {
     String visibleHash = null;
     if (scan.detailed()) {
       String columns =
-          String.join(
-              "",
-              Sql.query(connection, GENERATED_COLUMNS, row -> row.getString(1), table.tableName()));
+          String.join("", Sql.queryStrings(connection, GENERATED_COLUMNS, table.tableName()));
       visibleHash =
           "hashint4extended(1, hash_record_extended(ROW(%s%s), 0)) | 1"
               .formatted(new TombstoneTable(table).getCompactKey("t"), columns);
@@ -199,11 +197,10 @@ final class HeadQueries {
     for (Column column : schemaVersion.keyColumns()) {
       columns.add(column.fromWire("u.k" + columns.size()) + " AS " + column.getQuotedName());
     }
-    return Sql.query(
+    return Sql.queryStrings(
         connection,
         "SELECT (SELECT to_jsonb(k.*) FROM (SELECT %s) k)::text FROM %s ORDER BY u.n"
             .formatted(String.join(", ", columns), relation.toSql()),
-        row -> row.getString(1),
         relation.getParameters());
   }
 

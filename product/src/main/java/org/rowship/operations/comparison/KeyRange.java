@@ -64,7 +64,7 @@ public record KeyRange(Index index, @Nullable List<String> after, @Nullable List
                     relation,
                     rest.getCondition(table, index),
                     entryCount - 1),
-            row -> new KeyRange(index, after, List.of((String[]) row.getArray(1).getArray())))
+            row -> new KeyRange(index, after, Sql.getStrings(row, 1)))
         .stream()
         .findFirst()
         .orElse(rest);

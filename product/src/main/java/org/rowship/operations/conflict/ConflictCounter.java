@@ -39,7 +39,7 @@ public final class ConflictCounter {
 
   /** {@code connection} is in autocommit mode. */
   public long countOpen(Connection connection, boolean isRequested) throws SQLException {
-    String writeCounters = Sql.queryOne(connection, READ_WRITE_COUNTERS, row -> row.getString(1));
+    String writeCounters = Sql.queryString(connection, READ_WRITE_COUNTERS);
     long startNanos = System.nanoTime();
     long pauseNanos = countDurationNanos * (isRequested ? REQUEST_FACTOR : BACKGROUND_FACTOR);
     if (countDurationNanos < ALWAYS_COUNT_DURATION.toNanos()

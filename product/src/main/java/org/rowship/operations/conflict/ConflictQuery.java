@@ -105,12 +105,11 @@ final class ConflictQuery {
       throws SQLException {
     String tableName = table == null ? null : TableInstaller.resolveName(connection, table);
     List<String> tableIds =
-        Sql.query(
+        Sql.queryStrings(
             connection,
             "SELECT table_id FROM "
                 + APPLICATION_TABLES
                 + " WHERE relation = coalesce(?::regclass, relation)",
-            row -> row.getString(1),
             tableName);
     if (tableName != null && tableIds.isEmpty()) {
       throw new IllegalArgumentException("table " + tableName + " is not replicated");

@@ -33,10 +33,9 @@ public final class ConflictReader {
   }
 
   public List<String> listTables() throws SQLException {
-    return Sql.query(
+    return Sql.queryStrings(
         connection,
-        "SELECT relation::text FROM " + ConflictQuery.APPLICATION_TABLES + " ORDER BY 1",
-        row -> row.getString(1));
+        "SELECT relation::text FROM " + ConflictQuery.APPLICATION_TABLES + " ORDER BY 1");
   }
 
   public Conflict.Page readPage(Conflict.Filter filter, @Nullable Long afterId, int size)
@@ -55,15 +54,14 @@ public final class ConflictReader {
   public List<Conflict> readSorted(
       Conflict.Filter filter, Conflict.Order order, long offset, int limit) throws SQLException {
     return readConflicts(
-        Sql.query(
+        Sql.queryLongs(
             connection,
             "SELECT conflict_id %s %s OFFSET %s LIMIT %s"
                 .formatted(
                     ConflictQuery.createFromClause(connection, filter, null),
                     ConflictQuery.createOrderClause(filter, order),
                     offset,
-                    limit),
-            row -> row.getLong(1)));
+                    limit)));
   }
 
   /**
@@ -128,13 +126,12 @@ public final class ConflictReader {
 
   List<Long> findIds(Conflict.Filter filter, @Nullable Long afterId, int limit)
       throws SQLException {
-    return Sql.query(
+    return Sql.queryLongs(
         connection,
         "SELECT conflict_id "
             + ConflictQuery.createFromClause(connection, filter, afterId)
             + " ORDER BY conflict_id LIMIT "
-            + limit,
-        row -> row.getLong(1));
+            + limit);
   }
 
   private List<Conflict> readConflicts(List<Long> ids) throws SQLException {

@@ -183,10 +183,9 @@ public final class ConflictResolver {
         keep,
         lockTimeout,
         batch ->
-            Sql.queryOne(
+            Sql.queryLong(
                 connection,
                 "SELECT pg_catalog.count(rowship.resolve_conflict(id, ?)) FROM pg_catalog.unnest(?::bigint[]) id",
-                row -> row.getLong(1),
                 keep.name().toLowerCase(Locale.ROOT),
                 batch.ids()));
   }

@@ -31,12 +31,7 @@ public record MissingParent(String constraint, String table, String rowKey) {
       throws SQLException {
     List<MissingParent> parents = new ArrayList<>();
     for (String query :
-        Sql.query(
-            connection,
-            CREATE_QUERIES,
-            row -> row.getString(1),
-            conflict.tableName(),
-            conflict.rowKey())) {
+        Sql.queryStrings(connection, CREATE_QUERIES, conflict.tableName(), conflict.rowKey())) {
       Sql.forEachRow(
           connection,
           query,

@@ -55,10 +55,7 @@ public final class UnreportedConflicts {
   public UnreportedConflicts(Connection connection) throws SQLException {
     this.connection = connection;
     lastSequenceNumber =
-        Sql.queryOne(
-            connection,
-            "SELECT max(sequence_number) FROM rowship.missing_base",
-            row -> row.getLong(1));
+        Sql.queryLong(connection, "SELECT max(sequence_number) FROM rowship.missing_base");
     dependencyVectors =
         Sql.query(
             connection,

@@ -201,7 +201,7 @@ public final class Convergence {
         String cause =
             isCaptured()
                 ? DelayText.describeDelay(office)
-                : "it has not responded, or has not sealed its committed transactions";
+                : "it has not responded, or has not captured its committed transactions";
         otherDelays.add(new Delay(office.name(), cause));
       }
     }

@@ -32,7 +32,7 @@ final class MergeChecks {
               Objects.requireNonNullElse(function.refusal(), "callable"),
               "correct it with 'rowship schema apply'"));
       List<String> triggerNames =
-          Sql.query(connection, UNGUARDED_TRIGGERS, row -> row.getString(1), function.tableName());
+          Sql.queryStrings(connection, UNGUARDED_TRIGGERS, function.tableName());
       checks.add(
           Check.recommend(
               "triggers that a merge of " + function.tableName() + " fires",

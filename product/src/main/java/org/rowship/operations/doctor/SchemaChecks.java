@@ -63,8 +63,7 @@ final class SchemaChecks {
         Sql.queryBoolean(connection, "SELECT to_regclass('rowship.local_state') IS NOT NULL");
     List<Integer> officeIds =
         hasSchema
-            ? Sql.query(
-                connection, "SELECT office_id FROM rowship.local_state", row -> row.getInt(1))
+            ? Sql.queryInts(connection, "SELECT office_id FROM rowship.local_state")
             : List.of();
     return Check.require(
         "installation",
@@ -111,10 +110,9 @@ final class SchemaChecks {
 
   private static Check checkEventTriggers(Connection connection) throws SQLException {
     List<String> names =
-        Sql.query(
+        Sql.queryStrings(
             connection,
-            "SELECT quote_ident(evtname) FROM pg_event_trigger WHERE starts_with(evtname, 'rowship_') AND evtenabled = 'D'",
-            row -> row.getString(1));
+            "SELECT quote_ident(evtname) FROM pg_event_trigger WHERE starts_with(evtname, 'rowship_') AND evtenabled = 'D'");
     return Check.require(
         "event triggers",
         names.isEmpty(),

@@ -85,10 +85,9 @@ public final class SettingChecks {
   /** PostgreSQL cannot exclude Rowship's own tables, and a subscriber that lacks one stops. */
   private static Check checkPublications(Connection connection) throws SQLException {
     List<String> names =
-        Sql.query(
+        Sql.queryStrings(
             connection,
-            "SELECT quote_ident(pubname) FROM pg_publication WHERE puballtables ORDER BY 1",
-            row -> row.getString(1));
+            "SELECT quote_ident(pubname) FROM pg_publication WHERE puballtables ORDER BY 1");
     return Check.recommend(
         "publications of all tables",
         names.isEmpty(),
@@ -161,11 +160,7 @@ public final class SettingChecks {
 
   /** Returns the value that a new session gets, since the agent's sessions set their own. */
   private static String readSetting(Connection connection, String name) throws SQLException {
-    return Sql.queryOne(
-        connection,
-        "SELECT reset_val FROM pg_settings WHERE name = ?",
-        row -> row.getString(1),
-        name);
+    return Sql.queryString(connection, "SELECT reset_val FROM pg_settings WHERE name = ?", name);
   }
 
   private static String formatFix(String name, String value) {

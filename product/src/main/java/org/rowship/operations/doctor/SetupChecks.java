@@ -73,7 +73,7 @@ final class SetupChecks {
   }
 
   private static Check checkPrivileges(Connection connection) throws SQLException {
-    String roles = String.join(", ", Sql.query(connection, WRITERS, row -> row.getString(1)));
+    String roles = String.join(", ", Sql.queryStrings(connection, WRITERS));
     return Check.require(
         "privileges",
         roles.isEmpty(),

@@ -91,7 +91,7 @@ public record MergeFunction(
                     row.getString(2),
                     row.getString(3),
                     row.getString(4),
-                    List.of((String[]) row.getArray(5).getArray()),
+                    Sql.getStrings(row, 5),
                     row.getString(6),
                     row.getString(7))),
         MergeFunction::tableId);
@@ -102,7 +102,7 @@ public record MergeFunction(
         connection,
         CALL_FRAGMENTS,
         row -> {
-          List<String> assignedColumns = List.of((String[]) row.getArray(5).getArray());
+          List<String> assignedColumns = Sql.getStrings(row, 5);
           return new Call(
               CALL.formatted(
                   assignedColumns.stream()

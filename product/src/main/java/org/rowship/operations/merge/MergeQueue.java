@@ -73,12 +73,11 @@ record MergeQueue(Connection connection) {
 
   /** Returns the lowest table ID above {@code tableId} that has a candidate, or 0. */
   int findNextTableId(int tableId) throws SQLException {
-    return Sql.queryOne(
+    return Sql.queryInt(
         connection,
         "SELECT (SELECT table_id FROM rowship.conflict_entry WHERE table_id > ? AND "
             + IS_UNEXAMINED
             + " ORDER BY table_id, key, conflict_id LIMIT 1)",
-        row -> row.getInt(1),
         tableId);
   }
 
@@ -89,11 +88,8 @@ record MergeQueue(Connection connection) {
   List<Candidate> readPage(Table table, @Nullable Candidate after, long destroyedSequenceNumber)
       throws SQLException {
     String keyMatch =
-        Sql.queryOne(
-            connection,
-            "SELECT rowship.get_key_match(?::regclass, 'e.row_key')",
-            row -> row.getString(1),
-            table.name());
+        Sql.queryString(
+            connection, "SELECT rowship.get_key_match(?::regclass, 'e.row_key')", table.name());
     return Sql.query(
         connection,
         PAGE.formatted(

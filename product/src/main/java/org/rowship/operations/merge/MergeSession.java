@@ -101,13 +101,12 @@ final class MergeSession implements AutoCloseable {
       throws SQLException {
     Sql.execute(current, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
     List<Long> completeIds =
-        Sql.query(
+        Sql.queryLongs(
             current,
             """
         SELECT conflict_id FROM rowship.conflict_entry e WHERE conflict_id = ANY (?) AND NOT EXISTS (
           SELECT FROM rowship.missing_base m WHERE (m.table_id, m.key) = (e.table_id, e.key) AND m.sequence_number > ?)
         """,
-            row -> row.getLong(1),
             Longs.toArray(conflictIds),
             destroyedSequenceNumber);
     switchToOwner(current, CALL_TIMEOUT);

@@ -31,13 +31,12 @@ public final class DatabaseProbes {
 
   /** The result is empty if the agent has no valid replication slot. */
   public static Optional<Long> readRetainedWalBytes(Connection connection) throws SQLException {
-    return Sql.query(
+    return Sql.queryLongs(
             connection,
             """
             SELECT (pg_current_wal_lsn() - restart_lsn)::bigint
             FROM pg_replication_slots r JOIN rowship.local_state s ON s.slot_name = r.slot_name WHERE restart_lsn IS NOT NULL
-            """,
-            row -> row.getLong(1))
+            """)
         .stream()
         .findAny();
   }

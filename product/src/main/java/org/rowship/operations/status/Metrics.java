@@ -193,7 +193,7 @@ final class Metrics {
   private void addTransfer(Labels labels, OfficeStatus.SnapshotTransfer transfer) {
     addGauge(
         "state_transfer_phase",
-        "1 for the phase of the office's state transfer.",
+        "1 for the phase of the office's snapshot transfer.",
         labels.add("phase", Objects.requireNonNullElse(transfer.phase(), "unknown")),
         1);
     addGauge(

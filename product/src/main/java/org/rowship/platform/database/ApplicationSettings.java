@@ -107,11 +107,8 @@ public record ApplicationSettings(String searchPath, String timeZone) {
         row.getBoolean("can_read_server_zone")
             ? "rowship.get_server_time_zone()"
             : "current_setting('log_timezone')";
-    return Sql.queryOne(
-        connection,
-        "SELECT coalesce(?, " + serverZone + ")",
-        zone -> zone.getString(1),
-        row.getString("time_zone"));
+    return Sql.queryString(
+        connection, "SELECT coalesce(?, " + serverZone + ")", row.getString("time_zone"));
   }
 
   private void setConfig(Connection connection, boolean isLocal) throws SQLException {

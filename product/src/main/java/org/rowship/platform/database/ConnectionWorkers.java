@@ -1,6 +1,5 @@
 package org.rowship.platform.database;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -11,10 +10,10 @@ import java.util.List;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.postgresql.PGConnection;
 import org.rowship.platform.task.Pipeline;
 import org.rowship.platform.task.TaskGroup;
+import org.rowship.platform.task.ThreadPools;
 
 /** Runs the statements of one bulk job on several connections. Only one thread calls it. */
 public final class ConnectionWorkers implements AutoCloseable {
@@ -36,9 +35,7 @@ public final class ConnectionWorkers implements AutoCloseable {
   public ConnectionWorkers(String threadName, List<Connection> connections) {
     this.connections = connections;
     idleConnections = new ArrayDeque<>(connections);
-    executor =
-        Executors.newCachedThreadPool(
-            new ThreadFactoryBuilder().setNameFormat(threadName + "-%d").setDaemon(true).build());
+    executor = ThreadPools.createUnbounded(threadName);
     completions = new ExecutorCompletionService<>(executor);
   }
 

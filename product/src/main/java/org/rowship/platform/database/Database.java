@@ -211,7 +211,7 @@ public final class Database {
    * without its session's settings and locks, and an applied row would be captured as a local edit.
    */
   private void initializeSession(Connection connection) throws SQLException {
-    if (Sql.queryOne(connection, "SELECT pg_catalog.pg_backend_pid()", row -> row.getInt(1))
+    if (Sql.queryInt(connection, "SELECT pg_catalog.pg_backend_pid()")
         != connection.unwrap(PGConnection.class).getBackendPID()) {
       throw new SQLException(
           parsedUrl.address()

@@ -72,6 +72,42 @@ public final class Sql {
     return queryOne(connection, sql, row -> row.getBoolean(1), parameters);
   }
 
+  /** Runs a query that returns exactly one int. */
+  public static int queryInt(Connection connection, String sql, @Nullable Object... parameters)
+      throws SQLException {
+    return queryOne(connection, sql, row -> row.getInt(1), parameters);
+  }
+
+  /** Runs a query that returns exactly one long. */
+  public static long queryLong(Connection connection, String sql, @Nullable Object... parameters)
+      throws SQLException {
+    return queryOne(connection, sql, row -> row.getLong(1), parameters);
+  }
+
+  /** Runs a query that returns exactly one string. */
+  public static String queryString(
+      Connection connection, String sql, @Nullable Object... parameters) throws SQLException {
+    return queryOne(connection, sql, row -> row.getString(1), parameters);
+  }
+
+  /** Returns the first column of each row. */
+  public static List<Integer> queryInts(
+      Connection connection, String sql, @Nullable Object... parameters) throws SQLException {
+    return query(connection, sql, row -> row.getInt(1), parameters);
+  }
+
+  /** Returns the first column of each row. */
+  public static List<Long> queryLongs(
+      Connection connection, String sql, @Nullable Object... parameters) throws SQLException {
+    return query(connection, sql, row -> row.getLong(1), parameters);
+  }
+
+  /** Returns the first column of each row. */
+  public static List<String> queryStrings(
+      Connection connection, String sql, @Nullable Object... parameters) throws SQLException {
+    return query(connection, sql, row -> row.getString(1), parameters);
+  }
+
   /** Streams a query's rows. Inside a transaction, they are fetched in batches. */
   public static void forEachRow(
       Connection connection, String sql, RowConsumer consumer, @Nullable Object... parameters)
@@ -84,6 +120,11 @@ public final class Sql {
         }
       }
     }
+  }
+
+  /** Returns a text array that is not null and has no null element. */
+  public static List<String> getStrings(ResultSet row, int columnIndex) throws SQLException {
+    return List.of((String[]) row.getArray(columnIndex).getArray());
   }
 
   public static String quoteIdentifier(String name) {

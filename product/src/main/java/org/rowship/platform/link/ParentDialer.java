@@ -10,18 +10,17 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.proxy.Socks5ProxyHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
+import org.rowship.platform.task.ThreadPools;
 
 /**
  * Dials the parent whenever no connection to it is responsive, including a link that is stalled but
@@ -49,8 +48,7 @@ final class ParentDialer implements AutoCloseable {
   /**
    * Name resolution blocks, for seconds during an outage, and must not stall the children's links.
    */
-  private final ExecutorService resolver =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("link-resolver", true));
+  private final ExecutorService resolver = ThreadPools.createFixed("link-resolver", 1);
 
   private long nextAttemptNanos = System.nanoTime();
   private int attemptCount;

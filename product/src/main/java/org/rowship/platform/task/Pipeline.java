@@ -1,7 +1,6 @@
 package org.rowship.platform.task;
 
 import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -10,7 +9,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /**
@@ -41,10 +39,7 @@ public final class Pipeline implements AutoCloseable {
   }
 
   public Pipeline(String threadName) {
-    executor =
-        Executors.newFixedThreadPool(
-            THREAD_COUNT,
-            new ThreadFactoryBuilder().setNameFormat(threadName + "-%d").setDaemon(true).build());
+    executor = ThreadPools.createFixed(threadName, THREAD_COUNT);
   }
 
   /** Starts a step that holds {@code byteCount} bytes, or throws the failure of an earlier one. */

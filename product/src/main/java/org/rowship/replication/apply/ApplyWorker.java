@@ -54,7 +54,7 @@ final class ApplyWorker implements AutoCloseable {
     this.connection = connection;
     this.context = context;
     Sql.execute(connection, SETTINGS);
-    backendPid = Sql.queryOne(connection, "SELECT pg_backend_pid()", row -> row.getInt(1));
+    backendPid = Sql.queryInt(connection, "SELECT pg_backend_pid()");
     connection.setAutoCommit(false);
   }
 

@@ -60,10 +60,9 @@ public final class TriggerCheck {
   }
 
   private long readWriteCount() throws SQLException {
-    return Sql.queryOne(
+    return Sql.queryLong(
         transaction.getConnection(),
         WRITE_COUNT,
-        row -> row.getLong(1),
         (Object) tables.stream().map(Table::name).toArray(String[]::new));
   }
 

@@ -50,9 +50,7 @@ public final class CaptureMaintenance {
 
   /** Truncates before it switches, so a table is idle for a whole pass before it is truncated. */
   private void rotateOutbox(Connection connection) throws SQLException {
-    int activeIndex =
-        Sql.queryOne(
-            connection, "SELECT last_value FROM rowship.outbox_index", row -> row.getInt(1));
+    int activeIndex = Sql.queryInt(connection, "SELECT last_value FROM rowship.outbox_index");
     int emptyIndex = -1;
     for (int index = 0; index < OUTBOX_COUNT; index++) {
       if (index != activeIndex
@@ -67,11 +65,8 @@ public final class CaptureMaintenance {
   }
 
   private static long getSize(Connection connection, int index) throws SQLException {
-    return Sql.queryOne(
-        connection,
-        "SELECT pg_table_size(?::regclass)",
-        row -> row.getLong(1),
-        "rowship.outbox_" + index);
+    return Sql.queryLong(
+        connection, "SELECT pg_table_size(?::regclass)", "rowship.outbox_" + index);
   }
 
   private static long getTotalSize(Connection connection) throws SQLException {
@@ -132,10 +127,8 @@ public final class CaptureMaintenance {
   }
 
   private static List<Long> readOrigins(Connection connection, String table) throws SQLException {
-    return Sql.query(
-        connection,
-        "SELECT DISTINCT origin FROM " + table + " WHERE table_id <> 0",
-        row -> row.getLong(1));
+    return Sql.queryLongs(
+        connection, "SELECT DISTINCT origin FROM " + table + " WHERE table_id <> 0");
   }
 
   private static boolean isCaptured(Connection connection, String table, VersionVector logged)

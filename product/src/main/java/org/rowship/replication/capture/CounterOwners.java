@@ -62,10 +62,9 @@ final class CounterOwners {
   private void compareAfterInheritedCommit(Connection connection) throws SQLException {
     int previousCount = inheritedCount;
     inheritedCount =
-        Sql.queryOne(
+        Sql.queryInt(
             connection,
-            "SELECT count(*) FROM pg_prepared_xacts WHERE database = current_database() AND prepared < pg_postmaster_start_time()",
-            row -> row.getInt(1));
+            "SELECT count(*) FROM pg_prepared_xacts WHERE database = current_database() AND prepared < pg_postmaster_start_time()");
     if (inheritedCount < previousCount) {
       ComparisonRequests.requestComparison(connection);
     }
@@ -79,7 +78,7 @@ final class CounterOwners {
   CounterSet readOpenBlocks(Connection connection, long drawnCounter) throws SQLException {
     if (drawnCounter > endedCounter) {
       if (pendingCounter == endedCounter) {
-        pendingId = Sql.queryOne(connection, "SELECT txid_current()", row -> row.getLong(1));
+        pendingId = Sql.queryLong(connection, "SELECT txid_current()");
         pendingCounter = drawnCounter;
       }
       if (Sql.queryBoolean(

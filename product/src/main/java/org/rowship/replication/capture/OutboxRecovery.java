@@ -58,9 +58,7 @@ final class OutboxRecovery {
     // ended.
     long laterId =
         pool.call(
-            connection ->
-                Sql.queryOne(
-                    connection, "SELECT pg_current_xact_id()::text::int8", row -> row.getLong(1)));
+            connection -> Sql.queryLong(connection, "SELECT pg_current_xact_id()::text::int8"));
     while (captureVisible(pool) <= laterId) {
       Thread.sleep(POLL_INTERVAL.toMillis());
     }
@@ -84,8 +82,7 @@ final class OutboxRecovery {
       Sql.execute(
           connection,
           "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET LOCAL enable_nestloop = off");
-      snapshot =
-          Sql.queryOne(connection, "SELECT pg_current_snapshot()::text", row -> row.getString(1));
+      snapshot = Sql.queryString(connection, "SELECT pg_current_snapshot()::text");
       captureRows(
           connection,
           previousSnapshot == null

@@ -31,6 +31,6 @@ final class PossibleDumps {
   /** Returns virtual transaction IDs. {@code outboxBytes} is the size of all outbox tables. */
   static List<String> findTransactions(Connection connection, long outboxBytes)
       throws SQLException {
-    return Sql.query(connection, QUERY, row -> row.getString(1), outboxBytes < MAX_OUTBOX_BYTES);
+    return Sql.queryStrings(connection, QUERY, outboxBytes < MAX_OUTBOX_BYTES);
   }
 }

@@ -32,10 +32,9 @@ public final class ReplicationSlot {
 
   /** Returns a name that no copy of this database shares, on this server or another. */
   static String getName(Connection connection) throws SQLException {
-    return Sql.queryOne(
+    return Sql.queryString(
         connection,
-        "SELECT format('rowship_%s_%s', oid, 'rowship.local_state'::regclass::oid) FROM pg_database WHERE datname = current_database()",
-        row -> row.getString(1));
+        "SELECT format('rowship_%s_%s', oid, 'rowship.local_state'::regclass::oid) FROM pg_database WHERE datname = current_database()");
   }
 
   /** Creates the slot and returns its name. This waits for the transactions that are open. */
@@ -56,10 +55,9 @@ public final class ReplicationSlot {
             + ", '0/0'");
     recordConfirmed(
         connection,
-        Sql.queryOne(
+        Sql.queryLong(
             connection,
             "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot(?::name, 'pgoutput')",
-            row -> row.getLong(1),
             name));
     return name;
   }

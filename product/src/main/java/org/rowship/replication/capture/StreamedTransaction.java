@@ -130,6 +130,6 @@ final class StreamedTransaction {
     for (int id : ids) {
       array.addNumber(id);
     }
-    return Set.copyOf(Sql.query(connection, ABORTED_IDS, row -> row.getInt(1), array));
+    return Set.copyOf(Sql.queryInts(connection, ABORTED_IDS, array));
   }
 }

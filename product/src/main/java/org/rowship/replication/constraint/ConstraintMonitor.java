@@ -158,10 +158,9 @@ public final class ConstraintMonitor {
       VersionVector applied)
       throws SQLException {
     for (int tableId :
-        Sql.query(
+        Sql.queryInts(
             connection,
             "SELECT DISTINCT table_id FROM rowship.violation WHERE is_head AND cause = ?",
-            row -> row.getInt(1),
             cause)) {
       TableConstraints table = definitions.tables().get(tableId);
       if (table != null && cause.equals(ViolationStore.EVICTION)) {

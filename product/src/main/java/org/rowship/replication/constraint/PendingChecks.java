@@ -49,10 +49,9 @@ final class PendingChecks {
   long addRows(List<Change> rows, DependencyVector dependencyVector) throws SQLException {
     BinaryArray keys = new BinaryArray(WireType.BYTEA, rows.size());
     rows.forEach(row -> keys.addBytes(row.key().image()));
-    return Sql.queryOne(
+    return Sql.queryLong(
         connection,
         "INSERT INTO rowship.pending_check (table_id, item_count, frontier, keys) VALUES (?, ?, ?, ?) RETURNING check_id",
-        row -> row.getLong(1),
         rows.get(0).key().tableId(),
         rows.size(),
         DependencyVectorCodec.encode(dependencyVector),
@@ -142,8 +141,7 @@ final class PendingChecks {
 
   /** Returns the highest ID in the queue, or 0. */
   long readLastId() throws SQLException {
-    return Sql.queryOne(
-        connection, "SELECT max(check_id) FROM rowship.pending_check", row -> row.getLong(1));
+    return Sql.queryLong(connection, "SELECT max(check_id) FROM rowship.pending_check");
   }
 
   /**

@@ -82,10 +82,9 @@ final class ChangeMirror {
    * Returns a value that changes when any of the triggers or their functions is altered or dropped.
    */
   static List<String> readTriggerVersions(Connection connection) throws SQLException {
-    return Sql.query(
+    return Sql.queryStrings(
         connection,
-        "SELECT concat((g.oid, g.xmin, p.xmin)) FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid WHERE pronamespace = 'rowship_shadow'::regnamespace ORDER BY g.oid",
-        row -> row.getString(1));
+        "SELECT concat((g.oid, g.xmin, p.xmin)) FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid WHERE pronamespace = 'rowship_shadow'::regnamespace ORDER BY g.oid");
   }
 
   /** Returns the condition that the rows {@code t} and {@code alias} have one key. */

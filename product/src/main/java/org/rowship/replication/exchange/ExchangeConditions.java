@@ -46,16 +46,11 @@ final class ExchangeConditions {
       throw new ExchangeRefusedException(
           "a superuser has not run 'rowship upgrade' at this office");
     }
-    refuseAny(Sql.query(connection, SERVER_PROBLEM, row -> row.getString(1)));
+    refuseAny(Sql.queryStrings(connection, SERVER_PROBLEM));
   }
 
   static void checkTables(Connection connection, List<String> names) throws SQLException {
-    refuseAny(
-        Sql.query(
-            connection,
-            TABLE_PROBLEM,
-            row -> row.getString(1),
-            (Object) names.toArray(String[]::new)));
+    refuseAny(Sql.queryStrings(connection, TABLE_PROBLEM, (Object) names.toArray(String[]::new)));
   }
 
   static boolean hasConnections(Connection connection, int requiredCount) throws SQLException {
@@ -63,13 +58,12 @@ final class ExchangeConditions {
   }
 
   private static int countFreeConnections(Connection connection) throws SQLException {
-    return Sql.queryOne(
+    return Sql.queryInt(
         connection,
         """
             SELECT current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int - count(*)
             FROM pg_stat_activity WHERE backend_type = 'client backend'
-            """,
-        row -> row.getInt(1));
+            """);
   }
 
   static void checkConnections(Connection connection, int requiredCount) throws SQLException {
@@ -85,10 +79,9 @@ final class ExchangeConditions {
    */
   static long readFreeBytes(Connection connection) throws SQLException {
     for (String directory :
-        Sql.query(
+        Sql.queryStrings(
             connection,
-            "SELECT current_setting('data_directory') WHERE inet_server_addr() IS NOT DISTINCT FROM inet_client_addr()",
-            row -> row.getString(1))) {
+            "SELECT current_setting('data_directory') WHERE inet_server_addr() IS NOT DISTINCT FROM inet_client_addr()")) {
       if (new File(directory).exists()) {
         return new File(directory).getUsableSpace();
       }
@@ -117,14 +110,13 @@ final class ExchangeConditions {
       Connection connection, String expression, List<String> names, long freeBytes)
       throws SQLException {
     long requiredBytes =
-        Sql.queryOne(
+        Sql.queryLong(
             connection,
             """
             SELECT sum(%s)::int8 FROM unnest(?::text[]::regclass[]) relation, pg_total_relation_size(relation) live,
               pg_total_relation_size(to_regclass(rowship.get_shadow_name(relation))) shadow
             """
                 .formatted(expression),
-            row -> row.getLong(1),
             (Object) names.toArray(String[]::new));
     if (freeBytes < requiredBytes) {
       throw new ExchangeRefusedException(
@@ -137,10 +129,9 @@ final class ExchangeConditions {
   static void checkChangedShare(Connection connection, List<String> names, long changeCount)
       throws SQLException {
     refuseAny(
-        Sql.query(
+        Sql.queryStrings(
             connection,
             "SELECT 'it changes few of the rows' FROM pg_class WHERE oid = ANY (?::text[]::regclass[]) AND relkind = 'r' HAVING sum(reltuples) > 4 * ?",
-            row -> row.getString(1),
             names.toArray(String[]::new),
             changeCount));
   }

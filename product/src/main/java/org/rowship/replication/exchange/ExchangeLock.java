@@ -116,12 +116,11 @@ final class ExchangeLock implements AutoCloseable {
       boolean mayLock = areOldSnapshotsGone;
       // The names are qualified, because the two connections can have different search paths.
       List<String> busyTables =
-          Sql.query(
+          Sql.queryStrings(
               monitor,
               "SELECT DISTINCT (pg_identify_object('pg_class'::regclass, relation, 0)).identity "
                   + GRANTED_LOCKS
                   + " AND pid IS DISTINCT FROM ?",
-              row -> row.getString(1),
               Stream.concat(lockedTables.stream(), Stream.of(MARKER)).toArray(String[]::new),
               getProcessId(exchange));
       for (String table : busyTables) {
@@ -187,10 +186,9 @@ final class ExchangeLock implements AutoCloseable {
     for (int index = 0; index < processIds.length; index++) {
       processIds[index] = getProcessId(waiters.getConnections().get(index));
     }
-    return Sql.queryOne(
+    return Sql.queryInt(
         connection,
         "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = ? AND pid = ANY (?)",
-        row -> row.getInt(1),
         lockType,
         processIds);
   }

@@ -60,10 +60,9 @@ public final class ShadowCleaner {
   /** Turns the triggers into no-ops, without a table lock. A running exchange then starts again. */
   public static void disableTriggers(Connection connection) throws SQLException {
     for (String name :
-        Sql.query(
+        Sql.queryStrings(
             connection,
-            "SELECT oid::regprocedure::text FROM pg_proc WHERE pronamespace = to_regnamespace('rowship_shadow') AND prosecdef",
-            row -> row.getString(1))) {
+            "SELECT oid::regprocedure::text FROM pg_proc WHERE pronamespace = to_regnamespace('rowship_shadow') AND prosecdef")) {
       Sql.execute(
           connection,
           "CREATE OR REPLACE FUNCTION "
@@ -74,7 +73,7 @@ public final class ShadowCleaner {
 
   /** Takes an auto-commit connection. Returns false if a dump or a lock has prevented it. */
   public static boolean tryDropShadows(Connection connection) throws SQLException {
-    List<String> statements = Sql.query(connection, DROP_RELATIONS, row -> row.getString(1));
+    List<String> statements = Sql.queryStrings(connection, DROP_RELATIONS);
     if (!statements.isEmpty()) {
       Sql.execute(connection, BEGIN);
       disableTriggers(connection);
@@ -88,7 +87,7 @@ public final class ShadowCleaner {
    * it.
    */
   public static boolean tryDropTriggers(Connection connection) throws SQLException {
-    return tryDrop(connection, Sql.query(connection, DROP_FUNCTIONS, row -> row.getString(1)));
+    return tryDrop(connection, Sql.queryStrings(connection, DROP_FUNCTIONS));
   }
 
   /** The second check finds a dump that has started during the lock wait. */

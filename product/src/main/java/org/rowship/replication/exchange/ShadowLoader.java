@@ -43,11 +43,7 @@ final class ShadowLoader {
     this.source = source;
     freeBytes = ExchangeConditions.readFreeBytes(control);
     tableIdsWithMissingBases =
-        Set.copyOf(
-            Sql.query(
-                control,
-                "SELECT DISTINCT table_id FROM rowship.missing_base",
-                row -> row.getInt(1)));
+        Set.copyOf(Sql.queryInts(control, "SELECT DISTINCT table_id FROM rowship.missing_base"));
   }
 
   /** The heads and missing bases of one key are consecutive, and all in one call. */

@@ -35,12 +35,11 @@ record SnapshotHorizon(Connection connection, List<String> lockHolders) {
         "BEGIN; SET LOCAL synchronous_commit = local; UPDATE rowship_shadow.horizon_marker SET generation = generation + 1; COMMIT");
     return new SnapshotHorizon(
         connection,
-        Sql.query(
+        Sql.queryStrings(
             connection,
             "SELECT DISTINCT virtualtransaction "
                 + ExchangeLock.GRANTED_LOCKS
                 + " AND NOT EXISTS (SELECT FROM pg_stat_activity a WHERE a.pid = l.pid AND backend_type = 'autovacuum worker')",
-            row -> row.getString(1),
             (Object) tableNames.toArray(String[]::new)));
   }
 
@@ -57,7 +56,6 @@ record SnapshotHorizon(Connection connection, List<String> lockHolders) {
   }
 
   String describeBlocker() throws SQLException {
-    return Sql.queryOne(
-        connection, BLOCKER, row -> row.getString(1), (Object) lockHolders.toArray(String[]::new));
+    return Sql.queryString(connection, BLOCKER, (Object) lockHolders.toArray(String[]::new));
   }
 }

@@ -139,10 +139,9 @@ public final class TableExchange implements AutoCloseable {
       ExchangeConditions.checkServer(connection);
       ExchangeConditions.checkTables(
           connection,
-          Sql.query(
+          Sql.queryStrings(
               connection,
-              "SELECT relation::text FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation",
-              row -> row.getString(1)));
+              "SELECT relation::text FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation"));
       return true;
     } catch (ExchangeRefusedException e) {
       return false;

@@ -68,10 +68,7 @@ public final class Receipts {
       capture = null;
     }
     long number =
-        Sql.queryOne(
-            connection,
-            "SELECT pg_sequence_last_value('rowship.receipt_counter')",
-            row -> row.getLong(1));
+        Sql.queryLong(connection, "SELECT pg_sequence_last_value('rowship.receipt_counter')");
     if (capture == null && number != lastNumber) {
       lastNumber = number;
       capture = replication.captureCommitted();

@@ -46,7 +46,7 @@ final class Receiver {
       } else if (message instanceof Message.SnapshotGrowth growth) {
         long payloadId = growth.header().chunkedPayload().id();
         if (startedSnapshot == null || startedSnapshot.chunkedPayload().id() != payloadId) {
-          throw new LinkException("the state in parcel " + payloadId + " has not started");
+          throw new LinkException("the snapshot in payload " + payloadId + " has not started");
         }
         state = growth.header().withSharedFields(startedSnapshot);
       }
@@ -88,7 +88,7 @@ final class Receiver {
     int count = chunkCounts.getOrDefault(payloadId, 0);
     if (count < expectedCount) {
       throw new LinkException(
-          "parcel " + payloadId + " has " + count + " parts, expected " + expectedCount);
+          "payload " + payloadId + " has " + count + " chunks, expected " + expectedCount);
     }
   }
 }

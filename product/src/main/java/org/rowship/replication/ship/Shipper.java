@@ -290,9 +290,9 @@ final class Shipper {
             .orElseThrow(
                 () ->
                     new LinkException(
-                        "part "
+                        "chunk "
                             + index
-                            + " of parcel "
+                            + " of payload "
                             + chunkedPayload.id()
                             + " was deleted while it was being sent"));
     frames.write(new Message.Chunk(chunkedPayload.id(), index, bytes));

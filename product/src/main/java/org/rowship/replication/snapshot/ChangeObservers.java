@@ -21,9 +21,7 @@ public final class ChangeObservers {
       throws SQLException {
     this.context = context;
     this.catalogs = catalogs;
-    neighborIds.addAll(
-        Sql.query(
-            connection, "SELECT peer_id FROM rowship.observing_neighbor", row -> row.getInt(1)));
+    neighborIds.addAll(Sql.queryInts(connection, "SELECT peer_id FROM rowship.observing_neighbor"));
   }
 
   /**

@@ -41,8 +41,7 @@ final class GuardRemoval {
       return false;
     }
     List<String> running =
-        Sql.query(
-            connection, TRANSACTIONS, row -> row.getString(1), Database.AGENT_APPLICATION_NAME);
+        Sql.queryStrings(connection, TRANSACTIONS, Database.AGENT_APPLICATION_NAME);
     if (oldTransactions != null) {
       running.retainAll(oldTransactions);
     }

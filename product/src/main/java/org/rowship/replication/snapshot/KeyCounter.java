@@ -45,9 +45,7 @@ public final class KeyCounter {
 
   /** Probes the index of each table whose key starts with a bigint, and its tombstones. */
   static void raiseAboveStoredKeys(Connection connection, Catalog catalog) throws SQLException {
-    long firstKey =
-        Sql.queryOne(connection, "SELECT rowship.get_office_id()", row -> row.getLong(1))
-            << COUNTER_BITS;
+    long firstKey = Sql.queryLong(connection, "SELECT rowship.get_office_id()") << COUNTER_BITS;
     long maxKey = firstKey;
     for (Table table : catalog.getTables()) {
       Column column = table.schemaVersion().keyColumns().get(0);
@@ -73,11 +71,10 @@ public final class KeyCounter {
 
   private static long findMaxRowKey(
       Connection connection, Table table, Column column, long firstKey) throws SQLException {
-    return Sql.queryOne(
+    return Sql.queryLong(
         connection,
         "SELECT max(%1$s) FROM %2$s WHERE %1$s BETWEEN ? AND ?"
             .formatted(column.getQuotedName(), table.name()),
-        row -> row.getLong(1),
         firstKey,
         firstKey + MAX_FOLLOWED_COUNTER);
   }

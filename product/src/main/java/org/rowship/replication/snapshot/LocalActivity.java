@@ -12,9 +12,7 @@ final class LocalActivity {
   private long changedAtNanos = System.nanoTime();
 
   synchronized void sampleCounter(Connection connection) throws SQLException {
-    long latest =
-        Sql.queryOne(
-            connection, "SELECT last_value FROM rowship.change_counter", row -> row.getLong(1));
+    long latest = Sql.queryLong(connection, "SELECT last_value FROM rowship.change_counter");
     if (latest != counter) {
       counter = latest;
       changedAtNanos = System.nanoTime();

@@ -118,10 +118,9 @@ final class SnapshotBuilder {
             ? " AND NOT EXISTS (SELECT FROM " + forkedKeys + " f WHERE f.key = %s)"
             : "";
     for (String leaf :
-        Sql.query(
+        Sql.queryStrings(
             connection,
             "SELECT oid::regclass::text FROM rowship.get_table_tree(?::regclass) member JOIN pg_class ON oid = member WHERE relkind = 'r'",
-            row -> row.getString(1),
             schemaVersion.tableName())) {
       String query =
           "SELECT "

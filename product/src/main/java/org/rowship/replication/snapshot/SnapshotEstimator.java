@@ -18,13 +18,12 @@ final class SnapshotEstimator {
 
   /** Returns the number of replicated rows, from the server's statistics. */
   static long estimateTableRowCount(Connection connection) throws SQLException {
-    return Sql.queryOne(
+    return Sql.queryLong(
         connection,
         """
         SELECT sum(greatest(c.reltuples::int8, pg_stat_get_live_tuples(c.oid)))::int8
         FROM rowship.replicated_table t, rowship.get_table_tree(t.relation) member JOIN pg_class c ON c.oid = member WHERE c.relkind = 'r'
-        """,
-        row -> row.getLong(1));
+        """);
   }
 
   /**
@@ -51,10 +50,9 @@ final class SnapshotEstimator {
   private static long estimateRowCount(Connection connection, String tableName, String condition)
       throws SQLException {
     long pageCount =
-        Sql.queryOne(
+        Sql.queryLong(
             connection,
             "SELECT sum(pg_relation_size(member))::int8 / current_setting('block_size')::int FROM rowship.get_table_tree(?::regclass) member",
-            row -> row.getLong(1),
             tableName);
     if (pageCount == 0) {
       return 0;

@@ -92,7 +92,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
           mergeInPlace();
         }
         LOG.info(
-            "merged a state transfer from office {} in {} ms, {}",
+            "merged a snapshot from office {} in {} ms, {}",
             source.peerId(),
             Duration.between(startedAt, Instant.now()).toMillis(),
             progress.describeAttempt());
@@ -108,7 +108,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
                 .isEmpty()) {
           return false;
         } else if (!snapshot.isAbandoned()) {
-          String cause = "merging its state transfer failed: " + e;
+          String cause = "merging its snapshot failed: " + e;
           if (failure == null) {
             LOG.warn("office {}: {}; retrying", source.peerId(), cause);
           }

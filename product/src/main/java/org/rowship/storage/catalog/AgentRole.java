@@ -15,14 +15,13 @@ public final class AgentRole {
    */
   public static void grantAccess(Connection connection, String table) throws SQLException {
     for (String statement :
-        Sql.query(
+        Sql.queryStrings(
             connection,
             """
             SELECT format('GRANT SELECT, INSERT, UPDATE, DELETE ON %s TO %s', part, relowner::regrole)
             FROM rowship.get_table_tree(?::regclass) part, pg_class c JOIN pg_roles r ON r.oid = relowner
             WHERE c.oid = 'rowship.local_state'::regclass AND NOT rolsuper
             """,
-            row -> row.getString(1),
             table)) {
       Sql.execute(connection, statement);
     }
@@ -31,10 +30,9 @@ public final class AgentRole {
   /** Names the roles of an installed office. Without an agent role, both are its superuser. */
   static Map<String, String> getScriptVariables(Connection connection) throws SQLException {
     String owner =
-        Sql.queryOne(
+        Sql.queryString(
             connection,
-            "SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = 'rowship.local_state'::regclass",
-            row -> row.getString(1));
+            "SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = 'rowship.local_state'::regclass");
     return getRoleVariables(owner, owner.replaceFirst("^rowship_agent_", "rowship_guard_"));
   }
 

@@ -129,10 +129,9 @@ public final class CaptureTriggers {
   private static void grantFunctionsToPartitionOwner(Connection connection, Table table)
       throws SQLException {
     for (String owner :
-        Sql.query(
+        Sql.queryStrings(
             connection,
             "SELECT relowner::regrole::text FROM pg_class WHERE oid = ?::regclass AND relkind = 'p'",
-            row -> row.getString(1),
             table.name())) {
       Sql.execute(
           connection,

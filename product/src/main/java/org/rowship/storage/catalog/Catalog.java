@@ -77,7 +77,7 @@ public final class Catalog {
       throw new SQLException(
           "a change of "
               + getTable(tableId).name()
-              + " has a shape that this office does not know: "
+              + " has a schema version that this office does not know: "
               + mismatchCause,
           UNDEFINED_OBJECT);
     }

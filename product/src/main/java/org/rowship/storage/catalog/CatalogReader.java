@@ -9,8 +9,7 @@ public final class CatalogReader {
   private CatalogReader() {}
 
   public static long readVersion(Connection connection) throws SQLException {
-    return Sql.queryOne(
-        connection, "SELECT count(*) FROM rowship.catalog_change", row -> row.getLong(1));
+    return Sql.queryLong(connection, "SELECT count(*) FROM rowship.catalog_change");
   }
 
   public static Catalog readCatalog(Connection connection) throws SQLException {
@@ -18,10 +17,9 @@ public final class CatalogReader {
     return new Catalog(
         version,
         new SchemaVersionHistory(connection),
-        Sql.queryOne(
+        Sql.queryString(
             connection,
-            "SELECT coalesce(max(cause), 'a migration has not run here yet, or the offices were installed with different schemas') FROM rowship.migration_failure",
-            row -> row.getString(1)),
+            "SELECT coalesce(max(cause), 'a migration has not run here yet, or the offices were installed with different schemas') FROM rowship.migration_failure"),
         TableReader.readTables(connection, Integer.MIN_VALUE, Integer.MAX_VALUE));
   }
 }

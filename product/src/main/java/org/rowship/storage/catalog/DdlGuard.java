@@ -13,10 +13,9 @@ public final class DdlGuard {
   /** Fails with the cause and the remedy if {@code table} cannot be replicated. */
   public static void checkTable(Connection connection, String table) throws SQLException {
     List<String> problems =
-        Sql.query(
+        Sql.queryStrings(
             connection,
             "SELECT problem FROM rowship.find_table_problem(?::regclass) problem WHERE problem IS NOT NULL",
-            row -> row.getString(1),
             table);
     if (!problems.isEmpty()) {
       throw new IllegalArgumentException(problems.get(0));
@@ -77,10 +76,7 @@ public final class DdlGuard {
 
   /** Returns the quoted, qualified names of {@code table} and its partitions. */
   public static List<String> getTableTree(Connection connection, String table) throws SQLException {
-    return Sql.query(
-        connection,
-        "SELECT rowship.get_table_tree(?::regclass)::text ORDER BY 1",
-        row -> row.getString(1),
-        table);
+    return Sql.queryStrings(
+        connection, "SELECT rowship.get_table_tree(?::regclass)::text ORDER BY 1", table);
   }
 }

@@ -8,6 +8,15 @@ import org.rowship.platform.database.Sql;
 public final class LocalState {
   private LocalState() {}
 
+  public static int readOfficeId(Connection connection) throws SQLException {
+    return Sql.queryInt(connection, "SELECT office_id FROM rowship.local_state");
+  }
+
+  /** Returns the origin of the running incarnation. */
+  public static long readOrigin(Connection connection) throws SQLException {
+    return Sql.queryLong(connection, "SELECT rowship.get_origin()");
+  }
+
   /** Returns whether this office has its first copy of the rows. */
   public static boolean hasRows(Connection connection) throws SQLException {
     return Sql.queryBoolean(connection, "SELECT has_rows FROM rowship.local_state");

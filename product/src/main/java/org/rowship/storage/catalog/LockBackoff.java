@@ -75,6 +75,6 @@ public final class LockBackoff {
 
   private List<String> findBlockers(Connection connection) throws SQLException {
     long ageMillis = Duration.ofNanos(System.nanoTime() - attemptStartNanos).toMillis();
-    return Sql.query(connection, BLOCKERS, row -> row.getString(1), ageMillis);
+    return Sql.queryStrings(connection, BLOCKERS, ageMillis);
   }
 }

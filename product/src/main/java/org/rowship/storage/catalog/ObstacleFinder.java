@@ -43,7 +43,7 @@ public final class ObstacleFinder {
    */
   public static List<String> findColumnObstacles(
       Connection connection, @Nullable List<Integer> tableIds) throws SQLException {
-    return Sql.query(
+    return Sql.queryStrings(
         connection,
         """
         WITH RECURSIVE source (relation) AS (
@@ -52,16 +52,14 @@ public final class ObstacleFinder {
         SELECT message FROM rowship.find_column_obstacles(ARRAY(
           SELECT relation FROM source JOIN rowship.replicated_table USING (relation) WHERE definition IS NOT NULL))
         """,
-        row -> row.getString(1),
         tableIds == null ? null : (Object) Ints.toArray(tableIds));
   }
 
   private void resolveNames(List<TableConfig> addedTables) throws SQLException {
     tableNames.addAll(
-        Sql.query(
+        Sql.queryStrings(
             connection,
-            "SELECT relation::text FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation WHERE relnamespace <> 'rowship'::regnamespace",
-            row -> row.getString(1)));
+            "SELECT relation::text FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation WHERE relnamespace <> 'rowship'::regnamespace"));
     for (TableConfig table : addedTables) {
       try {
         tableNames.add(TableInstaller.resolveName(connection, table.name()));
@@ -92,11 +90,8 @@ public final class ObstacleFinder {
         tables);
     return new ObstacleReport(
         obstacles,
-        Sql.query(
-            connection,
-            "SELECT rowship.find_warnings(?::regclass[]) ORDER BY 1",
-            row -> row.getString(1),
-            tables),
+        Sql.queryStrings(
+            connection, "SELECT rowship.find_warnings(?::regclass[]) ORDER BY 1", tables),
         "BEGIN;\nSET LOCAL check_function_bodies = off;\n%s\nCOMMIT;\n"
             .formatted(String.join("\n", scriptParts)));
   }

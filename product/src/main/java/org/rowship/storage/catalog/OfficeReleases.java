@@ -24,8 +24,7 @@ public final class OfficeReleases {
 
   /** Returns the names of the offices for which a feature that needs every office must wait. */
   public static List<String> findOutdatedOffices(Connection connection) throws SQLException {
-    return Sql.query(
-        connection, "SELECT unnest(rowship.get_outdated_offices())", row -> row.getString(1));
+    return Sql.queryStrings(connection, "SELECT unnest(rowship.get_outdated_offices())");
   }
 
   public static List<OfficeRelease> readReleases(Connection connection) throws SQLException {
@@ -38,7 +37,7 @@ public final class OfficeReleases {
                 row.getLong(2),
                 row.getInt(3),
                 row.getString(4),
-                List.of((String[]) row.getArray(5).getArray())));
+                Sql.getStrings(row, 5)));
   }
 
   public static void writeReleases(Connection connection, Collection<OfficeRelease> releases)

@@ -13,8 +13,7 @@ public final class StoredFormat {
   /** Returns 0 if Rowship is not installed. */
   public static int readVersion(Connection connection) throws SQLException {
     return hasTable(connection, "rowship.local_state")
-        ? Sql.queryOne(
-            connection, "SELECT max(format_version) FROM rowship.local_state", row -> row.getInt(1))
+        ? Sql.queryInt(connection, "SELECT max(format_version) FROM rowship.local_state")
         : 0;
   }
 

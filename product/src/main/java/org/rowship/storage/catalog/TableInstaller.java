@@ -28,14 +28,13 @@ public final class TableInstaller {
 
   public static Optional<String> findName(Connection connection, String configuredName)
       throws SQLException {
-    return Sql.query(
+    return Sql.queryStrings(
             connection,
             """
         SELECT c.oid::regclass::text FROM parse_ident(?) parts, pg_class c
         WHERE cardinality(parts) <= 2 AND c.relkind IN ('r', 'p') AND c.oid = to_regclass(
           format('%I.%I', coalesce(parts[cardinality(parts) - 1], 'public'), parts[cardinality(parts)]))
         """,
-            row -> row.getString(1),
             configuredName)
         .stream()
         .findFirst();
@@ -52,14 +51,11 @@ public final class TableInstaller {
       throws SQLException {
     SerialColumns.assignRanges(connection, List.of(config));
     AgentRole.grantAccess(connection, resolveName(connection, config.name()));
-    long origin = Sql.queryOne(connection, "SELECT rowship.get_origin()", row -> row.getLong(1));
+    long origin = LocalState.readOrigin(connection);
     SchemaVersion schemaVersion =
         enableTable(connection, config, new ChangeId(origin, 0), migrationId).schemaVersion();
     int outboxIndex =
-        Sql.queryOne(
-            connection,
-            "SELECT pg_sequence_last_value('rowship.outbox_index')",
-            row -> row.getInt(1));
+        Sql.queryInt(connection, "SELECT pg_sequence_last_value('rowship.outbox_index')");
     // The reference to t makes the subquery run for each row. A function in FROM would run once.
     ApplicationSettings.executeScript(
         connection,
@@ -132,14 +128,13 @@ public final class TableInstaller {
    */
   private static void checkRowSizes(Connection connection, Table table) throws SQLException {
     long maxBytes =
-        Sql.queryOne(
+        Sql.queryLong(
             connection,
             """
             SELECT max(length(%s)) FROM %s t WHERE EXISTS (
               SELECT FROM rowship.get_table_tree(?::regclass) member JOIN pg_class c ON c.oid = member WHERE pg_relation_size(c.reltoastrelid) > 0)
             """
                 .formatted(table.schemaVersion().getValuesImage("t"), table.name()),
-            row -> row.getLong(1),
             table.name());
     if (maxBytes > Change.MAX_IMAGE_BYTES) {
       throw new IllegalArgumentException(
@@ -151,7 +146,7 @@ public final class TableInstaller {
   /** Refuses a NOT VALID constraint, under which a new office could not take the existing rows. */
   public static void checkValidated(Connection connection, String name) throws SQLException {
     List<String> remedies =
-        Sql.query(
+        Sql.queryStrings(
             connection,
             """
             SELECT format('ALTER %s VALIDATE CONSTRAINT %I',
@@ -160,7 +155,6 @@ public final class TableInstaller {
               AND (conrelid IN (SELECT rowship.get_table_tree(?::regclass)) OR contypid IN (SELECT rowship.get_used_types(?::regclass)))
             ORDER BY coninhcount
             """,
-            row -> row.getString(1),
             name,
             name);
     if (!remedies.isEmpty()) {
@@ -180,10 +174,9 @@ public final class TableInstaller {
       throw new IllegalArgumentException("table " + name + " is already replicated");
     }
     List<String> clashes =
-        Sql.query(
+        Sql.queryStrings(
             connection,
             "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attname::text = ANY (?)",
-            row -> row.getString(1),
             name,
             StampColumns.NAMES.toArray(String[]::new));
     if (!clashes.isEmpty()) {

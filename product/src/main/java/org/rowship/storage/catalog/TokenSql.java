@@ -146,7 +146,7 @@ public final class TokenSql {
    * Returns a select list that computes the generated columns, which a BEFORE trigger's row lacks.
    */
   private static String readRowColumns(Connection connection, Table table) throws SQLException {
-    return Sql.queryOne(
+    return Sql.queryString(
         connection,
         """
         SELECT CASE WHEN bool_or(attgenerated <> '') THEN string_agg(CASE WHEN attgenerated <> ''
@@ -156,7 +156,6 @@ public final class TokenSql {
         FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
         WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped
         """,
-        row -> row.getString(1),
         table.name());
   }
 

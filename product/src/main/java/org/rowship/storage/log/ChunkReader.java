@@ -58,7 +58,7 @@ public final class ChunkReader {
         List<byte[]> stored =
             source.hasChunk(index) ? store.readChunk(payloadId, index) : List.of();
         if (stored.isEmpty()) {
-          throw new MalformedDataException("parcel " + payloadId + " has no part " + index);
+          throw new MalformedDataException("payload " + payloadId + " has no chunk " + index);
         }
         chunk = stored.get(0);
         chunkOffset = 0;

@@ -104,10 +104,9 @@ public final class LogRetention {
       long limit = getPeerLimit(channel, peerPositions, logEnd, budget);
       if (isSweep) {
         long expiredPosition =
-            Sql.queryOne(
+            Sql.queryLong(
                 connection,
                 LAST_EXPIRED_POSITION,
-                row -> row.getLong(1),
                 channel,
                 deletedPositions.getOrDefault(channel, 0L),
                 end);
@@ -147,10 +146,9 @@ public final class LogRetention {
       return;
     }
     long first =
-        Sql.queryOne(
+        Sql.queryLong(
             connection,
             "SELECT min(position) FROM rowship.segment WHERE lane = ? AND position > ?",
-            row -> row.getLong(1),
             channel,
             start);
     long end = Math.min(limit, first + MAX_DELETE_BYTES);

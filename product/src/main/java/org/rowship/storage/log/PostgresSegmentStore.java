@@ -23,12 +23,12 @@ public final class PostgresSegmentStore implements SegmentStore {
 
   private static final String CHANNEL_ENDS =
       """
-      WITH RECURSIVE lane_end AS (
+      WITH RECURSIVE channel_end AS (
         (SELECT position, row_total, byte_total, lane FROM rowship.segment ORDER BY lane DESC, position DESC LIMIT 1)
         UNION ALL
-        SELECT s.* FROM lane_end e, LATERAL (SELECT position, row_total, byte_total, lane FROM rowship.segment
+        SELECT s.* FROM channel_end e, LATERAL (SELECT position, row_total, byte_total, lane FROM rowship.segment
           WHERE lane < e.lane ORDER BY lane DESC, position DESC LIMIT 1) s)
-      TABLE lane_end
+      TABLE channel_end
       """;
 
   private final Connection connection;

@@ -60,9 +60,7 @@ public final class OutboxStore {
   /** Appends {@code changes} to the outbox. The caller writes their rows or tombstones. */
   public static void appendChanges(Connection connection, List<Change> changes)
       throws SQLException {
-    int outboxIndex =
-        Sql.queryOne(
-            connection, "SELECT last_value FROM rowship.outbox_index", row -> row.getInt(1));
+    int outboxIndex = Sql.queryInt(connection, "SELECT last_value FROM rowship.outbox_index");
     ChangeRelation relation =
         new ChangeRelation(changes)
             .withStamp()

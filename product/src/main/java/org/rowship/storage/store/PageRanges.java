@@ -22,10 +22,9 @@ public final class PageRanges {
   public static List<String> splitTable(Connection connection, String tableName, int maxCount)
       throws SQLException {
     long pageCount =
-        Sql.queryOne(
+        Sql.queryLong(
             connection,
             "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int",
-            row -> row.getLong(1),
             tableName);
     long count = Longs.constrainToRange(pageCount / MIN_PAGE_COUNT, 1, maxCount);
     List<String> conditions = new ArrayList<>();
@@ -46,7 +45,6 @@ public final class PageRanges {
    */
   public static String exportSnapshot(Connection connection) throws SQLException {
     return "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT "
-        + Sql.queryOne(
-            connection, "SELECT quote_literal(pg_export_snapshot())", row -> row.getString(1));
+        + Sql.queryString(connection, "SELECT quote_literal(pg_export_snapshot())");
   }
 }

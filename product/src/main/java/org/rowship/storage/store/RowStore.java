@@ -220,8 +220,7 @@ public final class RowStore {
     String sql =
         "WITH written AS (%s ON CONFLICT (%s) DO NOTHING RETURNING 1) SELECT count(*) FROM written"
             .formatted(rowSql.getInsert(relation), keyNames);
-    if (Sql.queryOne(connection.get(), sql, row -> row.getInt(1), relation.getParameters())
-        == changes.size()) {
+    if (Sql.queryInt(connection.get(), sql, relation.getParameters()) == changes.size()) {
       return List.of();
     }
     // RETURNING cannot name the source row, so the rare partial insert is identified by a second
