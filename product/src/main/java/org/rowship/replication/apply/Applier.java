@@ -51,7 +51,7 @@ public final class Applier {
   private final Marks marks;
   private final WorkerPool workers;
   private final ApplyScheduler scheduler;
-  private final CatchUpCheckpoint checkpoint;
+  private final CatchUpCheckpoint checkpoint = new CatchUpCheckpoint();
   private final Signal signal = new Signal();
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
   private final Queue<ExclusiveJob> exclusiveJobs = new ConcurrentLinkedQueue<>();
@@ -85,11 +85,10 @@ public final class Applier {
     ApplyWorker.Context context =
         new ApplyWorker.Context(origin, catalogs, applied, constraints, lockMonitor);
     workers = new WorkerPool(tasks, database, context);
-    checkpoint = new CatchUpCheckpoint(database, tasks);
     tasks.startPeriodic(
         "checkpoint",
         CatchUpCheckpoint.INTERVAL,
-        tasks.isolateFailures(checkpoint::checkpointIfEnded));
+        tasks.isolateFailures(() -> checkpoint.checkpointIfEnded(database, tasks)));
     tasks.start("lock-monitor", () -> lockMonitor.run(pool));
     log.subscribe(signal);
   }

@@ -22,6 +22,11 @@ public interface ApplyJob {
     return false;
   }
 
+  /** Returns whether {@link LockPolicy#locksNewKeys} holds from the first attempt. */
+  default boolean locksNewKeys() {
+    return false;
+  }
+
   Arrival getArrival(Change change);
 
   void apply(ApplyTransaction transaction)

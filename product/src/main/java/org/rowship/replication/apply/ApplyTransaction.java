@@ -154,7 +154,7 @@ public final class ApplyTransaction {
   }
 
   boolean locksNewKeys() {
-    return overlapsStream || lockPolicy.locksNewKeys() || job instanceof RejectedChanges;
+    return overlapsStream || lockPolicy.locksNewKeys() || job.locksNewKeys();
   }
 
   boolean overlapsStream() {

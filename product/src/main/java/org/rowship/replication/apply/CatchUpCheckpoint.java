@@ -24,15 +24,8 @@ final class CatchUpCheckpoint {
    */
   private static final long MAX_IDLE_ROW_COUNT = 20_000;
 
-  private final Database database;
-  private final TaskGroup tasks;
   private final AtomicLong recentRowCount = new AtomicLong();
   private long catchUpRowCount;
-
-  CatchUpCheckpoint(Database database, TaskGroup tasks) {
-    this.database = database;
-    this.tasks = tasks;
-  }
 
   void recordCommit(ScheduledBatch batch) {
     if (!batch.isLive()) {
@@ -40,11 +33,16 @@ final class CatchUpCheckpoint {
     }
   }
 
-  void checkpointIfEnded() throws SQLException {
+  /** Ends one {@link #INTERVAL}, and returns whether a large catch-up has ended in it. */
+  boolean endInterval() {
     long rowCount = recentRowCount.getAndSet(0);
     boolean isLarge = catchUpRowCount >= MIN_ROW_COUNT;
     catchUpRowCount = rowCount > MAX_IDLE_ROW_COUNT ? catchUpRowCount + rowCount : 0;
-    if (isLarge && catchUpRowCount == 0) {
+    return isLarge && catchUpRowCount == 0;
+  }
+
+  void checkpointIfEnded(Database database, TaskGroup tasks) throws SQLException {
+    if (endInterval()) {
       try (Connection connection = database.connect(tasks)) {
         // An upgraded office has this role only after a superuser has run `rowship upgrade`.
         if (Sql.queryBoolean(connection, "SELECT pg_has_role('pg_checkpoint', 'USAGE')")) {

@@ -67,6 +67,11 @@ public final class RejectedChanges implements LocalJob {
   }
 
   @Override
+  public boolean locksNewKeys() {
+    return true;
+  }
+
+  @Override
   public void apply(ApplyTransaction transaction) throws SQLException, InterruptedException {
     Sql.execute(transaction.getConnection(), "SAVEPOINT trial; SET CONSTRAINTS ALL IMMEDIATE");
     long changeCount = 0;
