@@ -1,5 +1,6 @@
 package org.rowship.cluster.bench;
 
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -15,7 +16,8 @@ import org.rowship.platform.database.Sql;
  * shipments by index and the other offices the next ones; the two ranges overlap in the conflicts.
  */
 record Backlog(ScenarioOptions options, ShipmentNumbers numbers) {
-  private static final int MIN_CONNECTION_COUNT = 4;
+  private static final int MIN_CONNECTION_COUNT =
+      Ints.constrainToRange(Runtime.getRuntime().availableProcessors() / 2, 4, 12);
 
   /** One connection's share, number {@code index} of {@code count}, of one side's edits. */
   private record Share(BenchOffice office, int index, int count, Map<String, ?> variables) {}

@@ -106,21 +106,25 @@ public final class NativeComparison {
   }
 
   private void subscribe(BenchOffice publisher, BenchOffice subscriber)
-      throws SQLException, InterruptedException {
+      throws IOException, SQLException, InterruptedException {
     String seed = new FreightNetwork(options).renderSeed();
     publisher.executeAsAdmin(
-        seed, "CREATE PUBLICATION native FOR TABLE shipment, customer, rate, marker");
-    // PostgreSQL 18 would log a conflict for each changed row of another replication origin.
+        "CREATE PUBLICATION native FOR TABLE shipment, customer, rate, marker");
     subscriber.executeAsAdmin(
-        "CREATE SUBSCRIPTION native CONNECTION %s PUBLICATION native WITH (binary, copy_data = false, enabled = false)"
-            .formatted(Sql.quoteLiteral(publisher.url())),
-        "SELECT pg_replication_origin_session_setup('pg_' || oid) FROM pg_subscription",
-        seed,
-        "SELECT pg_replication_origin_session_reset()");
+        "CREATE SUBSCRIPTION native CONNECTION %s PUBLICATION native WITH (binary, copy_data = false, create_slot = false, enabled = false)"
+            .formatted(Sql.quoteLiteral(publisher.url())));
+    // PostgreSQL 18 would log a conflict for each changed row of another replication origin.
+    Parallel.forEach(
+        List.of(publisher, subscriber),
+        office ->
+            office.executeAsAdmin(
+                "SELECT pg_replication_origin_session_setup('pg_' || oid) FROM pg_subscription",
+                seed,
+                "SELECT pg_replication_origin_session_reset() FROM pg_subscription"));
+    publisher.executeAsAdmin("SELECT pg_create_logical_replication_slot('native', 'pgoutput')");
     setSubscribed(publisher, subscriber, true);
   }
 
-  /** The worker's start is not timed. */
   private void setSubscribed(BenchOffice publisher, BenchOffice subscriber, boolean isSubscribed)
       throws SQLException, InterruptedException {
     subscriber.executeAsAdmin("ALTER SUBSCRIPTION native " + (isSubscribed ? "ENABLE" : "DISABLE"));
@@ -157,8 +161,8 @@ public final class NativeComparison {
       new Backlog(options, new ShipmentNumbers(options, runIndex)).writeEdits(sender, List.of());
       Markers markers = Markers.write(2 * runIndex + 1, List.of(sender));
       Parallel.forEach(both, office -> office.executeAsAdmin("CHECKPOINT"));
-      link.setCut(false);
       OfficeSample start = monitor.takeSample();
+      link.setCut(false);
       OfficeSample end =
           requireNonNull(
               markers
