@@ -1,4 +1,5 @@
 package org.rowship.replication;
+import org.rowship.cluster.ProcessKind;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -87,13 +88,13 @@ class OrdinaryServerIT {
     }
   }
 
-  /** The agent holds 7 connections, and 3 for the tokens. */
+  /** The agent holds 7 connections, and 1 for the tokens. */
   @Test
   void hubReplicatesWithItsIdleConnectionsWhenNoOtherIsFree() throws Exception {
     cluster.waitUntilConverged();
     cluster.waitUntilValue(
         HUB,
-        "SELECT count(*) <= 10 FROM pg_stat_activity WHERE application_name LIKE 'rowship%'",
+        "SELECT count(*) <= 8 FROM pg_stat_activity WHERE application_name LIKE 'rowship%'",
         "t");
     String earlierLog = cluster.readAgentLog(HUB);
     cluster.executeAsAdmin(HUB, limitConnections(0));
@@ -106,6 +107,22 @@ class OrdinaryServerIT {
     }
     assertThat(cluster.readAgentLog(HUB).substring(earlierLog.length()))
         .doesNotContain("replication stopped");
+  }
+
+  /** The kernel of a paused server still answers keepalives, so only a read timeout detects it. */
+  @Test
+  void readTimeoutEndsTheSessionOfAPausedServer() throws Exception {
+    cluster.waitUntilConverged();
+    int logLength = cluster.readAgentLog(DEPOT).length();
+    cluster.pause(DEPOT, ProcessKind.DATABASE);
+    try {
+      cluster.execute("head", "INSERT INTO driver VALUES (60)");
+      Waits.waitUntilAsserted(() -> assertThat(cluster.readAgentLog(DEPOT).substring(logLength)).contains("replication stopped"));
+    } finally {
+      cluster.resume(DEPOT, ProcessKind.DATABASE);
+    }
+    cluster.waitUntilValue(DEPOT, "SELECT count(*) FROM driver WHERE id = 60", 1);
+    cluster.waitUntilConverged();
   }
 
   @Test

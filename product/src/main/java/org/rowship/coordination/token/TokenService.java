@@ -12,7 +12,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.Signal;
 import org.rowship.storage.catalog.Catalog;
 
-/** Starts an office's token tasks. They open their connections once a table is protected. */
+/** Starts an office's token tasks. They open their connection once a table is protected. */
 public final class TokenService {
   private static final Duration START_POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -74,20 +74,10 @@ public final class TokenService {
                   suspension.updateState(context.createResumptionStore(connection), List.of()));
       Thread.sleep(START_POLL_INTERVAL.toMillis());
     }
-    context.tasks().start("token-requests", this::listenForRequests);
     context
         .tasks()
         .startPeriodic(
             "token-bases", DestroyedBases.INTERVAL, new DestroyedBases(context)::checkAwaitedBases);
     new TokenWorker(context, node, suspension, maintenance).run(signal);
-  }
-
-  private void listenForRequests() throws SQLException {
-    Connection connection = context.openConnection();
-    Sql.execute(connection, "LISTEN rowship_token_request");
-    while (true) {
-      signal.notifyWaiter();
-      connection.unwrap(PGConnection.class).getNotifications(0);
-    }
   }
 }

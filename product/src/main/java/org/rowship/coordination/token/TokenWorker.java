@@ -1,4 +1,5 @@
 package org.rowship.coordination.token;
+import org.rowship.platform.database.ConnectionPool;
 
 import com.google.common.collect.Lists;
 import java.sql.Connection;
@@ -55,12 +56,10 @@ final class TokenWorker {
     this.node = node;
     this.suspension = suspension;
     this.maintenance = maintenance;
-    connection = context.openConnection();
+    store = new TokenStore(context);
+    connection = store.getConnection();
     holdStore = new HoldStore(connection);
     requests = new RequestStore(connection);
-    // Only the store's connection meets applications' locks and has a lock timeout.
-    store = new TokenStore(context);
-    store.setLockTimeout(LOCK_TIMEOUT);
   }
 
   /** Runs a step after each notification of {@code signal}, until the thread is interrupted. */
@@ -82,9 +81,10 @@ final class TokenWorker {
               }
             });
     context.tasks().start("token-locks", () -> blocked.run(context, signal::notifyWaiter));
+    RequestListener listener = new RequestListener(connection, signal);
     long cleanedAtMillis = getMonotonicMillis();
     while (true) {
-      signal.await(runStep());
+      listener.awaitEvent(runStep());
       if (getMonotonicMillis() - cleanedAtMillis > IDLE_INTERVAL.toMillis()) {
         requests.cancelRequestsAfterClockStep();
         requests.deleteAbandonedRequests();
@@ -130,7 +130,7 @@ final class TokenWorker {
               waiting,
               holds,
               tableTokens,
-              store.readTokens(keys, maintenance.getRestorer()),
+              keys.isEmpty() ? Map.of() : callWithLockTimeout(unused -> store.readTokens(keys, maintenance.getRestorer())),
               suspension.isSuspended(),
               node.needsChangeCounter() ? readChangeCounter() : 0,
               RetiredHolders.getRetiredIds(context.replication().getTopology())));
@@ -154,9 +154,17 @@ final class TokenWorker {
     Set<Transfer> wasBlocked = new HashSet<>(blocked.get());
     List<Transfer> batch = new ArrayList<>(transfers);
     batch.removeIf(transfer -> !transfer.token().isLive() && wasBlocked.contains(transfer));
-    Set<Transfer> committed = new HashSet<>(store.transferTokens(batch, false));
+    Set<Transfer> committed = batch.isEmpty() ? Set.of() : Set.copyOf(callWithLockTimeout(unused -> store.transferTokens(batch, false)));
     blocked.set(transfers.stream().filter(transfer -> !committed.contains(transfer)).toList());
     return !committed.isEmpty();
+  }
+
+  /** Only the store meets applications' locks and tolerates a lock timeout. */
+  private <T> T callWithLockTimeout(ConnectionPool.Query<T> query) throws SQLException {
+    store.setLockTimeout(LOCK_TIMEOUT);
+    T result = query.run(connection);
+    store.setLockTimeout(Duration.ZERO);
+    return result;
   }
 
   private static long getMonotonicMillis() {

@@ -14,8 +14,9 @@ public final class Signal {
     }
   }
 
-  public void clear() {
-    permits.drainPermits();
+  /** Returns whether a notification was pending. */
+  public boolean clear() {
+    return permits.drainPermits() > 0;
   }
 
   public void await(Duration timeout) throws InterruptedException {
