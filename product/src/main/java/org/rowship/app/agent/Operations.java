@@ -1,4 +1,5 @@
 package org.rowship.app.agent;
+import org.rowship.operations.status.LauncherEndpoints;
 
 import java.io.IOException;
 import java.sql.SQLException;
@@ -78,6 +79,7 @@ final class Operations implements AutoCloseable {
     Merger merger = ConflictWiring.startMerger(session.getContext(), replication);
     status.start(pool, session.getDirectory().getTlsDirectory(), merger::getFailures, tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
+    LauncherEndpoints.register(admin, status, tasks);
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
     tasks.register(monitoring.attachSession(status, replication));
     LossDetector lossDetector = new LossDetector(replication, merger);
