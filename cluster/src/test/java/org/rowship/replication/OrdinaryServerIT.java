@@ -1,5 +1,4 @@
 package org.rowship.replication;
-import org.rowship.cluster.ProcessKind;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
@@ -117,7 +117,10 @@ class OrdinaryServerIT {
     cluster.pause(DEPOT, ProcessKind.DATABASE);
     try {
       cluster.execute("head", "INSERT INTO driver VALUES (60)");
-      Waits.waitUntilAsserted(() -> assertThat(cluster.readAgentLog(DEPOT).substring(logLength)).contains("replication stopped"));
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(cluster.readAgentLog(DEPOT).substring(logLength))
+                  .contains("replication stopped"));
     } finally {
       cluster.resume(DEPOT, ProcessKind.DATABASE);
     }

@@ -1,11 +1,10 @@
 package org.rowship.operations.status;
-import java.util.List;
-import java.io.IOException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.testing.Waits.waitUntilAsserted;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -13,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;

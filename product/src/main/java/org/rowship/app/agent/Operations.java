@@ -1,5 +1,4 @@
 package org.rowship.app.agent;
-import org.rowship.operations.status.LauncherEndpoints;
 
 import java.io.IOException;
 import java.sql.SQLException;
@@ -14,6 +13,7 @@ import org.rowship.operations.antientropy.AntiEntropy;
 import org.rowship.operations.convergence.LossDetector;
 import org.rowship.operations.convergence.ProbeService;
 import org.rowship.operations.merge.Merger;
+import org.rowship.operations.status.LauncherEndpoints;
 import org.rowship.operations.status.MonitoringEndpoints;
 import org.rowship.operations.status.StatusService;
 import org.rowship.platform.admin.AdminServer;

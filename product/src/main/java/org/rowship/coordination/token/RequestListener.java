@@ -31,9 +31,12 @@ final class RequestListener {
   void awaitEvent(Duration timeout) throws SQLException {
     Stopwatch idleTime = Stopwatch.createStarted();
     int pollMillis = 1;
-    while (!signal.clear() && idleTime.elapsed().compareTo(timeout) < 0
+    while (!signal.clear()
+        && idleTime.elapsed().compareTo(timeout) < 0
         && connection.getNotifications(pollMillis).length == 0) {
-      pollMillis = Ints.constrainToRange((int) idleTime.elapsed().toMillis() / IDLE_TIME_DIVISOR, 1, MAX_POLL_MILLIS);
+      pollMillis =
+          Ints.constrainToRange(
+              (int) idleTime.elapsed().toMillis() / IDLE_TIME_DIVISOR, 1, MAX_POLL_MILLIS);
     }
     // The next step reads the requests of the notifications that the driver has queued.
     connection.getNotifications();

@@ -1,14 +1,11 @@
 package org.rowship.coordination.token;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import org.postgresql.PGConnection;
 import org.rowship.core.token.TokenNode;
 import org.rowship.core.token.WaitQueue;
 import org.rowship.platform.admin.AdminServer;
-import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.Signal;
 import org.rowship.storage.catalog.Catalog;
 

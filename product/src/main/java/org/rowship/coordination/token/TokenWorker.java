@@ -1,5 +1,4 @@
 package org.rowship.coordination.token;
-import org.rowship.platform.database.ConnectionPool;
 
 import com.google.common.collect.Lists;
 import java.sql.Connection;
@@ -21,6 +20,7 @@ import org.rowship.core.token.TokenCodec;
 import org.rowship.core.token.TokenMessage;
 import org.rowship.core.token.TokenNode;
 import org.rowship.core.token.Transfer;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.Signal;
 
@@ -130,7 +130,10 @@ final class TokenWorker {
               waiting,
               holds,
               tableTokens,
-              keys.isEmpty() ? Map.of() : callWithLockTimeout(unused -> store.readTokens(keys, maintenance.getRestorer())),
+              keys.isEmpty()
+                  ? Map.of()
+                  : callWithLockTimeout(
+                      unused -> store.readTokens(keys, maintenance.getRestorer())),
               suspension.isSuspended(),
               node.needsChangeCounter() ? readChangeCounter() : 0,
               RetiredHolders.getRetiredIds(context.replication().getTopology())));
@@ -154,7 +157,10 @@ final class TokenWorker {
     Set<Transfer> wasBlocked = new HashSet<>(blocked.get());
     List<Transfer> batch = new ArrayList<>(transfers);
     batch.removeIf(transfer -> !transfer.token().isLive() && wasBlocked.contains(transfer));
-    Set<Transfer> committed = batch.isEmpty() ? Set.of() : Set.copyOf(callWithLockTimeout(unused -> store.transferTokens(batch, false)));
+    Set<Transfer> committed =
+        batch.isEmpty()
+            ? Set.of()
+            : Set.copyOf(callWithLockTimeout(unused -> store.transferTokens(batch, false)));
     blocked.set(transfers.stream().filter(transfer -> !committed.contains(transfer)).toList());
     return !committed.isEmpty();
   }

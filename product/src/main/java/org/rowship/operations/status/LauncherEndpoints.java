@@ -17,13 +17,29 @@ public final class LauncherEndpoints {
 
   /** Serves both formats until {@code tasks} is closed. */
   public static void register(AdminServer admin, StatusService service, TaskGroup tasks) {
-    tasks.register(admin.registerGet("/launcher/status.txt", Access.ADMIN, () -> createResponse(service, StatusText::formatStatus)));
-    tasks.register(admin.registerGet("/launcher/status.json", Access.ADMIN, () -> createResponse(service, Json.MAPPER.writerWithDefaultPrettyPrinter()::writeValueAsString)));
+    tasks.register(
+        admin.registerGet(
+            "/launcher/status.txt",
+            Access.ADMIN,
+            () -> createResponse(service, StatusText::formatStatus)));
+    tasks.register(
+        admin.registerGet(
+            "/launcher/status.json",
+            Access.ADMIN,
+            () ->
+                createResponse(
+                    service, Json.MAPPER.writerWithDefaultPrettyPrinter()::writeValueAsString)));
   }
 
-  private static AdminResponse createResponse(StatusService service, AdminServer.Handler<NetworkStatus, String> formatter) throws Exception {
+  private static AdminResponse createResponse(
+      StatusService service, AdminServer.Handler<NetworkStatus, String> formatter)
+      throws Exception {
     NetworkStatus status = service.getStatus(StatusRequest.ONCE);
-    String body = formatter.handle(status).stripTrailing() + "\nexit code " + status.severity().getExitCode();
-    return new AdminResponse(HttpURLConnection.HTTP_OK, "text/plain; charset=utf-8", body.getBytes(StandardCharsets.UTF_8));
+    String body =
+        formatter.handle(status).stripTrailing() + "\nexit code " + status.severity().getExitCode();
+    return new AdminResponse(
+        HttpURLConnection.HTTP_OK,
+        "text/plain; charset=utf-8",
+        body.getBytes(StandardCharsets.UTF_8));
   }
 }

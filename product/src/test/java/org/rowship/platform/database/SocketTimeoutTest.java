@@ -15,7 +15,11 @@ class SocketTimeoutTest {
   @Test
   void loginAtASilentServerTimesOut() throws Exception {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Database database = new Database("postgresql://app@localhost:" + server.getLocalPort() + "/app?sslmode=disable&connect_timeout=1");
+      Database database =
+          new Database(
+              "postgresql://app@localhost:"
+                  + server.getLocalPort()
+                  + "/app?sslmode=disable&connect_timeout=1");
       assertThatThrownBy(database::connect).hasMessageContaining("timed out");
     }
   }
@@ -23,7 +27,11 @@ class SocketTimeoutTest {
   @Test
   void keepalivesDetectAFailedHostIn30Seconds() throws Exception {
     try (Socket socket = new KeepAliveSocketFactory().createSocket()) {
-      assertThat(socket.getOption(ExtendedSocketOptions.TCP_KEEPIDLE) + socket.getOption(ExtendedSocketOptions.TCP_KEEPINTERVAL) * socket.getOption(ExtendedSocketOptions.TCP_KEEPCOUNT)).isEqualTo(30);
+      assertThat(
+              socket.getOption(ExtendedSocketOptions.TCP_KEEPIDLE)
+                  + socket.getOption(ExtendedSocketOptions.TCP_KEEPINTERVAL)
+                      * socket.getOption(ExtendedSocketOptions.TCP_KEEPCOUNT))
+          .isEqualTo(30);
     }
   }
 }
