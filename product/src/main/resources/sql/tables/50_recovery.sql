@@ -1,10 +1,3 @@
--- The origins with which each neighbor has connected. Only the newest may connect again.
-CREATE TABLE rowship.peer_origin (
-  origin bigint PRIMARY KEY,
-  peer_id int NOT NULL,
-  arrival_number bigint GENERATED ALWAYS AS IDENTITY
-);
-
 -- While this table has a row, the agent does not start. "rowship office recover" deletes it.
 CREATE TABLE rowship.halt (
   kind text NOT NULL CHECK (kind IN ('CLONE', 'ROLLBACK')),

@@ -31,5 +31,9 @@ CREATE TABLE rowship.comparison_request (
   -- Whether this office's heads with those IDs must be copied to adopted_row before the link opens.
   needs_staging boolean NOT NULL DEFAULT false,
   -- Their origin in adopted_row.
-  staged_origin bigint
+  staged_origin bigint,
+  -- Change IDs that one of the offices may claim without having the change.
+  hidden bytea,
+  -- Own change IDs among which gaps were closed without proof. Those that the peer's next hello claims become hidden.
+  closed_gaps bytea
 );

@@ -19,6 +19,7 @@ import org.rowship.testing.Waits;
 @Timeout(300)
 class RestoredCopyIT {
   private static final String DEPOT = "depot";
+  private static final String HALT_KIND = "SELECT max(kind) FROM rowship.halt";
   private static final String IDS = "SELECT string_agg(id::text, ',' ORDER BY id) FROM item";
 
   @RegisterExtension
@@ -29,9 +30,10 @@ class RestoredCopyIT {
           "CREATE TABLE item (id int PRIMARY KEY)");
 
   @Test
-  void copyIsRefusedWhileTheOfficeRunsAndCanReplaceItLater() throws Exception {
+  void copyYieldsToTheOfficeUntilItIsRecovered() throws Exception {
     cluster.execute(DEPOT, "INSERT INTO item VALUES (1)");
     cluster.waitUntilConverged();
+    assertCopyYieldsToReturningOffice();
     try (TestDatabase copy = new TestDatabase(cluster, DEPOT, "staging").create()) {
       restoreDepot(copy);
       copy.execute("INSERT INTO item VALUES (2)");
@@ -48,11 +50,30 @@ class RestoredCopyIT {
       cluster.execute(DEPOT, "INSERT INTO item VALUES (4)");
       cluster.waitUntilValue("head", IDS, "1,3,4");
 
-      cluster.kill(DEPOT, ProcessKind.AGENT);
       copy.runCommand("office", "recover").assertSuccess();
       copy.startAgent();
       cluster.waitUntilValue("head", IDS, "1,2,3,4");
       Waits.waitUntilAsserted(() -> assertThat(copy.queryStrings(IDS)).containsExactly("1,2,3,4"));
+      cluster.waitUntilValue(DEPOT, HALT_KIND, "CLONE");
+    }
+  }
+
+  private static void assertCopyYieldsToReturningOffice() throws Exception {
+    try (TestDatabase copy = new TestDatabase(cluster, DEPOT, "outage").create()) {
+      restoreDepot(copy);
+      cluster.kill(DEPOT, ProcessKind.AGENT);
+      copy.execute("INSERT INTO item VALUES (-1)");
+      copy.startAgent();
+      cluster.waitUntilValue("head", IDS, "-1,1");
+
+      cluster.execute(DEPOT, "INSERT INTO item VALUES (-2)");
+      cluster.start(DEPOT, ProcessKind.AGENT);
+      cluster.waitUntilValue("head", IDS, "-2,-1,1");
+      cluster.waitUntilValue(DEPOT, IDS, "-2,-1,1");
+      Waits.waitUntilAsserted(
+          () -> assertThat(copy.queryStrings(HALT_KIND)).containsExactly("CLONE"));
+      cluster.execute(DEPOT, "DELETE FROM item WHERE id < 0");
+      cluster.waitUntilConverged();
     }
   }
 

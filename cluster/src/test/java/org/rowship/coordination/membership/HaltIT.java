@@ -123,7 +123,7 @@ class HaltIT {
   }
 
   @Test
-  void haltsOlderOfTwoClonesAndKeepsEditsOfBoth() throws Exception {
+  void resumesAfterACloneHasStoppedAndKeepsEditsOfBoth() throws Exception {
     cluster.execute(DEPOT, "UPDATE item SET name = 'shared' WHERE id = 300");
     cluster.waitUntilConverged();
     String definition = pinOrigin(cluster, DEPOT);
@@ -137,12 +137,11 @@ class HaltIT {
     cluster.restoreDisk(DEPOT, original);
     cluster.start(DEPOT, ProcessKind.DATABASE);
     cluster.execute(DEPOT, "UPDATE item SET name = 'original' WHERE id = 302");
-    assertStaysHalted("another copy");
-
-    cluster.executeAsAdmin(DEPOT, definition);
-    cluster.runCommand("office", "recover", "--office", DEPOT).assertSuccess();
     cluster.start(DEPOT, ProcessKind.AGENT);
     cluster.waitUntilConverged();
+    cluster.kill(DEPOT, ProcessKind.AGENT);
+    cluster.executeAsAdmin(DEPOT, definition);
+    cluster.start(DEPOT, ProcessKind.AGENT);
     assertThat(
             cluster.queryStrings(DEPOT, "SELECT name FROM item WHERE id IN (301, 302) ORDER BY id"))
         .containsExactly("clone", "original");

@@ -37,8 +37,8 @@ class UncheckedRollbackIT {
         "",
         "UPDATE item SET name = 'second' WHERE id = 2");
     recoverFromHalt();
-    assertValues(1, "first");
-    assertValues(2, "seed", "second");
+    assertValues(cluster, 1, "first");
+    assertValues(cluster, 2, "seed", "second");
   }
 
   /** No row has the reused ID at the neighbor, and its snapshot claims that ID. */
@@ -50,7 +50,7 @@ class UncheckedRollbackIT {
         "UPDATE item SET name = 'later' WHERE id = 4",
         "UPDATE item SET name = 'second' WHERE id = 4");
     cluster.waitUntilConverged();
-    assertValues(4, "later", "second");
+    assertValues(cluster, 4, "later", "second");
   }
 
   @Test
@@ -61,8 +61,8 @@ class UncheckedRollbackIT {
         "UPDATE item SET name = 'later' WHERE id = 5",
         "INSERT INTO item VALUES (11, 'second')");
     cluster.waitUntilConverged();
-    assertValues(5, "later");
-    assertValues(11, "second");
+    assertValues(cluster, 5, "later");
+    assertValues(cluster, 11, "second");
   }
 
   /** The rows of a large transaction have higher counters than all later edits of single rows. */
@@ -74,8 +74,31 @@ class UncheckedRollbackIT {
         "",
         "UPDATE item SET name = 'second' WHERE id = 7");
     recoverFromHalt();
-    assertValues(6, "first");
-    assertValues(7, "seed", "second");
+    assertValues(cluster, 6, "first");
+    assertValues(cluster, 7, "seed", "second");
+  }
+
+  /**
+   * No row of the neighbor has a reused ID, and the office lacks none of the neighbor's counters.
+   */
+  @Test
+  void haltsAfterReusingEveryCounterOfANeighborWithoutSegments() throws Exception {
+    cluster.waitUntilConverged();
+    String definition = HaltIT.pinOrigin(cluster, DEPOT);
+    Path snapshot = cluster.copyDisk(DEPOT);
+    cluster.start(DEPOT, ProcessKind.BOTH);
+    long counter =
+        cluster.queryLong(
+            DEPOT, "UPDATE item SET name = 'first' WHERE id = 8 RETURNING _origin_counter");
+    cluster.waitUntilConverged();
+    cluster.execute("head", "UPDATE item SET name = 'later' WHERE id IN (8, 9)");
+    cluster.waitUntilConverged();
+    cluster.waitUntilValue(
+        "head", "SELECT count(*) FROM rowship.segment WHERE length(encoded) > 20", 0);
+
+    resumeSnapshot(snapshot, counter, "UPDATE item SET name = 'second' WHERE id = 9", definition);
+    recoverFromHalt();
+    assertValues(cluster, 9, "later", "second");
   }
 
   private static void recoverFromHalt() throws Exception {
@@ -90,7 +113,7 @@ class UncheckedRollbackIT {
   }
 
   /** Asserts the row's name and those of its conflicts, at both offices. */
-  private static void assertValues(int id, String... expected) throws Exception {
+  static void assertValues(TestCluster cluster, int id, String... expected) throws Exception {
     for (String office : cluster.getOfficeNames()) {
       assertThat(
               cluster.queryStrings(
@@ -130,6 +153,15 @@ class UncheckedRollbackIT {
         "SELECT count(*) FROM rowship.segment WHERE lane = 3 AND position <= " + position,
         0);
 
+    resumeSnapshot(snapshot, counter, secondEdit, definition);
+  }
+
+  /**
+   * Runs {@code secondEdit} under {@code counter}, and then takes a new origin by {@code
+   * definition}.
+   */
+  private static void resumeSnapshot(
+      Path snapshot, long counter, String secondEdit, String definition) throws Exception {
     cluster.restoreDisk(DEPOT, snapshot);
     cluster.start(DEPOT, ProcessKind.DATABASE);
     cluster.executeAsAdmin(

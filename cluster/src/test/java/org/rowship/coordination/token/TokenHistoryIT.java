@@ -1,11 +1,13 @@
 package org.rowship.coordination.token;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.coordination.token.TokenClient.createCall;
 import static org.rowship.coordination.token.TokenClient.formatKeys;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -147,7 +149,24 @@ class TokenHistoryIT {
     cluster.waitUntilConverged();
 
     cluster.restoreDisk("depot-1", newer);
-    cluster.start("depot-1", ProcessKind.BOTH);
+    try (Connection locker = cluster.connectAsAdmin("head")) {
+      // The lock delays the repair, which writes the outbox.
+      Sql.execute(locker, "BEGIN; LOCK rowship.outbox IN SHARE MODE; SAVEPOINT locked");
+      cluster.start("depot-1", ProcessKind.BOTH);
+      cluster.waitUntilValue(
+          "head",
+          "SELECT count(*) FROM rowship.conflict WHERE row_key ->> 'id' IN ('4', '5', '104')",
+          3);
+      for (String write :
+          List.of(
+              "UPDATE truck SET weight = 9 WHERE id = 4",
+              "DELETE FROM truck WHERE id = 5",
+              "INSERT INTO truck VALUES (104, 9)")) {
+        assertThatThrownBy(() -> Sql.execute(locker, write))
+            .hasMessageContaining("restored backup");
+        Sql.execute(locker, "ROLLBACK TO locked");
+      }
+    }
     cluster.runCommand("wait", "--timeout", "100s").assertSuccess();
     assertThat(cluster.queryLong("head", "SELECT _token_holder FROM truck WHERE id = 4")).isOne();
     String rows = "SELECT (id, weight) FROM truck WHERE id IN (4, 5, 104) ORDER BY id";

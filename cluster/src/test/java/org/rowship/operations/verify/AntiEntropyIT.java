@@ -16,6 +16,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.AntiEntropyFindings;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.core.topology.Office;
+import org.rowship.core.version.VersionVector;
 import org.rowship.operations.convergence.Convergence;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
@@ -47,7 +48,7 @@ class AntiEntropyIT {
   static void compareCopies(TestCluster network) throws Exception {
     for (String office : network.getOfficeNames()) {
       try (Connection connection = network.connectAsAdmin(office)) {
-        ComparisonRequests.recordRepair(connection, Office.NONE, 0);
+        ComparisonRequests.recordRepair(connection, Office.NONE, 0, VersionVector.EMPTY);
       }
     }
     Convergence.await(

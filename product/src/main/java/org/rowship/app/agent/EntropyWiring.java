@@ -1,5 +1,10 @@
 package org.rowship.app.agent;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.rowship.coordination.recovery.CloneGuard;
 import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.operations.antientropy.AntiEntropy;
 import org.rowship.operations.comparison.ComparisonService;
@@ -14,6 +19,14 @@ final class EntropyWiring {
 
   static HistoryGuard createHistoryGuard(OfficeContext office, Replication replication) {
     return new HistoryGuard(office.origin, office.log, office.pool, replication::captureCommitted);
+  }
+
+  static CloneGuard startCloneGuard(OfficeContext office, Rpc rpc)
+      throws IOException, SQLException {
+    String location =
+        Files.readString(Path.of("/proc/sys/kernel/hostname"))
+            + office.directory.getTlsDirectory().toRealPath();
+    return CloneGuard.start(office.officeId, location, rpc, office.pool, office.tasks);
   }
 
   static AntiEntropy startAntiEntropy(OfficeContext office, Replication replication, Rpc rpc) {

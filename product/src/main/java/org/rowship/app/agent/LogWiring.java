@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.rowship.coordination.recovery.WitnessArchive;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.Confirmations;
 import org.rowship.replication.ship.Peers;
@@ -62,7 +63,12 @@ final class LogWiring {
         "index-functions",
         Duration.ofSeconds(1),
         office.tasks.isolateFailures(() -> indexFunctions.checkTables(office.pool)));
-    LogRetention retention = new LogRetention(office.officeId, office.log, office.marks);
+    LogRetention retention =
+        new LogRetention(
+            office.officeId,
+            office.log,
+            office.marks,
+            new WitnessArchive(office.officeId, office.log.getStore()));
     office.scheduler.schedule(
         "retention",
         RETENTION_INTERVAL,

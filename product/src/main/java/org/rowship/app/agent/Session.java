@@ -1,6 +1,5 @@
 package org.rowship.app.agent;
 
-import org.rowship.coordination.recovery.CloneGuard;
 import org.rowship.coordination.token.TokenService;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.platform.admin.AdminServer;
@@ -30,7 +29,7 @@ public final class Session {
     rpc = new Rpc(engine.getRouter(), tasks);
     OfficeContext office = engine.getContext();
     tokens = engine.getTokenWiring().start(engine, rpc, admin, continuity);
-    engine.setCloneHandler(new CloneGuard(office.officeId, rpc, office.pool, tasks));
+    engine.setCloneHandler(EntropyWiring.startCloneGuard(office, rpc));
     engine.startReceipts(rpc);
     UpgradeWiring.start(office, engine, rpc);
     SetupWiring.startEnrolment(office, engine, rpc, admin);

@@ -1,29 +1,61 @@
 package org.rowship.coordination.recovery;
 
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.rowship.coordination.membership.ParentFinder;
 import org.rowship.core.shipping.History;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.Sql;
 import org.rowship.platform.link.CloneHandler;
+import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
 
 /**
- * Halts a copy of an office that is started while the office is connected to its parent. The halt
- * is durable, because a copy that kept dialing would take over during the office's next restart.
+ * Halts the one of two running copies of an office that has the lower priority, which is the
+ * restored one. The halt is durable, because a copy that kept dialing would take over during the
+ * office's next restart.
  */
-public record CloneGuard(int officeId, Rpc rpc, ConnectionPool pool, TaskGroup tasks)
+public record CloneGuard(int officeId, long priority, Rpc rpc, ConnectionPool pool, TaskGroup tasks)
     implements CloneHandler {
+  private static final Endpoint<Boolean, Long> PRIORITY =
+      new Endpoint<>("recovery/priority", Boolean.class, Long.class);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(15);
 
-  /** No neighbor has seen the copy's origin, so its recovery needs no new one. */
+  /** A clone's change IDs are valid, so its recovery needs no new origin. */
   private static final long NO_ORIGIN = 0;
 
+  private static final String RECORD_LOCATION =
+      """
+      UPDATE rowship.copy_priority SET location_hash = current_hash,
+        priority = CASE WHEN location_hash <> current_hash THEN extract(epoch FROM clock_timestamp()) * -1e6 ELSE priority END
+      FROM (SELECT encode(sha256(textsend(concat_ws(' ', ?::text, inet_server_port(), oid, 'rowship.local_state'::regclass::oid))), 'hex')
+        FROM pg_database WHERE datname = current_database()) l (current_hash)
+      RETURNING priority
+      """;
+
+  /** {@code agentLocation} must differ between hosts and between directories. */
+  public static CloneGuard start(
+      int officeId, String agentLocation, Rpc rpc, ConnectionPool pool, TaskGroup tasks)
+      throws SQLException {
+    long priority =
+        pool.call(
+            connection ->
+                Sql.queryOne(connection, RECORD_LOCATION, row -> row.getLong(1), agentLocation));
+    rpc.register(PRIORITY, (senderId, unused) -> priority);
+    return new CloneGuard(officeId, priority, rpc, pool, tasks);
+  }
+
+  /** An agent of format 1 answers only the ping, and keeps its link. */
   @Override
-  public CompletableFuture<?> pingPeer(int peerId) {
-    return rpc.callAsync(peerId, ParentFinder.PING, true, PING_TIMEOUT);
+  public CompletableFuture<Long> requestPriority(int peerId) {
+    return rpc.callAsync(peerId, ParentFinder.PING, true, PING_TIMEOUT)
+        .thenCompose(
+            answer ->
+                rpc.callAsync(peerId, PRIORITY, true, PING_TIMEOUT)
+                    .exceptionally(failure -> Long.MAX_VALUE));
   }
 
   @Override

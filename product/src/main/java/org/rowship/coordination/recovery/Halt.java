@@ -22,7 +22,7 @@ public record Halt(
     Kind kind, String message, long origin, VersionVector delivered, int peerId, Fork fork) {
   /** Why the office halted. */
   public enum Kind {
-    /** Another copy of the office has connected since. The change IDs of both are valid. */
+    /** Another copy of the office is connected. The change IDs of both are valid. */
     CLONE,
     /** The office has reused change IDs, is about to, or has received such changes. */
     ROLLBACK

@@ -25,6 +25,8 @@ public final class HaltRecovery {
           "outgoing_state",
           "knowledge",
           "mark",
+          "witness",
+          "own_history",
           "confirmed_change",
           "outbox_0",
           "outbox_1",
@@ -57,7 +59,9 @@ public final class HaltRecovery {
     } else if (halt.kind() == Halt.Kind.ROLLBACK) {
       stagedRowCount = discardCopy(connection, halt);
     }
-    Sql.execute(connection, "DELETE FROM rowship.halt");
+    Sql.execute(
+        connection,
+        "DELETE FROM rowship.halt; UPDATE rowship.copy_priority SET priority = DEFAULT");
     if (isDryRun) {
       connection.rollback();
     } else {
@@ -69,6 +73,14 @@ public final class HaltRecovery {
   private static long discardCopy(Connection connection, Halt halt) throws SQLException {
     RowStaging.lockTables(connection);
     long stagedRowCount = RowStaging.copyUndeliveredRows(connection, halt.delivered());
+    // A handshake before the halt may have staged the same rows as unproven.
+    Sql.execute(
+        connection,
+        """
+        DELETE FROM rowship.adopted_row a USING rowship.adopted_row later
+        WHERE (later.table_id, later.key, later.edited_at) = (a.table_id, a.key, a.edited_at) AND later.counter > a.counter
+          AND later.row_values IS NOT DISTINCT FROM a.row_values
+        """);
     RowStaging.deleteRows(connection);
     FirstCopyGuard.installPolicies(connection);
     UnprovenHistory.recordDiscardedChanges(

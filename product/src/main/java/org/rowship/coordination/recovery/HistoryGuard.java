@@ -3,34 +3,32 @@ package org.rowship.coordination.recovery;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
-import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.HistoryCheck;
 import org.rowship.replication.ship.LinkException;
+import org.rowship.replication.snapshot.OutgoingSnapshots;
+import org.rowship.storage.log.Marks;
 import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.store.ComparisonRequests;
 
 /**
  * Compares histories when a link opens, before anything is shipped. It halts an office that went
- * back in time without a new incarnation, and the older of two live copies of one office. What it
- * cannot prove to be the same becomes an {@link UnprovenHistory}.
+ * back in time without a new incarnation. What it cannot prove to be the same becomes an {@link
+ * UnprovenHistory}.
  */
 public final class HistoryGuard implements HistoryCheck {
-
-  private static final int MAX_ORIGIN_COUNT = 16;
-
   private final long origin;
+  private final int officeId;
   private final SegmentLog log;
   private final ConnectionPool pool;
   private final WitnessSelector witnesses;
@@ -42,6 +40,7 @@ public final class HistoryGuard implements HistoryCheck {
       ConnectionPool pool,
       Supplier<CompletableFuture<?>> captureCommitted) {
     this.origin = origin;
+    officeId = ChangeId.getOfficeId(origin);
     this.log = log;
     this.pool = pool;
     witnesses = new WitnessSelector(log, pool);
@@ -57,12 +56,109 @@ public final class HistoryGuard implements HistoryCheck {
 
   @Override
   public History readHistory(int peerId) throws SQLException {
-    return new History(witnesses.selectWitnesses(peerId), readSupersededOrigins(peerId), List.of());
+    List<History.Witness> selected = witnesses.selectWitnesses(peerId);
+    pool.call(connection -> new UnprovenHistory(connection, peerId).readChanges())
+        .filterOffice(officeId)
+        .forEach(
+            (unproven, counters) ->
+                selected.add(
+                    new History.Witness(
+                        new ChangeId(unproven, counters.getMax()), History.Witness.CLOSED_GAP)));
+    return new History(selected, List.of(), List.of());
   }
 
   @Override
   public void checkHello(int peerId, Message.Hello hello, Mark mark)
       throws SQLException, InterruptedException, ExecutionException {
+    checkFormat1Verdicts(peerId, hello, mark);
+    VersionVector claimed = hello.logged().filterOffice(officeId);
+    if (!log.getLogged().containsAll(claimed.filterOrigin(origin))) {
+      // A snapshot transfer includes rows that are not captured yet.
+      captureCommitted.get().get();
+    }
+    HistoryProof proof =
+        new HistoryProof(
+            officeId,
+            log,
+            claimed,
+            pool.call(
+                connection -> ComparisonRequests.findHiddenChanges(connection, peerId, claimed)));
+    proof.checkWitnesses(
+        hello.history().witnesses(),
+        pool.call(connection -> WitnessArchive.readWitnesses(connection, officeId)),
+        mark);
+    if (!log.getLogged().containsAll(claimed.filterOrigin(origin)) || proof.isContradicted()) {
+      halt(
+          Halt.Kind.ROLLBACK,
+          "office "
+              + peerId
+              + " has changes of this office that this database does not, under the same counters; it was rolled back or cloned while running, as by a memory snapshot",
+          peerId,
+          mark);
+    }
+    witnesses.prepareOlderWitnesses(peerId, hello);
+    if (pool.call(
+        connection ->
+            recordUnprovenChanges(new UnprovenHistory(connection, peerId), claimed, mark, proof))) {
+      throw new LinkException(
+          "office "
+              + peerId
+              + " has not proved this office's history; reconnecting to ask for more witnesses");
+    }
+  }
+
+  /** Returns whether the peer has yet to learn that this office needs witnesses. */
+  private synchronized boolean recordUnprovenChanges(
+      UnprovenHistory history, VersionVector claimed, Mark mark, HistoryProof proof)
+      throws SQLException {
+    Connection connection = history.connection();
+    connection.setAutoCommit(false);
+    VersionVector unproven =
+        proof
+            .getWrittenChanges()
+            .union(OwnHistory.DISCARDED.readChanges(connection))
+            .intersect(claimed)
+            .subtract(readDeliveredChanges(connection, history.peerId(), mark))
+            .subtract(OwnHistory.CHECKED.readChanges(connection))
+            .union(history.withdrawRequests(proof::hasMatchIn))
+            .subtract(proof.getProvenChanges());
+    boolean isNew = history.recordChanges(unproven);
+    VersionVector own = log.getLogged().filterOffice(officeId);
+    boolean hasLostChanges = !own.containsAll(claimed);
+    if (hasLostChanges) {
+      // This peer has the history that went on, so the other neighbors can prove nothing more.
+      OwnHistory.CHECKED.addChanges(connection, claimed);
+    }
+    history.stageRows(
+        claimed, own.union(VersionVector.of(origin, CounterSet.ofRange(1, Long.MAX_VALUE - 1))));
+    connection.commit();
+    connection.setAutoCommit(true);
+    return isNew && !hasLostChanges;
+  }
+
+  /** A new neighbor has got this office's changes through the others. */
+  private static VersionVector readDeliveredChanges(Connection connection, int peerId, Mark mark)
+      throws SQLException {
+    VersionVector.Builder delivered = mark.versionVector().toBuilder();
+    SnapshotHeader sent = new OutgoingSnapshots(connection).readHeaders().get(peerId);
+    if (sent != null) {
+      delivered.add(sent.covered());
+    }
+    if (mark.versionVector().isEmpty()) {
+      Marks marks = new Marks(connection);
+      for (int otherId : UnprovenHistory.readPeerIds(connection)) {
+        delivered.add(marks.get(otherId).versionVector());
+      }
+    }
+    return delivered.build();
+  }
+
+  /**
+   * An office of format 1 refuses the older of two copies, and after its recovery the neighbors
+   * that have its discarded history, until they halt.
+   */
+  private void checkFormat1Verdicts(int peerId, Message.Hello hello, Mark mark)
+      throws SQLException {
     if (hello.history().supersededOrigins().contains(origin)) {
       halt(
           Halt.Kind.CLONE,
@@ -72,80 +168,6 @@ public final class HistoryGuard implements HistoryCheck {
           peerId,
           mark);
     }
-    checkFormat1Forks(peerId, hello);
-    CounterSet stated = hello.logged().getCounters(origin);
-    if (!log.getLogged().getCounters(origin).containsAll(stated)) {
-      // A snapshot transfer includes rows that are not captured yet.
-      captureCommitted.get().get();
-    }
-    // Closing gaps without proof requests this comparison, which delivers what they hide.
-    boolean willCompare =
-        pool.call(connection -> ComparisonRequests.hasUrgentRequest(connection, peerId));
-    Map<ChangeId, Boolean> matches =
-        Witnesses.checkWitnesses(
-            log,
-            ChangeId.getOfficeId(origin),
-            mark,
-            hello.history().witnesses(),
-            earlier -> willCompare && earlier != origin);
-    pool.run(
-        connection -> new UnprovenHistory(connection, peerId).withdrawRequests(matches.keySet()));
-    if (!log.getLogged().getCounters(origin).containsAll(stated) || matches.containsValue(false)) {
-      halt(
-          Halt.Kind.ROLLBACK,
-          "office "
-              + peerId
-              + " has changes of this office that this database does not, under the same counters; it was rolled back or cloned while running, as by a memory snapshot",
-          peerId,
-          mark);
-    }
-    if (readSupersededOrigins(peerId).contains(hello.origin())) {
-      throw new LinkException(
-          "two copies of office " + peerId + " are running; the older one is refused");
-    }
-    pool.run(connection -> recordOrigin(connection, peerId, hello.origin()));
-    witnesses.prepareOlderWitnesses(peerId, hello, readSupersededOrigins(peerId));
-    pool.run(
-        connection ->
-            recordUnprovenChanges(
-                new UnprovenHistory(connection, peerId), hello.logged(), mark, matches.keySet()));
-  }
-
-  /**
-   * A history is a sequence, so a matching witness proves the changes before it. If this office has
-   * lost none of its changes, the witness is the peer's newest and proves all.
-   */
-  private void recordUnprovenChanges(
-      UnprovenHistory history, VersionVector claimed, Mark mark, Set<ChangeId> provenIds)
-      throws SQLException {
-    int officeId = ChangeId.getOfficeId(origin);
-    VersionVector own = log.getLogged().filterOffice(officeId);
-    boolean hasLostChanges = !own.containsAll(claimed.filterOffice(officeId));
-    if (hasLostChanges || provenIds.isEmpty()) {
-      VersionVector unproven =
-          own.subtract(own.subtract(claimed))
-              .subtract(mark.versionVector())
-              .subtract(log.getLogStart());
-      if (!provenIds.isEmpty()) {
-        unproven = unproven.subtract(Witnesses.findProvenChanges(log, officeId, mark, provenIds));
-      }
-      // Only the incarnation that went back in time can have two histories.
-      history.recordChanges(
-          hasLostChanges
-              ? unproven.filterOrigins(
-                  earlier -> !own.getCounters(earlier).containsAll(claimed.getCounters(earlier)))
-              : unproven,
-          hasLostChanges);
-    }
-    history.stageRows(
-        claimed, own.union(VersionVector.of(origin, CounterSet.ofRange(1, Long.MAX_VALUE - 1))));
-  }
-
-  /**
-   * A recovered office of format 1 refuses the neighbors that have its discarded history until they
-   * halt.
-   */
-  private void checkFormat1Forks(int peerId, Message.Hello hello) throws SQLException {
     for (History.Fork fork : hello.history().forks()) {
       if (!fork.isExceededBy(log.getLogged())) {
         continue;
@@ -167,34 +189,7 @@ public final class HistoryGuard implements HistoryCheck {
     }
   }
 
-  private void recordOrigin(Connection connection, int peerId, long peerOrigin)
-      throws SQLException {
-
-    if (Sql.update(
-            connection,
-            "INSERT INTO rowship.peer_origin (origin, peer_id) VALUES (?, ?) ON CONFLICT DO NOTHING",
-            peerOrigin,
-            peerId)
-        > 0) {
-      Sql.update(
-          connection,
-          "DELETE FROM rowship.peer_origin WHERE origin IN (SELECT origin FROM rowship.peer_origin WHERE peer_id = ? ORDER BY arrival_number DESC OFFSET ?)",
-          peerId,
-          MAX_ORIGIN_COUNT);
-    }
-  }
-
-  private List<Long> readSupersededOrigins(int peerId) throws SQLException {
-    return pool.call(
-        connection ->
-            Sql.queryLongs(
-                connection,
-                "SELECT origin FROM rowship.peer_origin WHERE peer_id = ? ORDER BY arrival_number DESC OFFSET 1",
-                peerId));
-  }
-
   private void halt(Halt.Kind kind, String message, int peerId, Mark mark) throws SQLException {
-    int officeId = ChangeId.getOfficeId(origin);
     History.Fork fork = new History.Fork(officeId, mark.versionVector().filterOffice(officeId));
     halt(new Halt(kind, message, origin, mark.versionVector(), peerId, fork));
   }

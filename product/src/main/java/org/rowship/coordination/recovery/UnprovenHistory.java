@@ -3,10 +3,9 @@ package org.rowship.coordination.recovery;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.core.codec.Decoder;
-import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.LinkException;
@@ -27,32 +26,48 @@ record UnprovenHistory(Connection connection, int peerId) {
    */
   static void recordDiscardedChanges(Connection connection, Halt halt, VersionVector changes)
       throws SQLException {
-    for (int peerId :
-        Sql.queryInts(
-            connection,
-            "SELECT DISTINCT peer_id FROM rowship.peer_origin WHERE peer_id <> ?",
-            halt.peerId())) {
-      new UnprovenHistory(connection, peerId).recordChanges(changes, true);
+    for (int peerId : readPeerIds(connection)) {
+      if (peerId != halt.peerId()) {
+        new UnprovenHistory(connection, peerId).recordChanges(changes);
+      }
     }
   }
 
-  void recordChanges(VersionVector changes, boolean needsStaging) throws SQLException {
-    VersionVector newChanges =
-        readRequests().stream().map(Request::changes).reduce(changes, VersionVector::subtract);
+  /** Returns the present and former neighbors. */
+  static List<Integer> readPeerIds(Connection connection) throws SQLException {
+    return Sql.queryInts(
+        connection,
+        "SELECT reader_id FROM rowship.mark WHERE reader_id <> rowship.get_office_id()");
+  }
+
+  VersionVector readChanges() throws SQLException {
+    return readRequests().stream()
+        .map(Request::changes)
+        .reduce(VersionVector.EMPTY, VersionVector::union);
+  }
+
+  /** Returns whether any of {@code changes} were not recorded before. */
+  boolean recordChanges(VersionVector changes) throws SQLException {
+    VersionVector newChanges = changes.subtract(readChanges());
     if (!newChanges.isEmpty()) {
       Sql.update(
           connection,
-          "INSERT INTO rowship.comparison_request (peer_id, is_urgent, unproven, needs_staging) VALUES (?, true, ?, ?)",
+          "INSERT INTO rowship.comparison_request (peer_id, is_urgent, unproven, needs_staging) VALUES (?, true, ?, true)",
           peerId,
-          VersionVectorStore.encode(newChanges),
-          needsStaging);
+          VersionVectorStore.encode(newChanges));
     }
+    return !newChanges.isEmpty();
   }
 
-  /** Deletes the requests and staged rows that a later hello has brought a witness for. */
-  void withdrawRequests(Set<ChangeId> witnessedIds) throws SQLException {
+  /**
+   * Deletes the requests and staged rows that a later hello has brought a witness for, and returns
+   * their changes.
+   */
+  VersionVector withdrawRequests(Predicate<VersionVector> hasWitness) throws SQLException {
+    VersionVector withdrawn = VersionVector.EMPTY;
     for (Request request : readRequests()) {
-      if (witnessedIds.stream().anyMatch(request.changes()::contains)) {
+      if (hasWitness.test(request.changes())) {
+        withdrawn = withdrawn.union(request.changes());
         Sql.update(
             connection,
             """
@@ -62,6 +77,7 @@ record UnprovenHistory(Connection connection, int peerId) {
             request.id());
       }
     }
+    return withdrawn;
   }
 
   /**
@@ -78,7 +94,7 @@ record UnprovenHistory(Connection connection, int peerId) {
             "office %d may have reused change IDs, so this office takes its first copy from the neighbor that halted it"
                 .formatted(peerId));
       }
-      connection.setAutoCommit(false);
+
       RowStaging.copyUndeliveredRows(connection, own.subtract(shared));
       Sql.update(
           connection,
@@ -88,8 +104,6 @@ record UnprovenHistory(Connection connection, int peerId) {
           WHERE request_id = ?
           """,
           request.id());
-      connection.commit();
-      connection.setAutoCommit(true);
     }
   }
 

@@ -2,9 +2,12 @@ package org.rowship.coordination.recovery;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History;
@@ -19,15 +22,19 @@ import org.rowship.storage.log.SegmentLog;
 
 /** Chooses the witnesses by which each neighbor can check its own history. */
 final class WitnessSelector {
-  private static final int WITNESS_COUNT = 8;
+  static final int WITNESS_COUNT = 8;
   private static final int PAGE_SEGMENT_COUNT = 200;
 
-  /** Witnesses from where the log of a peer that went back in time ends, for {@code peerOrigin}. */
-  private record OlderWitnesses(long peerOrigin, List<History.Witness> witnesses) {
-    static final OlderWitnesses NONE = new OlderWitnesses(0, List.of());
-  }
+  /**
+   * Witnesses from where the log of the peer with {@code peerOrigin} ends in each of {@code
+   * origins}.
+   */
+  private record OlderWitnesses(
+      long peerOrigin, Set<Long> origins, List<History.Witness> witnesses) {}
 
-  private final Map<Integer, OlderWitnesses> olderWitnesses = new ConcurrentHashMap<>();
+  /** Has the last two for each peer, because two copies of it can connect in turn. */
+  private final Map<Integer, List<OlderWitnesses>> olderWitnesses = new ConcurrentHashMap<>();
+
   private final SegmentLog log;
   private final ConnectionPool pool;
 
@@ -39,28 +46,38 @@ final class WitnessSelector {
   List<History.Witness> selectWitnesses(int peerId) throws SQLException {
     List<History.Witness> witnesses = new ArrayList<>();
     for (Map.Entry<Long, Segment> entry : readSegments(peerId, Long.MAX_VALUE, WITNESS_COUNT)) {
-      witnesses.add(Witnesses.createWitness(log.getStore(), entry.getValue()));
+      if (!entry.getValue().counters().isEmpty()) {
+        witnesses.add(Witnesses.createWitness(log.getStore(), entry.getValue()));
+      }
     }
-    witnesses.addAll(olderWitnesses.getOrDefault(peerId, OlderWitnesses.NONE).witnesses());
+    if (witnesses.size() < WITNESS_COUNT) {
+      witnesses.addAll(pool.call(connection -> WitnessArchive.readWitnesses(connection, peerId)));
+    }
+    olderWitnesses
+        .getOrDefault(peerId, List.of())
+        .forEach(older -> witnesses.addAll(older.witnesses()));
     return witnesses;
   }
 
   /**
    * A peer that lacks changes of an earlier incarnation was restored, or rolled back and then
    * restarted. It cannot check the newest witnesses, so the link is reopened with ones that it can.
+   * A peer asks for the same by naming its own origins among its witnesses.
    */
-  void prepareOlderWitnesses(int peerId, Message.Hello hello, List<Long> superseded)
-      throws SQLException {
-    if (olderWitnesses.getOrDefault(peerId, OlderWitnesses.NONE).peerOrigin() == hello.origin()) {
+  void prepareOlderWitnesses(int peerId, Message.Hello hello) throws SQLException {
+    VersionVector known = log.getLogged().filterOffice(peerId);
+    Set<Long> origins = new HashSet<>(known.subtract(hello.logged()).asMap().keySet());
+    origins.remove(hello.origin());
+    hello.history().witnesses().forEach(witness -> origins.add(witness.id().origin()));
+    VersionVector candidates = known.intersect(hello.logged()).filterOrigins(origins::contains);
+    List<OlderWitnesses> previous = olderWitnesses.getOrDefault(peerId, List.of());
+    if (previous.stream()
+        .anyMatch(
+            older ->
+                older.peerOrigin() == hello.origin()
+                    && older.origins().containsAll(candidates.asMap().keySet()))) {
       return;
     }
-    VersionVector lost = log.getLogged().filterOffice(peerId).subtract(hello.logged());
-
-    VersionVector candidates =
-        hello
-            .logged()
-            .filterOrigins(
-                earlier -> superseded.contains(earlier) && !lost.getCounters(earlier).isEmpty());
     List<History.Witness> witnesses = findWitnesses(peerId, candidates);
     List<ChangeId> ids = witnesses.stream().map(History.Witness::id).toList();
     VersionVector unwitnessed =
@@ -77,10 +94,18 @@ final class WitnessSelector {
       witnesses.addAll(
           pool.call(connection -> Witnesses.findStoredWitnesses(connection, unwitnessed)));
     }
-    olderWitnesses.put(peerId, new OlderWitnesses(hello.origin(), witnesses));
+    olderWitnesses.put(
+        peerId,
+        Stream.concat(
+                Stream.of(new OlderWitnesses(hello.origin(), origins, witnesses)),
+                previous.stream())
+            .limit(2)
+            .toList());
     if (!witnesses.isEmpty()) {
       throw new LinkException(
-          "office " + peerId + " went back in time; reconnecting to compare its earlier changes");
+          "office "
+              + peerId
+              + " may have gone back in time; reconnecting to compare its earlier changes");
     }
   }
 

@@ -7,12 +7,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BinaryOperator;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
-import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History.Witness;
 import org.rowship.core.version.ChangeId;
@@ -23,16 +20,10 @@ import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
-import org.rowship.storage.log.ChannelCursor;
 import org.rowship.storage.log.ChunkReader;
-import org.rowship.storage.log.LogEntry;
-import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.log.SegmentStore;
 
-/**
- * Takes witnesses from a neighbor's segments and rows, and checks a neighbor's against this
- * office's.
- */
+/** Takes witnesses from segments and rows. */
 final class Witnesses {
   private Witnesses() {}
 
@@ -112,75 +103,7 @@ final class Witnesses {
         : new ChunkReader(store, segment.chunkedPayload()).readBlock();
   }
 
-  /**
-   * Returns, for each witness that the log has, whether it has the same change under that ID. What
-   * {@code mark} covers was shipped from this history or checked before, so only the entries beyond
-   * it are read. A change that the log has as a gap is no evidence if its origin {@code
-   * hasUnprovenGaps}.
-   */
-  static Map<ChangeId, Boolean> checkWitnesses(
-      SegmentLog log,
-      int channel,
-      Mark mark,
-      List<Witness> witnesses,
-      LongPredicate hasUnprovenGaps)
-      throws SQLException {
-    List<Witness> unchecked = new ArrayList<>(witnesses);
-    unchecked.removeIf(
-        witness ->
-            mark.versionVector().contains(witness.id())
-                || !log.getLogged().contains(witness.id())
-                || log.getLogStart().contains(witness.id()));
-    Map<ChangeId, Boolean> matches = new HashMap<>();
-    ChannelCursor cursor = new ChannelCursor(log, channel, mark.getPosition(channel));
-    for (LogEntry entry;
-        !unchecked.isEmpty() && (entry = cursor.peek()) != null;
-        cursor.advance()) {
-      Segment segment = entry.segment();
-      for (Witness witness : List.copyOf(unchecked)) {
-        if (segment.origin() == witness.id().origin()
-            && segment.counters().contains(witness.id().counter())) {
-          long editTime = findEditTime(log.getStore(), segment, witness.id());
-          boolean isMatch = editTime == witness.editedAtMicros();
-          if (isMatch
-              || editTime != Witness.CLOSED_GAP
-              || !hasUnprovenGaps.test(segment.origin())) {
-            matches.merge(witness.id(), isMatch, Boolean::logicalAnd);
-          }
-          unchecked.remove(witness);
-        }
-      }
-    }
-    return matches;
-  }
-
-  /**
-   * Returns the changes that precede one of {@code matchedIds}. Only counters of the same range are
-   * in order. A transaction starts with single counters, so a segment whose single counters are all
-   * proven has proven blocks too.
-   */
-  static VersionVector findProvenChanges(
-      SegmentLog log, int channel, Mark mark, Set<ChangeId> matchedIds) throws SQLException {
-    VersionVector.Builder proven = new VersionVector.Builder();
-    for (ChangeId id : matchedIds) {
-      long firstCounter =
-          id.counter() < CounterBlocks.FIRST_COUNTER ? 1 : CounterBlocks.FIRST_COUNTER;
-      proven.add(id.origin(), CounterSet.ofRange(firstCounter, id.counter()));
-    }
-    ChannelCursor cursor = new ChannelCursor(log, channel, mark.getPosition(channel));
-    for (LogEntry entry; (entry = cursor.peek()) != null; cursor.advance()) {
-      Segment segment = entry.segment();
-      CounterSet singleCounters = segment.counters().subtract(CounterBlocks.BLOCK_COUNTERS);
-      if (!singleCounters.isEmpty()
-          && proven.getCounters(segment.origin()).containsAll(singleCounters)) {
-        proven.add(segment.getVersionVector());
-      }
-    }
-    return proven.build();
-  }
-
-  private static long findEditTime(SegmentStore store, Segment segment, ChangeId id)
-      throws SQLException {
+  static long findEditTime(SegmentStore store, Segment segment, ChangeId id) throws SQLException {
     long editTime = findEditTime(segment.decodeBlock(), id);
     if (segment.chunkedPayload() != null) {
       ChunkReader reader = new ChunkReader(store, segment.chunkedPayload());

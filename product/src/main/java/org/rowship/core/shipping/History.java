@@ -13,8 +13,10 @@ import org.rowship.core.version.VersionVector;
  * back or cloned.
  *
  * @param witnesses one counter from each of the newest segments in the neighbor's channel, newest
- *     first, and from older ones if the neighbor went back in time
- * @param supersededOrigins the origins with which the neighbor connected before its newest one
+ *     first, and from older ones if the neighbor went back in time. A counter of the sender's own
+ *     asks for older witnesses of its origin
+ * @param supersededOrigins in format 1, the origins with which the neighbor connected before its
+ *     newest one
  * @param forks the rollbacks of which the neighbor has the discarded history
  */
 public record History(List<Witness> witnesses, List<Long> supersededOrigins, List<Fork> forks) {

@@ -92,6 +92,10 @@ public final class VersionVector {
     return new VersionVector(trie.subtract(other.trie));
   }
 
+  public VersionVector intersect(VersionVector other) {
+    return subtract(subtract(other));
+  }
+
   public VersionVector filterOrigin(long origin) {
     return new VersionVector(trie.findSubtree(origin, 0));
   }

@@ -51,6 +51,7 @@ final class RepairJob implements ApplyJob {
   private final @Nullable VersionVector unproven;
   private final Map<RowKey, List<Change>> newHeads = new HashMap<>();
   private final List<String> repairedKeys = new ArrayList<>();
+  private final VersionVector.Builder deliveredIds = new VersionVector.Builder();
 
   /** Merges by {@link HeadUnion} if {@code unproven} is set, and replaces otherwise. */
   RepairJob(
@@ -126,7 +127,8 @@ final class RepairJob implements ApplyJob {
       repairKeys(transaction, group);
     }
     if (unproven != null && !repairedKeys.isEmpty()) {
-      ComparisonRequests.recordRepair(connection, sourceId, repairedKeys.size());
+      ComparisonRequests.recordRepair(
+          connection, sourceId, repairedKeys.size(), deliveredIds.build());
     }
     // The log cannot replay this transaction, so its commit is flushed.
     Sql.execute(connection, "SET LOCAL synchronous_commit = local");
@@ -165,7 +167,13 @@ final class RepairJob implements ApplyJob {
                             new RowHeads(requireNonNull(newHeads.get(key)), Map.of()),
                             id -> true,
                             id -> false)));
-    filterKeys(connection, keys, false).forEach(key -> repairedKeys.add(encodeKey(key)));
+    Set<ChangeId> earlierIds = heads.stream().map(Change::id).collect(Collectors.toSet());
+    for (Change key : filterKeys(connection, keys, false)) {
+      repairedKeys.add(encodeKey(key));
+      sourceHeads.getOrDefault(key.key(), List.of()).stream()
+          .filter(head -> !earlierIds.contains(head.id()))
+          .forEach(head -> deliveredIds.add(VersionVector.of(head.id())));
+    }
   }
 
   /** Returns the keys whose heads are, or are not, those that the comparison saw. */

@@ -1,5 +1,6 @@
 package org.rowship.platform.link;
 
+import com.google.common.primitives.Longs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,12 +15,13 @@ import org.jspecify.annotations.Nullable;
  * process has ended. Runs on the event loop.
  */
 final class CloneCheck {
-  private static final String REFUSAL = "another agent of this office is connected";
+  private static final String REFUSAL = "another agent of this office is connected, with priority ";
 
   private final IntFunction<@Nullable Connection> linksByPeerId;
-  private final Map<Connection, CompletableFuture<?>> pingsByAttempt = new HashMap<>();
+  private final Map<Connection, CompletableFuture<Long>> pingsByAttempt = new HashMap<>();
   private volatile @Nullable CloneHandler handler;
   private boolean hasOpenedParentLink;
+  private boolean outranksConnectedAgent;
 
   CloneCheck(IntFunction<@Nullable Connection> linksByPeerId) {
     this.linksByPeerId = linksByPeerId;
@@ -33,8 +35,8 @@ final class CloneCheck {
   void decideAttempt(Connection attempt) {
     CloneHandler current = handler;
     Connection link = linksByPeerId.apply(attempt.getPeerId());
-    CompletableFuture<?> ping = pingsByAttempt.remove(attempt);
-    if (attempt.isClosed()) {
+    CompletableFuture<Long> ping = pingsByAttempt.remove(attempt);
+    if (attempt.isClosed() || attempt.isOpen()) {
       return;
     }
     if (current == null || link == null || !link.isResponsive()) {
@@ -42,9 +44,9 @@ final class CloneCheck {
     } else if (ping != null && !ping.isDone()) {
       pingsByAttempt.put(attempt, ping);
     } else if (ping == null || ping.isCompletedExceptionally()) {
-      pingsByAttempt.put(attempt, current.pingPeer(attempt.getPeerId()));
+      pingsByAttempt.put(attempt, current.requestPriority(attempt.getPeerId()));
     } else {
-      attempt.closeNow(REFUSAL);
+      attempt.closeNow(REFUSAL + ping.join());
     }
   }
 
@@ -52,17 +54,32 @@ final class CloneCheck {
     List.copyOf(pingsByAttempt.keySet()).forEach(this::decideAttempt);
   }
 
+  /** A child's hello replaces the connected agent's link, if it comes before the parent's. */
+  void startDialedAttempt(Connection attempt) {
+    if (outranksConnectedAgent) {
+      outranksConnectedAgent = false;
+      attempt.sendHello();
+    }
+  }
+
   void recordParentLink() {
     hasOpenedParentLink = true;
   }
 
-  /** An agent that has had a link may have answered the ping itself, and ignores the refusal. */
+  /**
+   * An agent that has had a link may have answered the ping itself, and ignores an equal priority.
+   */
   void checkCloseReason(Connection attempt, String reason) {
     CloneHandler current = handler;
-    if (current != null
-        && attempt.isDialed()
-        && !hasOpenedParentLink
-        && reason.equals(Connection.CLOSED_BY_PEER + REFUSAL)) {
+    String prefix = Connection.CLOSED_BY_PEER + REFUSAL;
+    Long priority =
+        reason.startsWith(prefix) ? Longs.tryParse(reason.substring(prefix.length())) : null;
+    if (current == null || priority == null || !attempt.isDialed()) {
+      return;
+    }
+    if (current.priority() > priority) {
+      outranksConnectedAgent = true;
+    } else if (current.priority() < priority || !hasOpenedParentLink) {
       current.onRefusal(attempt.getPeerId());
     }
   }

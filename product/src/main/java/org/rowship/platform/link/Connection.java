@@ -50,6 +50,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   private volatile boolean isClosed;
   private @Nullable LinkListener listener;
   private boolean isAuthenticated;
+  private boolean hasSentHello;
   private boolean isPeerStalled;
   private boolean hasReportedStall;
   private long lastWriteNanos = startNanos;
@@ -194,13 +195,21 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       return;
     }
     peerId = certifiedId;
-    if (registry.checkAdmission(this) && !isDialed) {
+    if (!registry.checkAdmission(this)) {
+      return;
+    }
+    if (isDialed) {
+      registry.getCloneCheck().startDialedAttempt(this);
+    } else {
       registry.getCloneCheck().decideAttempt(this);
     }
   }
 
   void sendHello() {
-    writeFrame(Frames.encodeHello(maxBytesPerSecond));
+    if (!hasSentHello) {
+      hasSentHello = true;
+      writeFrame(Frames.encodeHello(maxBytesPerSecond));
+    }
   }
 
   @Override
@@ -227,9 +236,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     if (!registry.checkAdmission(this)) {
       return;
     }
-    if (isDialed) {
-      sendHello();
-    }
+    sendHello();
     long cap =
         maxBytesPerSecond == 0 || peerBytesPerSecond == 0
             ? Math.max(maxBytesPerSecond, peerBytesPerSecond)

@@ -32,7 +32,6 @@ final class BacklogGaps {
   private record Backlog(long origin, boolean isCurrent, long firstCounter, long lastCounter) {}
 
   private final Map<Long, UnusedCounters> unusedByOrigin = new ConcurrentHashMap<>();
-  private boolean hasUnprovenGaps;
 
   /**
    * Finds the unused counters of each origin whose uncaptured changes are fragmented, and returns
@@ -60,23 +59,21 @@ final class BacklogGaps {
       unused.removeAll(logged.getCounters(backlog.origin));
       if (unused.isFragmented()) {
         unusedByOrigin.put(backlog.origin, unused);
-        hasUnprovenGaps |= !backlog.isCurrent;
+        if (!backlog.isCurrent) {
+          ComparisonRequests.recordClosedGaps(
+              connection,
+              VersionVector.of(
+                      backlog.origin, CounterSet.ofRange(backlog.firstCounter, backlog.lastCounter))
+                  .subtract(logged));
+        }
       }
     }
-    requestComparison(connection);
     return !unusedByOrigin.isEmpty();
   }
 
-  /** Call this once the backlog is in the log. The first request may have been served too early. */
-  void finishBacklog(Connection connection) throws SQLException {
+  /** Call this once the backlog is in the log. */
+  void finishBacklog() {
     unusedByOrigin.clear();
-    requestComparison(connection);
-  }
-
-  private void requestComparison(Connection connection) throws SQLException {
-    if (hasUnprovenGaps) {
-      ComparisonRequests.requestUrgentComparison(connection);
-    }
   }
 
   /** Returns the counters that a segment with {@code changes}, of one origin, makes known. */

@@ -7,9 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.GapRule;
+import org.rowship.storage.catalog.TokenSql;
 import org.rowship.storage.log.LogWriter;
 import org.rowship.storage.log.SegmentLog;
-import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.OutboxStore;
 
 /**
@@ -31,8 +31,9 @@ public final class GapCloser {
   private final CounterOwners owners = new CounterOwners();
 
   private CompletableFuture<Void> closing = CompletableFuture.completedFuture(null);
-  private boolean isClosingUnproven;
+
   private long runCount;
+  private long nextIncarnationRun;
   private long nextRunNanos = System.nanoTime();
 
   public GapCloser(int officeId, long currentOrigin, SegmentLog log, LogWriter writer) {
@@ -49,12 +50,14 @@ public final class GapCloser {
     if (!closing.isDone() || startNanos - nextRunNanos < 0) {
       return;
     }
-    if (isClosingUnproven) {
-      ComparisonRequests.requestUrgentComparison(connection);
-      isClosingUnproven = false;
+    // Until the tokens resume, an earlier incarnation's gap may be a change that a neighbor has.
+    boolean checksIncarnations =
+        ++runCount >= nextIncarnationRun && TokenSql.areTokensResumed(connection);
+    if (checksIncarnations) {
+      nextIncarnationRun = runCount + RUNS_PER_INCARNATION_CHECK;
     }
     for (long origin :
-        runCount++ % RUNS_PER_INCARNATION_CHECK == 0
+        checksIncarnations
             ? log.getLogged().filterOffice(officeId).asMap().keySet()
             : List.of(currentOrigin)) {
       closeGaps(connection, origin);
@@ -78,11 +81,7 @@ public final class GapCloser {
                       .getCounters(origin))
               .subtract(log.getLogged().getCounters(origin));
     }
-    if (origin != currentOrigin && !gaps.isEmpty()) {
-      // This request survives a crash. The next run repeats it, in case it is served too early.
-      ComparisonRequests.requestUrgentComparison(connection);
-      isClosingUnproven = true;
-    }
+
     for (CounterSet part : gaps.split(MAX_SEGMENT_RANGE_COUNT)) {
       closing = writer.appendDurably(officeId, Segment.ofChanges(origin, part, List.of()));
     }

@@ -90,7 +90,7 @@ public final class SegmentWriter {
     if (isFragmented || !isIntact) {
       // Until then, each reader of the visible version vector would hold all of the backlog's gaps.
       pool.call(this::writeMarker).get();
-      pool.run(backlogGaps::finishBacklog);
+      backlogGaps.finishBacklog();
     }
   }
 

@@ -40,11 +40,13 @@ final class MarkTracker {
     // crash.
     VersionVector stated = hello.logged().union(logged.filterOrigin(hello.origin()));
     Mark resumePoint = local.marks().get(peerId).getResumePoint(stated);
-    // A peer with changes that this office has lost can still dispute its history, which is then
-    // checked against the old mark. The peer's first acknowledgement replaces that mark.
-    if (logged.containsAll(hello.logged().filterOffice(ChangeId.getOfficeId(local.origin())))) {
-      local.marks().set(peerId, resumePoint);
-    }
+    // The peer can still dispute this office's history, which is then checked against the old mark.
+    // The peer's first acknowledgement replaces that mark.
+    VersionVector disputable =
+        stated
+            .filterOffice(ChangeId.getOfficeId(local.origin()))
+            .subtract(local.marks().get(peerId).versionVector());
+    local.marks().set(peerId, resumePoint.withVersionVector(stated.subtract(disputable)));
     peer.acknowledged = resumePoint;
     return resumePoint;
   }

@@ -23,6 +23,7 @@ import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.log.ChunkWriter;
+import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.PageRanges;
 import org.rowship.storage.store.RowCopy;
@@ -64,7 +65,9 @@ final class SnapshotBuilder {
 
   SnapshotHeader buildSnapshot(ChunkWriter chunks, Consumer<SnapshotHeader> listener)
       throws SQLException, InterruptedException {
-    VersionVector covered = VisibleVersionVector.beginSnapshot(connection);
+    VersionVector covered =
+        VisibleVersionVector.beginSnapshot(connection)
+            .subtract(ComparisonRequests.readDoubtfulClaims(connection).intersect(since));
     Catalog catalog = CatalogReader.readCatalog(connection);
     long estimate = SnapshotEstimator.estimateSnapshotRowCount(connection, catalog, since);
     SnapshotOutput output =

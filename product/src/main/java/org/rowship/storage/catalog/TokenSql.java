@@ -20,14 +20,19 @@ public final class TokenSql {
   private static final String WRITE_GUARD =
       """
       PERFORM rowship.raise_token_error(%2$s, n.key_json, n.token_holder) FROM %1$s n
-      WHERE n.token_holder <> 0 AND NOT (n.token_holder = rowship.get_office_id() AND rowship.is_token_usable(n.origin, n.counter));""";
+      WHERE n.token_holder <> 0 AND NOT (n.token_holder = rowship.get_office_id() AND rowship.is_token_usable(n.origin, n.counter) AND %3$s);""";
 
   private static final String INSERT_GUARD =
       """
       PERFORM rowship.raise_token_error(%2$s, n.key_json, coalesce(nullif(d.token_holder, 0), rowship.get_first_holder(%3$s, n.home_key)))
       FROM %1$s WHERE CASE
-        WHEN d.token_holder <> 0 THEN d.token_holder <> rowship.get_office_id() OR NOT rowship.is_token_usable(d.origin, d.counter)
+        WHEN d.token_holder <> 0 THEN d.token_holder <> rowship.get_office_id() OR NOT (rowship.is_token_usable(d.origin, d.counter) AND %4$s)
         WHEN n.token_holder <> 0 THEN NOT rowship.may_create_token(%3$s, n.home_key) END;""";
+
+  private static final String TRANSFER_CHECK =
+      """
+      CASE WHEN %1$s.origin >> 48 = %1$s.token_holder OR %1$s.token_holder <> rowship.get_office_id() THEN true
+        ELSE rowship.check_transfer(%2$s, %3$s, %1$s.origin, %1$s.counter, %1$s.version, %1$s.edited_at, %1$s.token_epoch) END""";
 
   private static final String TOKEN_QUERY =
       """
@@ -102,15 +107,25 @@ public final class TokenSql {
   /** Returns a statement that refuses to update or delete {@code oldRows} without their tokens. */
   static String getWriteGuard(Table table, String oldRows) {
     return table.token()
-        ? WRITE_GUARD.formatted(oldRows, CaptureTriggers.toRegclass(table.name()))
+        ? WRITE_GUARD.formatted(
+            oldRows, CaptureTriggers.toRegclass(table.name()), getTransferCheck(table, "n"))
         : "";
   }
 
   /** {@code pairs} joins the inserted rows {@code n} to their tombstones {@code d}. */
   static String getInsertGuard(Table table, String pairs) {
     return table.token()
-        ? INSERT_GUARD.formatted(pairs, CaptureTriggers.toRegclass(table.name()), table.id())
+        ? INSERT_GUARD.formatted(
+            pairs,
+            CaptureTriggers.toRegclass(table.name()),
+            table.id(),
+            getTransferCheck(table, "d"))
         : "";
+  }
+
+  private static String getTransferCheck(Table table, String row) {
+    return TRANSFER_CHECK.formatted(
+        row, table.id(), new TombstoneTable(table.schemaVersion()).getKeyImage(row));
   }
 
   /** Creates the table's token functions and returns the token variables of its stamp trigger. */

@@ -48,18 +48,35 @@ public final class LogRetention {
         AND now() - logged_at < (SELECT recent_log_age FROM rowship.retention) ORDER BY position LIMIT 1), ?)
       """;
 
+  /** Runs in the transaction that deletes segments. */
+  public interface Listener {
+    /** Precedes the deletion of {@code channel} up to {@code endPosition}. */
+    void beforeDiscard(
+        Connection connection, int channel, long endPosition, List<Long> peerPositions)
+        throws SQLException;
+
+    /** Gets this office's deleted changes if a peer has not acknowledged all of them. */
+    void onUnacknowledgedDiscard(Connection connection, VersionVector ownChanges)
+        throws SQLException;
+  }
+
+  /** A channel, and the position in it that each peer has acknowledged. */
+  private record Channel(int id, List<Long> peerPositions) {}
+
   private record Budget(long recentBytes, long maxBytes) {}
 
   private final int officeId;
   private final SegmentLog log;
   private final Marks marks;
+  private final Listener listener;
   private final Map<Integer, Long> deletedPositions = new HashMap<>();
   private long runCount;
 
-  public LogRetention(int officeId, SegmentLog log, Marks marks) {
+  public LogRetention(int officeId, SegmentLog log, Marks marks, Listener listener) {
     this.officeId = officeId;
     this.log = log;
     this.marks = marks;
+    this.listener = listener;
   }
 
   /**
@@ -113,9 +130,10 @@ public final class LogRetention {
         limit = Math.max(limit, peerPositions.stream().reduce(expiredPosition, Math::min));
       }
       limit = Math.min(limit, appliedPosition);
-      deleteEntries(connection, channel, Math.min(limit, end - 1), isSweep ? 1 : MIN_DELETE_BYTES);
+      Channel target = new Channel(channel, peerPositions);
+      deleteEntries(connection, target, Math.min(limit, end - 1), isSweep ? 1 : MIN_DELETE_BYTES);
       if (isSweep && limit >= end && deletedPositions.getOrDefault(channel, 0L) == end - 1) {
-        clearLastEntry(connection, channel, end);
+        clearLastEntry(connection, target, end);
       }
     }
     VersionVectorStore.APPLIED.compact(connection);
@@ -139,9 +157,9 @@ public final class LogRetention {
         logEnd - budget.recentBytes(), Math.max(Collections.min(peerPositions), overBudget));
   }
 
-  private void deleteEntries(Connection connection, int channel, long limit, long minBytes)
+  private void deleteEntries(Connection connection, Channel channel, long limit, long minBytes)
       throws SQLException {
-    long start = deletedPositions.getOrDefault(channel, 0L);
+    long start = deletedPositions.getOrDefault(channel.id(), 0L);
     if (limit - start < minBytes) {
       return;
     }
@@ -149,25 +167,35 @@ public final class LogRetention {
         Sql.queryLong(
             connection,
             "SELECT min(position) FROM rowship.segment WHERE lane = ? AND position > ?",
-            channel,
+            channel.id(),
             start);
     long end = Math.min(limit, first + MAX_DELETE_BYTES);
-    discardSegments(connection, DELETE, channel, start, end);
-    deletedPositions.put(channel, end);
+    discardSegments(connection, channel, end, DELETE, channel.id(), start, end);
+    deletedPositions.put(channel.id(), end);
   }
 
   /** The entry stays for the channel's totals. Without counters, every reader skips its segment. */
-  private void clearLastEntry(Connection connection, int channel, long position)
+  private void clearLastEntry(Connection connection, Channel channel, long position)
       throws SQLException {
     Encoder empty = new Encoder();
-    Segment.ofChanges((long) channel << ChangeId.INCARNATION_BITS, CounterSet.EMPTY, List.of())
+    Segment.ofChanges((long) channel.id() << ChangeId.INCARNATION_BITS, CounterSet.EMPTY, List.of())
         .encode(empty);
-    discardSegments(connection, CLEAR, channel, position, empty.toByteArray(), empty.toByteArray());
+    discardSegments(
+        connection,
+        channel,
+        position,
+        CLEAR,
+        channel.id(),
+        position,
+        empty.toByteArray(),
+        empty.toByteArray());
   }
 
   /** Runs a statement that returns the segments that it removed, and adds them to the log start. */
-  private void discardSegments(Connection connection, String sql, Object... parameters)
+  private void discardSegments(
+      Connection connection, Channel channel, long endPosition, String sql, Object... parameters)
       throws SQLException {
+    listener.beforeDiscard(connection, channel.id(), endPosition, channel.peerPositions());
     VersionVector.Builder deleted = new VersionVector.Builder();
     Sql.forEachRow(
         connection,
@@ -177,6 +205,10 @@ public final class LogRetention {
           deleted.add(segment.origin(), segment.counters());
         },
         parameters);
+    if (channel.id() == officeId
+        && channel.peerPositions().stream().anyMatch(position -> position < endPosition)) {
+      listener.onUnacknowledgedDiscard(connection, deleted.build());
+    }
     VersionVectorStore.LOG_START.append(connection, deleted.build());
     log.raiseLogStart(deleted.build());
   }

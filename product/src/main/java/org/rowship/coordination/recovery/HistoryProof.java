@@ -1,0 +1,146 @@
+package org.rowship.coordination.recovery;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.shipping.History.Witness;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterBlocks;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.LogEntry;
+import org.rowship.storage.log.SegmentLog;
+
+/**
+ * Checks a neighbor's witnesses against this office's history. A history is a sequence, so a
+ * matching witness proves the changes before it.
+ */
+final class HistoryProof {
+  private final int officeId;
+  private final SegmentLog log;
+  private final VersionVector claimed;
+  private final VersionVector hidden;
+  private final Set<ChangeId> matchedIds = new HashSet<>();
+  private final List<Segment> written = new ArrayList<>();
+  private VersionVector preceding = VersionVector.EMPTY;
+  private boolean isContradicted;
+
+  /**
+   * @param claimed this office's changes in the neighbor's hello
+   * @param hidden IDs whose gaps in this office's log are no evidence
+   */
+  HistoryProof(int officeId, SegmentLog log, VersionVector claimed, VersionVector hidden) {
+    this.officeId = officeId;
+    this.log = log;
+    this.claimed = claimed;
+    this.hidden = hidden;
+  }
+
+  /**
+   * What {@code mark} covers was shipped from this history or checked before, so only the entries
+   * beyond it are read. {@code archived} has this office's witnesses from before its log, oldest
+   * first.
+   */
+  void checkWitnesses(List<Witness> witnesses, List<Witness> archived, Mark mark)
+      throws SQLException {
+    Map<ChangeId, Witness> unchecked = new HashMap<>();
+    witnesses.forEach(witness -> unchecked.put(witness.id(), witness));
+    unchecked.keySet().removeIf(mark.versionVector()::contains);
+    VersionVector.Builder passed = new VersionVector.Builder();
+    for (Witness own : archived) {
+      // The archive lacks the counters between its witnesses.
+      passed.add(log.getLogStart().filterOrigin(own.id().origin()));
+      Witness witness = unchecked.remove(own.id());
+      if (witness != null) {
+        compareEditTime(witness, own.editedAtMicros(), passed);
+      }
+    }
+    passed.add(log.getLogStart().filterOffice(officeId));
+    VersionVector remaining =
+        log.getLogged()
+            .intersect(claimed)
+            .subtract(mark.versionVector())
+            .subtract(log.getLogStart());
+    ChannelCursor cursor = new ChannelCursor(log, officeId, mark.getPosition(officeId));
+    for (LogEntry entry;
+        !remaining.isEmpty() && (entry = cursor.peek()) != null;
+        cursor.advance()) {
+      Segment segment = entry.segment();
+      VersionVector changes = segment.getVersionVector();
+      remaining = remaining.subtract(changes);
+      passed.add(changes);
+      if (entry.sourceId() == officeId && segment.rowCount() > 0) {
+        written.add(Segment.ofChanges(segment.origin(), segment.counters(), List.of()));
+      }
+      for (Witness witness : List.copyOf(unchecked.values())) {
+        if (changes.contains(witness.id())) {
+          unchecked.remove(witness.id());
+          compareEditTime(
+              witness, Witnesses.findEditTime(log.getStore(), segment, witness.id()), passed);
+        }
+      }
+    }
+  }
+
+  boolean isContradicted() {
+    return isContradicted;
+  }
+
+  boolean hasMatchIn(VersionVector changes) {
+    return matchedIds.stream().anyMatch(changes::contains);
+  }
+
+  /** Returns the changes beyond the mark that this database has made, rather than received. */
+  VersionVector getWrittenChanges() {
+    VersionVector.Builder changes = new VersionVector.Builder();
+    written.forEach(segment -> changes.add(segment.origin(), segment.counters()));
+    return changes.build();
+  }
+
+  /**
+   * An incarnation that went back in time may have one witness, from a transaction that was open in
+   * a memory snapshot and committed late. So only lower counters of the same range precede it. A
+   * transaction starts with single counters, so those prove its blocks if it committed before a
+   * match.
+   */
+  VersionVector getProvenChanges() {
+    VersionVector lost = claimed.subtract(log.getLogged());
+    VersionVector.Builder proven =
+        preceding
+            .filterOrigins(
+                origin ->
+                    lost.getCounters(origin).isEmpty() || !hasMatchIn(claimed.filterOrigin(origin)))
+            .toBuilder();
+    for (ChangeId id : matchedIds) {
+      long firstCounter =
+          id.counter() < CounterBlocks.FIRST_COUNTER ? 1 : CounterBlocks.FIRST_COUNTER;
+      proven.add(id.origin(), CounterSet.ofRange(firstCounter, id.counter()));
+    }
+    for (Segment segment : written) {
+      CounterSet singleCounters = segment.counters().subtract(CounterBlocks.BLOCK_COUNTERS);
+      if (!singleCounters.isEmpty()
+          && segment.isCoveredBy(preceding)
+          && !hasMatchIn(segment.getVersionVector())
+          && proven.getCounters(segment.origin()).containsAll(singleCounters)) {
+        proven.add(segment.getVersionVector());
+      }
+    }
+    return proven.build();
+  }
+
+  private void compareEditTime(Witness witness, long ownEditTime, VersionVector.Builder passed) {
+    if (ownEditTime == witness.editedAtMicros()) {
+      matchedIds.add(witness.id());
+      preceding = passed.build();
+    } else if (ownEditTime != Witness.CLOSED_GAP || !hidden.contains(witness.id())) {
+      isContradicted = true;
+    }
+  }
+}
