@@ -1,5 +1,6 @@
 package org.rowship.simulation;
 
+import org.rowship.replication.apply.ChangeDeferrer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -73,7 +74,7 @@ final class FakeApplier {
       if (!scheduler.hasChannel(channel)) {
         scheduler.addChannel(
             new ChannelCursor(
-                log, channel, context.marks().get(context.officeId()).getPosition(channel)));
+                log, channel, context.marks().get(context.officeId()).getPosition(channel)), ChangeDeferrer.NONE);
       }
     }
     VersionVector applied = context.applied().get();

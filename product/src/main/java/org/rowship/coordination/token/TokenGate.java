@@ -1,5 +1,7 @@
 package org.rowship.coordination.token;
 
+import org.rowship.core.version.CounterSet;
+import org.rowship.replication.apply.ChangeDeferrer;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +25,7 @@ import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.SegmentStore;
 
 /** Finds the token transfers in received segments for a {@link TransferGate}. Thread-safe. */
-public final class TokenGate implements SegmentGate {
+public final class TokenGate implements SegmentGate, ChangeDeferrer {
   private final SegmentStore store;
   private final Supplier<Catalog> catalogs;
   private final Supplier<Topology> topology;
@@ -49,19 +51,34 @@ public final class TokenGate implements SegmentGate {
     if (next.rowCount() == 0 || !TokenService.hasProtectedTables(catalogs.get())) {
       return null;
     }
-    VersionVector changes = next.getVersionVector();
-    Inspection inspection = inspections.get(next.getChannel());
-    if (inspection == null || !inspection.changes().equals(changes)) {
-      inspection = new Inspection(changes, readTransferBases(next));
-      inspections.put(next.getChannel(), inspection);
-    }
-    VersionVector missing =
-        gate.findMissingBases(next.getChannel(), changes, inspection.bases(), applied);
+    Inspection inspection = inspectSegment(next);
+    VersionVector missing = gate.findMissingBases(next.getChannel(), inspection.changes(), inspection.bases(), applied);
     return missing.isEmpty()
         ? null
         : missing.countByOffice().keySet().stream()
             .map(topology.get()::getName)
             .collect(Collectors.joining(", ", "a token transfer waits for the changes of ", ""));
+  }
+
+  /** A transfer usually follows its base within milliseconds, so the first must be overdue. */
+  @Override
+  public synchronized Segment deferChanges(Segment next, VersionVector applied, boolean isOverdue) throws SQLException {
+    if (!(isOverdue || gate.hasDeferredTransfers()) || next.block().length == 0 || applied.containsAll(inspectSegment(next).bases())) {
+      return next;
+    }
+    List<Change> changes = next.decodeBlock();
+    List<Change> rest = gate.deferTransfers(next.getChannel(), changes, applied);
+    if (rest.size() == changes.size()) {
+      return next;
+    }
+    CounterSet deferred = Segment.collectCounters(changes).subtract(Segment.collectCounters(rest));
+    return Segment.ofChanges(next.origin(), next.counters().subtract(deferred), rest).withDependencyVector(next.dependencyVector());
+  }
+
+  @Override
+  public synchronized @Nullable Segment findReadyChanges(int channel, VersionVector applied) {
+    List<Change> ready = gate.findReadyTransfers(channel, applied);
+    return ready.isEmpty() ? null : Segment.ofChanges(ready.get(0).id().origin(), Segment.collectCounters(ready), ready);
   }
 
   /** Returns whether a token call or a transfer waits for the changes of {@code channel}. */
@@ -85,6 +102,16 @@ public final class TokenGate implements SegmentGate {
 
   synchronized void recordProbe(VersionVector logged, VersionVector surviving) {
     gate.recordProbe(logged, surviving);
+  }
+
+  private Inspection inspectSegment(Segment segment) throws SQLException {
+    VersionVector changes = segment.getVersionVector();
+    Inspection inspection = inspections.get(segment.getChannel());
+    if (inspection == null || !inspection.changes().equals(changes)) {
+      inspection = new Inspection(changes, readTransferBases(segment));
+      inspections.put(segment.getChannel(), inspection);
+    }
+    return inspection;
   }
 
   /**
@@ -111,7 +138,7 @@ public final class TokenGate implements SegmentGate {
   }
 
   /** Returns whether {@code block} has a transfer. */
-  private static boolean addTransferBases(byte[] block, VersionVector.Builder bases) {
+  private boolean addTransferBases(byte[] block, VersionVector.Builder bases) {
     ParsedBlock parsed = BlockCodec.parse(block, BlockCodec.MAX_BLOCK_BYTES);
     if (IntStream.range(0, parsed.getChangeCount())
         .noneMatch(index -> parsed.getStamp(index).mayBeTransfer())) {
@@ -120,7 +147,7 @@ public final class TokenGate implements SegmentGate {
     List<Change> changes = parsed.createChanges();
     // A relay of format version 1 can join a migration with a grant whose base needs the migration.
     if (!Change.containsMigration(changes)) {
-      bases.add(Change.findTransferBases(changes));
+      bases.add(gate.findPredecessors(changes));
     }
     return true;
   }

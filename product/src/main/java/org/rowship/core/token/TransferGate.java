@@ -1,5 +1,7 @@
 package org.rowship.core.token;
 
+import org.rowship.core.change.Change;
+import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 import org.rowship.core.version.VersionVector;
@@ -16,6 +18,7 @@ public final class TransferGate {
   private final int managerId;
   private final Map<Integer, VersionVector> awaitedByChannel = new HashMap<>();
   private final Map<Integer, VersionVector> lastAdmittedByChannel = new HashMap<>();
+  private final Map<Integer, DeferredTransfers> deferredByChannel = new HashMap<>();
   private VersionVector loggedBeforeProbe = VersionVector.EMPTY;
   private VersionVector surviving = VersionVector.EMPTY;
 
@@ -27,13 +30,11 @@ public final class TransferGate {
    * Returns the bases that the next segment of {@code channel} waits for; none admits it.
    *
    * @param changes the segment's own changes
-   * @param bases the bases of its transfers that are in other channels
+   * @param bases its result of {@link #findPredecessors}
    */
   public VersionVector findMissingBases(
       int channel, VersionVector changes, VersionVector bases, VersionVector applied) {
-    VersionVector destroyed =
-        loggedBeforeProbe.containsAll(changes) ? bases.subtract(surviving) : VersionVector.EMPTY;
-    VersionVector missing = bases.subtract(applied).subtract(destroyed);
+    VersionVector missing = filterMissing(changes, bases, applied);
     if (missing.isEmpty() || isInCycle(channel, missing, applied)) {
       awaitedByChannel.remove(channel);
       lastAdmittedByChannel.put(channel, changes);
@@ -43,16 +44,46 @@ public final class TransferGate {
     return missing;
   }
 
+  /** Returns what the transfers in {@code changes}, which are of one channel, must follow. */
+  public VersionVector findPredecessors(List<Change> changes) {
+    return getDeferred(changes.get(0).id().getOfficeId()).findPredecessors(changes);
+  }
+
+  public boolean hasDeferredTransfers() {
+    return !deferredByChannel.values().stream().allMatch(DeferredTransfers::isEmpty);
+  }
+
+  /** Defers the transfers of a segment that must wait, if it can, and returns the other changes. */
+  public List<Change> deferTransfers(int channel, List<Change> changes, VersionVector applied) {
+    DeferredTransfers deferred = getDeferred(channel);
+    deferred.removeApplied(applied);
+    deferred.addWaitingTransfers(changes.stream().filter(change -> !applied.contains(change.id())).toList(), transfer -> hasBase(transfer, applied));
+    List<Change> rest = changes.stream().filter(change -> !deferred.contains(change)).toList();
+    if (rest.size() < changes.size()) {
+      awaitedByChannel.remove(channel);
+    }
+    return rest;
+  }
+
+  /** Returns deferred transfers of one origin that may be applied now. */
+  public List<Change> findReadyTransfers(int channel, VersionVector applied) {
+    DeferredTransfers deferred = getDeferred(channel);
+    deferred.removeApplied(applied);
+    return deferred.findReadyTransfers(
+        transfer -> hasBase(transfer, applied));
+  }
+
   /** Returns the bases that any channel waits for. */
   public VersionVector getAwaitedBases(VersionVector applied) {
     VersionVector.Builder awaited = new VersionVector.Builder();
     awaitedByChannel.values().forEach(awaited::add);
+    deferredByChannel.values().forEach(deferred -> awaited.add(deferred.getBases()));
     return awaited.build().subtract(applied);
   }
 
   /** Returns a channel that {@code channel} waits for, or {@code channel} if there is none. */
   public int getBlockingChannel(int channel, VersionVector applied) {
-    VersionVector awaited = awaitedByChannel.getOrDefault(channel, VersionVector.EMPTY);
+    VersionVector awaited = awaitedByChannel.getOrDefault(channel, getDeferred(channel).getBases());
     return awaited.subtract(applied).countByOffice().keySet().stream().findFirst().orElse(channel);
   }
 
@@ -66,9 +97,24 @@ public final class TransferGate {
     this.surviving = surviving;
   }
 
+  private DeferredTransfers getDeferred(int channel) {
+    return deferredByChannel.computeIfAbsent(channel, unused -> new DeferredTransfers());
+  }
+
+  private boolean hasBase(Change transfer, VersionVector applied) {
+    return filterMissing(VersionVector.of(transfer.id()), Change.findTransferBases(List.of(transfer)), applied).isEmpty();
+  }
+
+  private VersionVector filterMissing(VersionVector changes, VersionVector bases, VersionVector applied) {
+    VersionVector destroyed =
+        loggedBeforeProbe.containsAll(changes) ? bases.subtract(surviving) : VersionVector.EMPTY;
+    return bases.subtract(applied).subtract(destroyed);
+  }
+
   /** A channel whose admitted segments are not yet applied can still end the other's wait. */
   private boolean isInCycle(int channel, VersionVector missing, VersionVector applied) {
     return !missing.filterOffice(managerId).isEmpty()
+ && !getDeferred(managerId).containsAny(missing)
         && !applied.containsAll(
             awaitedByChannel.getOrDefault(managerId, VersionVector.EMPTY).filterOffice(channel))
         && applied.containsAll(lastAdmittedByChannel.getOrDefault(channel, VersionVector.EMPTY))

@@ -17,10 +17,13 @@ final class ApplyChannel {
   private static final Duration REPORTED_FAILURE_DURATION = Duration.ofMillis(200);
 
   private static final Duration REPORTED_GATE_DURATION = Duration.ofSeconds(5);
+  private static final Duration OVERDUE_GATE_DURATION = Duration.ofSeconds(1);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(250);
 
   private final ChannelCursor cursor;
   private final SegmentGate gate;
+ private final PartialEntries partialEntries;
+ private @Nullable LogEntry readyEntry;
   private ChannelPosition committedPosition;
   private int runningBatchCount;
 
@@ -33,9 +36,10 @@ final class ApplyChannel {
   private ApplyScheduler.@Nullable Wait failureWait;
   private ApplyScheduler.@Nullable Wait gateWait;
 
-  ApplyChannel(ChannelCursor cursor, SegmentGate gate) {
-    this.cursor = cursor;
-    this.gate = gate;
+  ApplyChannel(ChannelCursor cursor, SegmentGate gate, ChangeDeferrer deferrer) {
+ this.cursor = cursor;
+ this.gate = gate;
+ partialEntries = new PartialEntries(cursor.getChannel(), deferrer);
     committedPosition = cursor.getPosition();
   }
 
@@ -44,7 +48,7 @@ final class ApplyChannel {
   }
 
   ChannelPosition getCommittedPosition() {
-    return committedPosition;
+    return partialEntries.limitPosition(committedPosition);
   }
 
   boolean isRunning() {
@@ -61,7 +65,7 @@ final class ApplyChannel {
   }
 
   ApplyScheduler.@Nullable Wait getReportedWait(long nowNanos) {
-    if (gateWait != null && nowNanos - gateWait.sinceNanos() > REPORTED_GATE_DURATION.toNanos()) {
+    if (isGateWaitAbove(REPORTED_GATE_DURATION, nowNanos)) {
       return gateWait;
     }
     return failureCount > 1
@@ -83,10 +87,15 @@ final class ApplyChannel {
     if (isRewinding || (failureCount > 0 && (isRunning() || nowNanos - retryAtNanos < 0))) {
       return null;
     }
-    LogEntry entry = cursor.peek();
-    for (; entry != null && entry.segment().isCoveredBy(applied); entry = cursor.peek()) {
+    readyEntry = isRunning() ? null : partialEntries.findReadyEntry(committedPosition, applied, nowNanos);
+    if (readyEntry != null) {
+      return readyEntry;
+    }
+    LogEntry entry = partialEntries.peekEntry(cursor, applied, isGateWaitAbove(OVERDUE_GATE_DURATION, nowNanos));
+    while (entry != null && entry.segment().isCoveredBy(applied)) {
       cursor.advance();
       clearFailures();
+      entry = partialEntries.peekEntry(cursor, applied, false);
     }
     if (!isRunning()) {
       committedPosition = cursor.getPosition();
@@ -106,7 +115,8 @@ final class ApplyChannel {
     long rowCount = 0;
     long imageBytes = 0;
     runningBatchCount++;
-    for (LogEntry entry; rowCount < maxRowCount && (entry = cursor.peek()) != null; ) {
+ if (readyEntry != null) { return List.of(readyEntry); }
+    for (LogEntry entry; rowCount < maxRowCount && (entry = partialEntries.peekEntry(cursor, applied, false)) != null; ) {
       imageBytes += entry.segment().imageBytes();
       if (!entries.isEmpty()
           && (imageBytes > maxImageBytes || gate.findWaitCause(entry.segment(), applied) != null)) {
@@ -143,6 +153,10 @@ final class ApplyChannel {
       failureWait = extendWait(failureWait, failure.describeCause(), nowNanos);
     }
     endBatch();
+  }
+
+  private boolean isGateWaitAbove(Duration duration, long nowNanos) {
+    return gateWait != null && nowNanos - gateWait.sinceNanos() > duration.toNanos();
   }
 
   private ApplyScheduler.Wait extendWait(

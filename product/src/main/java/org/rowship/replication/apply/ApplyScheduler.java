@@ -65,8 +65,8 @@ public final class ApplyScheduler {
   }
 
   /** Takes a cursor at the channel's committed position. */
-  public void addChannel(ChannelCursor cursor) {
-    ApplyChannel channel = new ApplyChannel(cursor, gate);
+  public void addChannel(ChannelCursor cursor, ChangeDeferrer deferrer) {
+    ApplyChannel channel = new ApplyChannel(cursor, gate, deferrer);
     channels.put(channel.getId(), channel);
     roundRobin.add(channel);
   }

@@ -21,14 +21,22 @@ final class SimulatedDisk {
   final Set<ChangeId> knownIds = new HashSet<>();
   final Map<RowKey, Change> winners = new HashMap<>();
   final Set<Watermark> watermarks = new HashSet<>();
-  VersionVector applied = VersionVector.EMPTY;
+  VersionVector logged = VersionVector.EMPTY;
+VersionVector applied = VersionVector.EMPTY;
   long changeCounter;
   long resumedOrigin;
+
+  void logChange(Change change) {
+    if (!logged.contains(change.id())) {
+      logged = logged.union(VersionVector.of(change.id()));
+      channels.computeIfAbsent(change.id().getOfficeId(), id -> new ArrayList<>()).add(change);
+    }
+  }
 
   void applyChange(Change change) {
     if (knownIds.add(change.id())) {
       applied = applied.union(VersionVector.of(change.id()));
-      channels.computeIfAbsent(change.id().getOfficeId(), id -> new ArrayList<>()).add(change);
+      logChange(change);
       winners.merge(
           change.key(),
           change,
@@ -39,7 +47,10 @@ final class SimulatedDisk {
 
   SimulatedDisk createCopy() {
     SimulatedDisk copy = new SimulatedDisk();
-    channels.values().forEach(channel -> channel.forEach(copy::applyChange));
+    for (List<Change> channel : channels.values()) {
+      channel.forEach(copy::logChange);
+      channel.stream().filter(change -> knownIds.contains(change.id())).forEach(copy::applyChange);
+    }
     copy.watermarks.addAll(watermarks);
     copy.changeCounter = changeCounter;
     copy.resumedOrigin = resumedOrigin;

@@ -163,7 +163,7 @@ final class TokenSimulation {
     if (!isPathOpen(sender.id, receiver.id)) {
       return;
     }
-    receiver.firstVersionVector.computeIfAbsent(sender.id, id -> sender.disk.applied);
+    receiver.firstVersionVector.computeIfAbsent(sender.id, id -> sender.disk.logged);
     for (List<Change> channel : sender.disk.channels.values()) {
       if (random.nextInt(2 + messageDelayMillis / TICK_MILLIS) == 0) {
         applyChannel(channel, receiver);
@@ -171,27 +171,38 @@ final class TokenSimulation {
     }
   }
 
+  /** A transfer is overdue at some ticks, so both waiting and deferring occur. */
   private void applyChannel(List<Change> channel, SimulatedOffice receiver) {
+    int authorId = channel.get(0).id().getOfficeId();
+receiver.gate.findReadyTransfers(authorId, receiver.disk.applied).forEach(change -> applyChange(change, receiver));
     for (Change change : channel) {
       if (receiver.disk.knownIds.contains(change.id())) {
         continue;
+      } else if ((nowMillis % (3 * TICK_MILLIS) == 0 || receiver.gate.hasDeferredTransfers())
+          && receiver.gate.deferTransfers(authorId, List.of(change), receiver.disk.applied).isEmpty()) {
+        receiver.disk.logChange(change);
+        continue;
       }
-      int authorId = change.id().getOfficeId();
       VersionVector missing =
           receiver.gate.findMissingBases(
               authorId,
               VersionVector.of(change.id()),
-              Change.findTransferBases(List.of(change)),
+              receiver.gate.findPredecessors(List.of(change)),
               receiver.disk.applied);
       if (!missing.isEmpty() && defect != Defect.TRANSFER_OVERTAKES_ITS_BASE) {
         return;
-      } else if (change.stamp().tokenHolder() != authorId
-          && !change.base().equals(ChangeId.NONE)
-          && !receiver.disk.knownIds.contains(change.base())) {
-        throw new AssertionError("split transaction at office " + receiver.id);
       }
-      receiver.disk.applyChange(change);
+      applyChange(change, receiver);
     }
+  }
+
+  private static void applyChange(Change change, SimulatedOffice receiver) {
+    if (change.stamp().tokenHolder() != change.id().getOfficeId()
+        && !change.base().equals(ChangeId.NONE)
+        && !receiver.disk.knownIds.contains(change.base())) {
+      throw new AssertionError("split transaction at office " + receiver.id);
+    }
+    receiver.disk.applyChange(change);
   }
 
   private void resumeTokens(SimulatedOffice office) {

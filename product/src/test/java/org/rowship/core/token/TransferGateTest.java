@@ -1,5 +1,10 @@
 package org.rowship.core.token;
 
+import org.rowship.core.change.Stamp;
+import java.util.List;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.version.ChangeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -21,6 +26,42 @@ class TransferGateTest {
 
   private static VersionVector createChanges(int officeId, long counter) {
     return VersionVector.of((long) officeId << 48, CounterSet.of(counter));
+  }
+
+  private static Change createGrant(int keyByte, long counter, long epoch, long releaseCounter) {
+    return new Change(new RowKey(2, new byte[] {(byte) keyByte}), 1, new byte[0],
+        new Stamp(new ChangeId((long) MANAGER_ID << 48, counter), epoch, 0, 3, epoch),
+        new ChangeId((long) HOLDER_ID << 48, releaseCounter));
+  }
+
+  @Test
+  void deferredGrantDelaysOnlyTheLaterTransfersOfItsRow() {
+    Change blocked = createGrant(1, 1, 3, 2);
+    Change sameRow = createGrant(1, 2, 5, 1);
+    Change otherRow = createGrant(2, 3, 3, 1);
+    assertThat(gate.deferTransfers(MANAGER_ID, List.of(blocked), RELEASE)).isEmpty();
+    assertThat(gate.findPredecessors(List.of(sameRow))).isEqualTo(RELEASE.union(FIRST_GRANT));
+    assertThat(gate.deferTransfers(MANAGER_ID, List.of(sameRow, otherRow), RELEASE)).containsExactly(otherRow);
+    assertThat(gate.findReadyTransfers(MANAGER_ID, RELEASE)).isEmpty();
+    assertThat(gate.getAwaitedBases(RELEASE)).isEqualTo(createChanges(HOLDER_ID, 2));
+
+    VersionVector applied = RELEASE.union(createChanges(HOLDER_ID, 2));
+    assertThat(gate.findReadyTransfers(MANAGER_ID, applied)).containsExactly(blocked);
+    assertThat(gate.findReadyTransfers(MANAGER_ID, applied.union(FIRST_GRANT))).containsExactly(sameRow);
+  }
+
+  @Test
+  void firstTokenOfAKeyIsNotDeferred() {
+    List<Change> grants = List.of(createGrant(1, 1, 3, 1), createGrant(2, 2, 1, 1));
+    assertThat(gate.deferTransfers(MANAGER_ID, grants, NONE)).isEqualTo(grants);
+  }
+
+  @Test
+  void destroyedBaseEndsADeferral() {
+    List<Change> grants = List.of(createGrant(1, 1, 3, 1));
+    assertThat(gate.deferTransfers(MANAGER_ID, grants, NONE)).isEmpty();
+    gate.recordProbe(FIRST_GRANT, FIRST_GRANT);
+    assertThat(gate.findReadyTransfers(MANAGER_ID, NONE)).isEqualTo(grants);
   }
 
   @Test

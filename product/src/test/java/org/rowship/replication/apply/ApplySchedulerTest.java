@@ -143,7 +143,7 @@ class ApplySchedulerTest {
           new LogEntry(segment, channel, new ChannelPosition(position, position * rowCount, 0)));
     }
     entriesByChannel.put(channel, entries);
-    scheduler.addChannel(new ChannelCursor(log, channel, ChannelPosition.START));
+    scheduler.addChannel(new ChannelCursor(log, channel, ChannelPosition.START), ChangeDeferrer.NONE);
     return entries;
   }
 

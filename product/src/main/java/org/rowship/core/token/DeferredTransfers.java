@@ -1,0 +1,104 @@
+package org.rowship.core.token;
+
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.List;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.core.version.ChangeId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import org.rowship.core.version.VersionVector;
+
+/**
+ * The token transfers of one channel that wait for their bases while the channel continues. They
+ * change no value, so the channel's edits stay in commit order, and so do the transfers of one row.
+ */
+final class DeferredTransfers {
+  private static final int MAX_BYTES = 1 << 20;
+
+  /** In channel order. */
+  private final Map<ChangeId, Change> transfersById = new LinkedHashMap<>();
+
+  boolean isEmpty() {
+    return transfersById.isEmpty();
+  }
+
+  
+
+boolean contains(Change change) {
+    return transfersById.containsKey(change.id());
+  }
+
+  boolean containsAny(VersionVector changes) {
+    return transfersById.keySet().stream().anyMatch(changes::contains);
+  }
+
+  void removeApplied(VersionVector applied) {
+    transfersById.keySet().removeIf(applied::contains);
+  }
+
+  /** Defers all waiting transfers of a segment or none, so that its rest need not wait. */
+  void addWaitingTransfers(List<Change> changes, Predicate<Change> hasBase) {
+    Set<RowKey> waitingKeys = new HashSet<>();
+    transfersById.values().forEach(transfer -> waitingKeys.add(transfer.key()));
+    List<Change> waiting = new ArrayList<>();
+    for (Change change : changes) {
+      if (change.stamp().mayBeTransfer() && (waitingKeys.contains(change.key()) || !hasBase.test(change))) {
+        waitingKeys.add(change.key());
+        waiting.add(change);
+      }
+    }
+    if (waiting.stream().allMatch(DeferredTransfers::isDeferrable)
+        && Change.sumByteCounts(List.copyOf(transfersById.values())) < MAX_BYTES) {
+      waiting.forEach(transfer -> transfersById.put(transfer.id(), transfer));
+    }
+  }
+
+  VersionVector getBases() {
+    return Change.findTransferBases(List.copyOf(transfersById.values()));
+  }
+
+  /** Returns the bases of the transfers in {@code changes}, and their rows' deferred transfers. */
+  VersionVector findPredecessors(List<Change> changes) {
+    VersionVector.Builder predecessors = Change.findTransferBases(changes).toBuilder();
+    Map<RowKey, Long> epochsByKey = new HashMap<>();
+    changes.stream()
+        .filter(change -> change.stamp().mayBeTransfer())
+        .forEach(transfer -> epochsByKey.put(transfer.key(), transfer.stamp().tokenEpoch()));
+    transfersById.values().stream()
+        .filter(earlier -> earlier.stamp().tokenEpoch() < epochsByKey.getOrDefault(earlier.key(), 0L))
+        .forEach(earlier -> predecessors.add(VersionVector.of(earlier.id())));
+    return predecessors.build();
+  }
+
+  /** Returns up to one block of transfers, of one origin, that no longer wait. */
+  List<Change> findReadyTransfers(Predicate<Change> hasBase) {
+    List<Change> ready = new ArrayList<>();
+    Set<RowKey> earlierKeys = new HashSet<>();
+    long byteCount = 0;
+    for (Change transfer : transfersById.values()) {
+      if (earlierKeys.add(transfer.key())
+          && hasBase.test(transfer)
+          && byteCount < BlockCodec.TARGET_BYTES
+          && (ready.isEmpty() || ready.get(0).id().origin() == transfer.id().origin())) {
+        ready.add(transfer);
+        byteCount += transfer.getByteCount();
+      }
+    }
+    return ready;
+  }
+
+  /**
+   * A revocation cannot be told from an edit. A key's first token must precede the table token,
+   * whose next holder would create another.
+   */
+  private static boolean isDeferrable(Change transfer) {
+    return transfer.stamp().tokenHolder() != transfer.id().getOfficeId()
+        && Math.min(transfer.stamp().tokenEpoch(), transfer.stamp().version()) > 1;
+  }
+}

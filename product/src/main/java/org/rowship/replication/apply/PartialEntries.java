@@ -1,0 +1,68 @@
+package org.rowship.replication.apply;
+
+import org.rowship.storage.log.LogEntry;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import org.rowship.core.segment.Segment;
+import org.rowship.storage.log.ChannelCursor;
+import org.rowship.core.segment.ChannelPosition;
+import java.time.Duration;
+import java.sql.SQLException;
+import org.rowship.core.version.VersionVector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log entries of one channel that have deferred changes. The channel's mark stays before them,
+ * so the log keeps them and a restart reads them again.
+ */
+final class PartialEntries {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private record Entry(ChannelPosition start, int sourceId, VersionVector deferred) {}
+
+  private final int channel;
+  private final ChangeDeferrer deferrer;
+  private final NavigableMap<Long, Entry> entriesByEnd = new TreeMap<>();
+  private long pollAtNanos;
+
+  PartialEntries(int channel, ChangeDeferrer deferrer) {
+    this.channel = channel;
+    this.deferrer = deferrer;
+  }
+
+  /** Returns the cursor's next entry without its deferred changes. */
+  @Nullable LogEntry peekEntry(ChannelCursor cursor, VersionVector applied, boolean isOverdue) throws SQLException {
+    LogEntry entry = cursor.peek();
+    if (entry == null) {
+      return null;
+    }
+    Segment rest = deferrer.deferChanges(entry.segment(), applied, isOverdue);
+    if (rest.rowCount() == entry.segment().rowCount()) {
+      return entry;
+    }
+    VersionVector deferred = entry.segment().getVersionVector().subtract(rest.getVersionVector());
+    entriesByEnd.put(entry.end().position(), new Entry(cursor.getPosition(), entry.sourceId(), deferred));
+    return new LogEntry(rest, entry.sourceId(), entry.end());
+  }
+
+  /** Returns deferred changes that may start, once all that precedes them has committed. */
+  @Nullable LogEntry findReadyEntry(ChannelPosition committed, VersionVector applied, long nowNanos) {
+    if (entriesByEnd.isEmpty()) {
+      pollAtNanos = nowNanos;
+      return null;
+    } else if (entriesByEnd.lastKey() > committed.position() || nowNanos - pollAtNanos < 0) {
+      return null;
+    }
+    int sourceId = entriesByEnd.firstEntry().getValue().sourceId();
+    entriesByEnd.values().removeIf(entry -> applied.containsAll(entry.deferred()));
+    Segment ready = deferrer.findReadyChanges(channel, applied);
+    pollAtNanos = ready == null ? nowNanos + POLL_INTERVAL.toNanos() : nowNanos;
+    return ready == null ? null : new LogEntry(ready, sourceId, committed);
+  }
+
+  ChannelPosition limitPosition(ChannelPosition committed) {
+    return entriesByEnd.isEmpty() || entriesByEnd.firstKey() > committed.position()
+        ? committed
+        : entriesByEnd.firstEntry().getValue().start();
+  }
+}
