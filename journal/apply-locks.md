@@ -25,11 +25,18 @@ queue is therefore never left. The limit is the time that the changes had alread
 to 1 minute. So a transaction that holds a row for hours costs the writers of the batch's other rows one second, once, and a
 series of 5 s transactions is outlasted after three attempts.
 
-Apply loses every deadlock, so steady writers with the opposite lock order could still starve it. Reversing its own order solves
-two rows. It does not solve a writer that locks row 5 and then rows 4 and 6, nor a large transaction among writers of several rows:
-one side of such a cycle must roll back, and a savepoint cannot release one row. After six deadlocks in succession, apply
-locks the tables that it has been writing. That is stronger than the local statement's lock, but the local statement would
-fail or make an application fail. `ApplyLocksIT` has each case.
+Apply loses a deadlock, so steady writers with the opposite lock order could still starve it. Reversing its own order solves
+two rows, and shuffling it solves a writer that locks row 5 and then rows 4 and 6. No order solves a large transaction among writers of
+several rows: one side of such a cycle must roll back, and a savepoint cannot release one row.
+
+| Last resort | Verdict |
+|---|---|
+| `EXCLUSIVE` on the written tables after six deadlocks | Built first. Nobody fails, but all writers of those tables wait for the whole transaction, and one unrelated open write blocks apply |
+| A long `deadlock_timeout`, so that the application is the victim | Not enough alone. PostgreSQL checks a wait once, and a large transaction closes the cycle later |
+| `pg_signal_backend` for the agent | It covers the whole server, but no superuser's session |
+| The long timeout, and a definer function that cancels only a blocker in a cycle | Chosen. It is what a local statement does to its peers |
+
+`ApplyLocksIT` has each case.
 
 ## Unique columns
 

@@ -20,8 +20,20 @@ change, so this also works for senders of format 1. It costs one more parse of e
   detects the cycle and lets the release go first.
 - A base can be destroyed with all disks that had it. After 10 to 20 s the office asks all others, and stops waiting if none has it.
 
-The price is that one waiting grant delays the head office's later changes at that office. Withholding the grant until all offices have
-the release would move the delay to the requester, and make it depend on the slowest office.
+## A waiting grant delayed unrelated ones
+
+Each office that lacked the holder's backlog stopped the head office's whole channel at the grant. In a catch-up, that is the time between
+the head office and the slowest office.
+
+**Kept: after one second, the office defers the waiting transfers and continues the channel** (`DeferredTransfers`, `PartialEntries`).
+A transfer changes no value, so edits keep their commit order. The applied version vector has a gap meanwhile, and the mark stays before it.
+
+- Later transfers of the same row are deferred too, so a new holder still has each earlier holder's transaction.
+- A key's first token is never deferred, or the next holder of the table token would create another. Nor is a revocation, which cannot be told
+  from an edit, a transaction of several blocks, or anything beyond 1 MiB in a channel. Those stop the channel as before.
+- A dependency vector counts changes, so a gap understates it by the deferred transfers. A collision can then be reported early, and clears.
+- Rejected: withholding the grant until all offices have the release. The requester would wait for the slowest office.
+- Rejected: waiting only at the new holder. Readers elsewhere would see the split transaction.
 
 ## A transfer changed which row a unique collision evicts
 

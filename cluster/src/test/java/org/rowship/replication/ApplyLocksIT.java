@@ -3,10 +3,12 @@ package org.rowship.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,17 @@ class ApplyLocksIT {
         "id IN (4, 5, 6)");
   }
 
+  /** A local transaction holds a row in the middle of the large one, and then needs both ends. */
+  @Test
+  void largeTransactionThatKeepsDeadlockingWinsWithoutATableLock() throws Exception {
+    assertThat(
+            collectWriterErrors(
+                "SELECT FROM item WHERE id = 500 FOR UPDATE; SELECT pg_sleep(0.1); SELECT FROM item WHERE id IN (100, 1000) FOR UPDATE",
+                "id BETWEEN 100 AND 1000",
+                "y".repeat(8000)))
+        .isSubsetOf("40P01", "57014");
+  }
+
   @Test
   void largeTransactionBehindARowLockBlocksNoTableAndNoOtherOffice() throws Exception {
     try (Connection application =
@@ -98,28 +111,39 @@ class ApplyLocksIT {
     cluster.waitUntilConverged();
   }
 
-  /** An open write of the table note fails the test if apply locks that table. */
   private static void applyBesideWriters(String localScript, String condition) throws Exception {
+    assertThat(collectWriterErrors(localScript, condition, "remote")).isEmpty();
+  }
+
+  /** Returns the writers' SQLSTATEs. An open write fails the test if apply locks a table. */
+  private static Set<String> collectWriterErrors(String localScript, String condition, String value)
+      throws Exception {
+    Set<String> states = ConcurrentHashMap.newKeySet();
     AtomicBoolean isStopped = new AtomicBoolean();
     List<Future<Boolean>> writers = new ArrayList<>();
     try (Connection unrelated =
-        Fixtures.beginTransaction(cluster, "depot", "INSERT INTO note VALUES (0)")) {
+        Fixtures.beginTransaction(
+            cluster, "depot", "INSERT INTO note VALUES (0); INSERT INTO item VALUES (0)")) {
       for (int index = 0; index < 2; index++) {
         writers.add(
             Fixtures.startThread(
                 () -> {
                   try (Connection connection = cluster.connect("depot")) {
                     while (!isStopped.get()) {
-                      Sql.execute(connection, "BEGIN; " + localScript + "; COMMIT");
+                      try {
+                        Sql.execute(connection, "BEGIN; " + localScript + "; COMMIT");
+                      } catch (SQLException e) {
+                        states.add(e.getSQLState());
+                        Sql.execute(connection, "ROLLBACK");
+                      }
                     }
                   }
                   return true;
                 }));
       }
       Fixtures.waitUntilBlocked(cluster, "depot");
-      cluster.execute("head", "UPDATE item SET value = 'remote' WHERE " + condition);
-      cluster.waitUntilValue(
-          "depot", "SELECT DISTINCT value FROM item WHERE " + condition, "remote");
+      cluster.execute("head", "UPDATE item SET value = '" + value + "' WHERE " + condition);
+      cluster.waitUntilValue("depot", "SELECT DISTINCT value FROM item WHERE " + condition, value);
       unrelated.rollback();
     } finally {
       isStopped.set(true);
@@ -127,5 +151,6 @@ class ApplyLocksIT {
     for (Future<Boolean> writer : writers) {
       assertThat(writer.get()).isTrue();
     }
+    return states;
   }
 }

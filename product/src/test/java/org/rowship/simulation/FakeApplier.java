@@ -1,6 +1,5 @@
 package org.rowship.simulation;
 
-import org.rowship.replication.apply.ChangeDeferrer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
 import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.apply.ApplyScheduler;
+import org.rowship.replication.apply.ChangeDeferrer;
 import org.rowship.replication.apply.ScheduledBatch;
 import org.rowship.replication.snapshot.TransferContext;
 import org.rowship.storage.log.ChannelCursor;
@@ -74,7 +74,8 @@ final class FakeApplier {
       if (!scheduler.hasChannel(channel)) {
         scheduler.addChannel(
             new ChannelCursor(
-                log, channel, context.marks().get(context.officeId()).getPosition(channel)), ChangeDeferrer.NONE);
+                log, channel, context.marks().get(context.officeId()).getPosition(channel)),
+            ChangeDeferrer.NONE);
       }
     }
     VersionVector applied = context.applied().get();
@@ -110,8 +111,7 @@ final class FakeApplier {
       failure =
           new ApplyFailure(
               environment.pickItem(List.of(ApplyFailure.Kind.values())),
-              new RetryException("a simulated rollback"),
-              Set.of());
+              new RetryException("a simulated rollback"));
       runningBatches.forEach(
           successor ->
               successor.hasFailedPredecessor |= successor.scheduled.sharesChannel(batch.scheduled));

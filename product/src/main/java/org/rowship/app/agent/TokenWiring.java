@@ -22,7 +22,7 @@ final class TokenWiring {
     apply.constraints.setUrgentChannels(
         channel -> gate.isChannelAwaited(channel, office.applied.get()));
     applier.addGate(gate);
- applier.setDeferrer(gate);
+    applier.setDeferrer(gate);
   }
 
   TokenService start(Engine engine, Rpc rpc, AdminServer admin, ContinuityProof continuity)

@@ -1,7 +1,5 @@
 package org.rowship.coordination.token;
 
-import org.rowship.core.version.CounterSet;
-import org.rowship.replication.apply.ChangeDeferrer;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +16,9 @@ import org.rowship.core.codec.ParsedBlock;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.token.TransferGate;
 import org.rowship.core.topology.Topology;
+import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
+import org.rowship.replication.apply.ChangeDeferrer;
 import org.rowship.replication.apply.SegmentGate;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.log.ChunkReader;
@@ -52,7 +52,8 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
       return null;
     }
     Inspection inspection = inspectSegment(next);
-    VersionVector missing = gate.findMissingBases(next.getChannel(), inspection.changes(), inspection.bases(), applied);
+    VersionVector missing =
+        gate.findMissingBases(next.getChannel(), inspection.changes(), inspection.bases(), applied);
     return missing.isEmpty()
         ? null
         : missing.countByOffice().keySet().stream()
@@ -62,8 +63,11 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
 
   /** A transfer usually follows its base within milliseconds, so the first must be overdue. */
   @Override
-  public synchronized Segment deferChanges(Segment next, VersionVector applied, boolean isOverdue) throws SQLException {
-    if (!(isOverdue || gate.hasDeferredTransfers()) || next.block().length == 0 || applied.containsAll(inspectSegment(next).bases())) {
+  public synchronized Segment deferChanges(Segment next, VersionVector applied, boolean isOverdue)
+      throws SQLException {
+    if (!(isOverdue || gate.hasDeferredTransfers())
+        || next.block().length == 0
+        || applied.containsAll(inspectSegment(next).bases())) {
       return next;
     }
     List<Change> changes = next.decodeBlock();
@@ -72,13 +76,16 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
       return next;
     }
     CounterSet deferred = Segment.collectCounters(changes).subtract(Segment.collectCounters(rest));
-    return Segment.ofChanges(next.origin(), next.counters().subtract(deferred), rest).withDependencyVector(next.dependencyVector());
+    return Segment.ofChanges(next.origin(), next.counters().subtract(deferred), rest)
+        .withDependencyVector(next.dependencyVector());
   }
 
   @Override
   public synchronized @Nullable Segment findReadyChanges(int channel, VersionVector applied) {
     List<Change> ready = gate.findReadyTransfers(channel, applied);
-    return ready.isEmpty() ? null : Segment.ofChanges(ready.get(0).id().origin(), Segment.collectCounters(ready), ready);
+    return ready.isEmpty()
+        ? null
+        : Segment.ofChanges(ready.get(0).id().origin(), Segment.collectCounters(ready), ready);
   }
 
   /** Returns whether a token call or a transfer waits for the changes of {@code channel}. */

@@ -1,17 +1,17 @@
 package org.rowship.core.token;
 
-import org.rowship.core.change.Change;
-import org.rowship.core.change.RowKey;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.List;
-import org.rowship.core.codec.BlockCodec;
-import org.rowship.core.version.ChangeId;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.codec.BlockCodec;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -28,9 +28,7 @@ final class DeferredTransfers {
     return transfersById.isEmpty();
   }
 
-  
-
-boolean contains(Change change) {
+  boolean contains(Change change) {
     return transfersById.containsKey(change.id());
   }
 
@@ -48,7 +46,8 @@ boolean contains(Change change) {
     transfersById.values().forEach(transfer -> waitingKeys.add(transfer.key()));
     List<Change> waiting = new ArrayList<>();
     for (Change change : changes) {
-      if (change.stamp().mayBeTransfer() && (waitingKeys.contains(change.key()) || !hasBase.test(change))) {
+      if (change.stamp().mayBeTransfer()
+          && (waitingKeys.contains(change.key()) || !hasBase.test(change))) {
         waitingKeys.add(change.key());
         waiting.add(change);
       }
@@ -71,7 +70,8 @@ boolean contains(Change change) {
         .filter(change -> change.stamp().mayBeTransfer())
         .forEach(transfer -> epochsByKey.put(transfer.key(), transfer.stamp().tokenEpoch()));
     transfersById.values().stream()
-        .filter(earlier -> earlier.stamp().tokenEpoch() < epochsByKey.getOrDefault(earlier.key(), 0L))
+        .filter(
+            earlier -> earlier.stamp().tokenEpoch() < epochsByKey.getOrDefault(earlier.key(), 0L))
         .forEach(earlier -> predecessors.add(VersionVector.of(earlier.id())));
     return predecessors.build();
   }

@@ -1,9 +1,9 @@
 package org.rowship.core.token;
 
-import org.rowship.core.change.Change;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.rowship.core.change.Change;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -57,7 +57,9 @@ public final class TransferGate {
   public List<Change> deferTransfers(int channel, List<Change> changes, VersionVector applied) {
     DeferredTransfers deferred = getDeferred(channel);
     deferred.removeApplied(applied);
-    deferred.addWaitingTransfers(changes.stream().filter(change -> !applied.contains(change.id())).toList(), transfer -> hasBase(transfer, applied));
+    deferred.addWaitingTransfers(
+        changes.stream().filter(change -> !applied.contains(change.id())).toList(),
+        transfer -> hasBase(transfer, applied));
     List<Change> rest = changes.stream().filter(change -> !deferred.contains(change)).toList();
     if (rest.size() < changes.size()) {
       awaitedByChannel.remove(channel);
@@ -69,8 +71,7 @@ public final class TransferGate {
   public List<Change> findReadyTransfers(int channel, VersionVector applied) {
     DeferredTransfers deferred = getDeferred(channel);
     deferred.removeApplied(applied);
-    return deferred.findReadyTransfers(
-        transfer -> hasBase(transfer, applied));
+    return deferred.findReadyTransfers(transfer -> hasBase(transfer, applied));
   }
 
   /** Returns the bases that any channel waits for. */
@@ -102,10 +103,13 @@ public final class TransferGate {
   }
 
   private boolean hasBase(Change transfer, VersionVector applied) {
-    return filterMissing(VersionVector.of(transfer.id()), Change.findTransferBases(List.of(transfer)), applied).isEmpty();
+    return filterMissing(
+            VersionVector.of(transfer.id()), Change.findTransferBases(List.of(transfer)), applied)
+        .isEmpty();
   }
 
-  private VersionVector filterMissing(VersionVector changes, VersionVector bases, VersionVector applied) {
+  private VersionVector filterMissing(
+      VersionVector changes, VersionVector bases, VersionVector applied) {
     VersionVector destroyed =
         loggedBeforeProbe.containsAll(changes) ? bases.subtract(surviving) : VersionVector.EMPTY;
     return bases.subtract(applied).subtract(destroyed);
@@ -114,7 +118,7 @@ public final class TransferGate {
   /** A channel whose admitted segments are not yet applied can still end the other's wait. */
   private boolean isInCycle(int channel, VersionVector missing, VersionVector applied) {
     return !missing.filterOffice(managerId).isEmpty()
- && !getDeferred(managerId).containsAny(missing)
+        && !getDeferred(managerId).containsAny(missing)
         && !applied.containsAll(
             awaitedByChannel.getOrDefault(managerId, VersionVector.EMPTY).filterOffice(channel))
         && applied.containsAll(lastAdmittedByChannel.getOrDefault(channel, VersionVector.EMPTY))

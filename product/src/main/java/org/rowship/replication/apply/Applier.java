@@ -62,6 +62,7 @@ public final class Applier {
   /** In starting order. */
   private final List<SegmentBatch> running = new CopyOnWriteArrayList<>();
 
+  private volatile ChangeDeferrer deferrer = ChangeDeferrer.NONE;
   private volatile boolean isCatchingUp;
   private volatile Map<Integer, ChannelStatus> blockedChannels = Map.of();
   private boolean isExclusiveJobRunning;
@@ -96,6 +97,11 @@ public final class Applier {
   /** Adds a gate that each segment must pass. It must precede {@link #run()} to see them all. */
   public void addGate(SegmentGate gate) {
     gates.add(gate);
+  }
+
+  /** It must precede {@link #run()}. */
+  public void setDeferrer(ChangeDeferrer deferrer) {
+    this.deferrer = deferrer;
   }
 
   /** Runs {@code listener} after each commit. */
@@ -135,7 +141,8 @@ public final class Applier {
       }
       for (int id : log.getChannelEnds().keySet()) {
         if (!scheduler.hasChannel(id)) {
-          scheduler.addChannel(new ChannelCursor(log, id, marks.get(officeId).getPosition(id)));
+          scheduler.addChannel(
+              new ChannelCursor(log, id, marks.get(officeId).getPosition(id)), deferrer);
         }
       }
       long nowNanos = System.nanoTime();

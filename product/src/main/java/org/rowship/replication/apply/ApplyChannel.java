@@ -22,8 +22,8 @@ final class ApplyChannel {
 
   private final ChannelCursor cursor;
   private final SegmentGate gate;
- private final PartialEntries partialEntries;
- private @Nullable LogEntry readyEntry;
+  private final PartialEntries partialEntries;
+  private @Nullable LogEntry readyEntry;
   private ChannelPosition committedPosition;
   private int runningBatchCount;
 
@@ -37,9 +37,9 @@ final class ApplyChannel {
   private ApplyScheduler.@Nullable Wait gateWait;
 
   ApplyChannel(ChannelCursor cursor, SegmentGate gate, ChangeDeferrer deferrer) {
- this.cursor = cursor;
- this.gate = gate;
- partialEntries = new PartialEntries(cursor.getChannel(), deferrer);
+    this.cursor = cursor;
+    this.gate = gate;
+    partialEntries = new PartialEntries(cursor.getChannel(), deferrer);
     committedPosition = cursor.getPosition();
   }
 
@@ -87,11 +87,13 @@ final class ApplyChannel {
     if (isRewinding || (failureCount > 0 && (isRunning() || nowNanos - retryAtNanos < 0))) {
       return null;
     }
-    readyEntry = isRunning() ? null : partialEntries.findReadyEntry(committedPosition, applied, nowNanos);
+    readyEntry =
+        isRunning() ? null : partialEntries.findReadyEntry(committedPosition, applied, nowNanos);
     if (readyEntry != null) {
       return readyEntry;
     }
-    LogEntry entry = partialEntries.peekEntry(cursor, applied, isGateWaitAbove(OVERDUE_GATE_DURATION, nowNanos));
+    LogEntry entry =
+        partialEntries.peekEntry(cursor, applied, isGateWaitAbove(OVERDUE_GATE_DURATION, nowNanos));
     while (entry != null && entry.segment().isCoveredBy(applied)) {
       cursor.advance();
       clearFailures();
@@ -115,8 +117,12 @@ final class ApplyChannel {
     long rowCount = 0;
     long imageBytes = 0;
     runningBatchCount++;
- if (readyEntry != null) { return List.of(readyEntry); }
-    for (LogEntry entry; rowCount < maxRowCount && (entry = partialEntries.peekEntry(cursor, applied, false)) != null; ) {
+    if (readyEntry != null) {
+      return List.of(readyEntry);
+    }
+    for (LogEntry entry;
+        rowCount < maxRowCount
+            && (entry = partialEntries.peekEntry(cursor, applied, false)) != null; ) {
       imageBytes += entry.segment().imageBytes();
       if (!entries.isEmpty()
           && (imageBytes > maxImageBytes || gate.findWaitCause(entry.segment(), applied) != null)) {

@@ -1,14 +1,9 @@
 package org.rowship.replication.apply;
 
-import java.util.Set;
 import org.rowship.platform.database.SqlStates;
 
-/**
- * Why an apply transaction rolled back.
- *
- * @param tableIds the tables that it had started to write
- */
-public record ApplyFailure(Kind kind, Exception cause, Set<Integer> tableIds) {
+/** Why an apply transaction rolled back. */
+public record ApplyFailure(Kind kind, Exception cause) {
   /** What the next attempt does differently depends on the kind. */
   public enum Kind {
     LOCK_TIMEOUT,

@@ -1,6 +1,5 @@
 package org.rowship.replication.apply;
 
-import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -8,9 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.rowship.core.change.Change;
@@ -34,7 +31,7 @@ public final class ApplyTransaction {
   private final LockPolicy lockPolicy;
   private final boolean overlapsStream;
   private final List<List<Change>> pendingSequences = new ArrayList<>();
-  private Set<Integer> writtenTableIds = ConcurrentHashMap.newKeySet();
+
   private Pipeline.Turn turn = () -> {};
 
   /** The rest of PostgreSQL's cache of 64 subtransactions is for the {@link TransactionChecks}. */
@@ -66,7 +63,7 @@ public final class ApplyTransaction {
     ApplyTransaction step =
         new ApplyTransaction(
             connection, catalog, checks, job, knownChanges, lockPolicy, overlapsStream);
-    step.writtenTableIds = writtenTableIds;
+
     step.turn = stepTurn;
     step.freeSavepointCount = 0;
     return step;
@@ -99,7 +96,7 @@ public final class ApplyTransaction {
       throws SQLException {
     Comparator<SchemaVersion> order = Comparator.comparingInt(SchemaVersion::id);
     Map<SchemaVersion, List<Change>> groups =
-        new TreeMap<>(lockPolicy.isReversed() ? order.reversed() : order);
+        new TreeMap<>(lockPolicy.deadlockCount() % 2 == 1 ? order.reversed() : order);
     SchemaVersion schemaVersion = null;
     List<Change> group = new ArrayList<>();
     for (Change change : changes) {
@@ -109,14 +106,13 @@ public final class ApplyTransaction {
       }
       group.add(change);
     }
-    groups.keySet().forEach(version -> writtenTableIds.add(version.tableId()));
+
     return groups;
   }
 
   /** Returns changes of one table in the order in which their rows are locked. */
   List<Change> sortByKey(List<Change> changes) {
-    List<Change> sorted = KeyOrder.sortChanges(changes);
-    return lockPolicy.isReversed() ? Lists.reverse(sorted) : sorted;
+    return lockPolicy.reorderRows(KeyOrder.sortChanges(changes));
   }
 
   RowStore getRowStore(SchemaVersion schemaVersion) throws SQLException {
@@ -142,11 +138,6 @@ public final class ApplyTransaction {
     turn.await();
     pendingSequences.forEach(knownChanges::beginSequence);
     pendingSequences.clear();
-  }
-
-  /** Returns a view that grows as the transaction proceeds. */
-  Set<Integer> getWrittenTableIds() {
-    return writtenTableIds;
   }
 
   Function<Change, Arrival> getArrivals() {

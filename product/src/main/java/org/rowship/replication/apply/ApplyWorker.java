@@ -1,10 +1,7 @@
 package org.rowship.replication.apply;
 
-import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.MalformedDataException;
@@ -14,10 +11,9 @@ import org.rowship.replication.constraint.Constraints;
 import org.rowship.replication.constraint.TransactionChecks;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogCache;
-import org.rowship.storage.catalog.Table;
 import org.rowship.storage.log.AppliedVersionVector;
 
-/** One connection that runs apply transactions. It alone sets lock timeouts and locks tables. */
+/** One connection that runs apply transactions. It alone sets lock timeouts. */
 final class ApplyWorker implements AutoCloseable {
   /**
    * The applier checks for a deadlock as soon as it waits, so it is the victim of each cycle that
@@ -62,7 +58,7 @@ final class ApplyWorker implements AutoCloseable {
   @Nullable ApplyFailure runJob(ApplyJob job, LockPolicy lockPolicy, boolean overlapsStream)
       throws InterruptedException, ExecutionException {
     Catalog catalog = context.catalogs().get();
-    Set<Integer> tableIds = Set.of();
+
     LockMonitor.Watch watch = context.lockMonitor().watchBackend(backendPid, lockPolicy);
     try {
       TransactionChecks checks;
@@ -81,8 +77,8 @@ final class ApplyWorker implements AutoCloseable {
                 new KnownChanges(context.localOrigin(), context.applied()),
                 lockPolicy,
                 overlapsStream);
-        tableIds = transaction.getWrittenTableIds();
-        prepareTransaction(catalog, lockPolicy);
+
+        prepareTransaction(lockPolicy);
         context.catalogs().getApplicationSettings().applyToTransaction(connection);
         job.apply(transaction);
         checks.finish();
@@ -100,7 +96,7 @@ final class ApplyWorker implements AutoCloseable {
     } catch (SQLException | MalformedDataException e) {
       context.constraints().recordFailure(job.getVersionVector(), e);
       rollBack();
-      return describeFailure(e, watch, Set.copyOf(tableIds));
+      return describeFailure(e, watch);
     }
   }
 
@@ -109,8 +105,7 @@ final class ApplyWorker implements AutoCloseable {
     connection.close();
   }
 
-  private static ApplyFailure describeFailure(
-      Exception cause, LockMonitor.Watch watch, Set<Integer> tableIds) {
+  private static ApplyFailure describeFailure(Exception cause, LockMonitor.Watch watch) {
     ApplyFailure.Kind cancellation = watch.getCancellation();
     if (cancellation != null && SqlStates.isCancellation(cause)) {
       // The server's first line would blame a user request. The rest names the row.
@@ -123,31 +118,25 @@ final class ApplyWorker implements AutoCloseable {
                       : "ERROR: canceling statement due to lock timeout");
       return new ApplyFailure(
           cancellation,
-          SqlStates.createLockTimeout(message + "; it waits for " + watch.getBlockerDescription()),
-          tableIds);
+          SqlStates.createLockTimeout(message + "; it waits for " + watch.getBlockerDescription()));
     } else if (SqlStates.isLockNotAvailable(cause)) {
-      return new ApplyFailure(ApplyFailure.Kind.LOCK_TIMEOUT, cause, tableIds);
+      return new ApplyFailure(ApplyFailure.Kind.LOCK_TIMEOUT, cause);
     }
     return new ApplyFailure(
         SqlStates.isLockFailure(cause) ? ApplyFailure.Kind.DEADLOCK : ApplyFailure.Kind.OTHER,
-        cause,
-        tableIds);
+        cause);
   }
 
-  private void prepareTransaction(Catalog catalog, LockPolicy lockPolicy) throws SQLException {
+  private void prepareTransaction(LockPolicy lockPolicy) throws SQLException {
     if (System.nanoTime() - plannedAtNanos > PLAN_LIFETIME_NANOS) {
       Sql.execute(connection, "DISCARD PLANS");
       plannedAtNanos = System.nanoTime();
     }
-    if (!lockPolicy.isQueued()) {
-      return;
+    if (lockPolicy.isQueued()) {
+      Sql.execute(connection, "SET LOCAL lock_timeout = 0");
     }
-    Sql.execute(connection, "SET LOCAL lock_timeout = 0");
-    List<Table> tables = List.copyOf(catalog.getTables());
-    for (Table table : lockPolicy.isReversed() ? Lists.reverse(tables) : tables) {
-      if (lockPolicy.lockedTableIds().contains(table.id())) {
-        Sql.execute(connection, "LOCK TABLE " + table.name() + " IN EXCLUSIVE MODE");
-      }
+    if (lockPolicy.winsDeadlocks()) {
+      Sql.execute(connection, "SET LOCAL deadlock_timeout = '1 min'");
     }
   }
 

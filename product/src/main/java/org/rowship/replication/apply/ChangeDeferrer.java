@@ -1,9 +1,9 @@
 package org.rowship.replication.apply;
 
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.VersionVector;
-import org.jspecify.annotations.Nullable;
 
 /** Lets a higher layer take changes out of a channel, so that the rest need not wait for them. */
 public interface ChangeDeferrer {
@@ -14,7 +14,8 @@ public interface ChangeDeferrer {
    *
    * @param isOverdue whether a {@link SegmentGate} has delayed {@code next} unusually long
    */
-  default Segment deferChanges(Segment next, VersionVector applied, boolean isOverdue) throws SQLException {
+  default Segment deferChanges(Segment next, VersionVector applied, boolean isOverdue)
+      throws SQLException {
     return next;
   }
 

@@ -1,7 +1,5 @@
 package org.rowship.replication.apply;
 
-import java.util.HashSet;
-import java.util.Set;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.SqlStates;
 
@@ -12,15 +10,17 @@ import org.rowship.platform.database.SqlStates;
  * which steady local writers cannot starve, and a short one, with which the scheduler applies the
  * transactions before the blocked one. A large transaction always queues.
  *
- * <p>Apply is the victim of every deadlock. After one it reverses its write order. If both orders
- * keep deadlocking, no order of row locks can succeed without aborting an application, so it locks
- * the tables that it writes.
+ * <p>Apply is the victim of a deadlock, and then tries another write order. If none succeeds, the
+ * application becomes the victim, as it could of a local statement.
  */
 final class LockEscalation {
-  private static final int TABLE_LOCK_DEADLOCK_COUNT = 6;
+  private static final int MAX_DEADLOCK_COUNT = 24;
+
+  /** A large transaction is reordered only within its chunks, and each attempt is costly. */
+  private static final int MAX_LARGE_DEADLOCK_COUNT = 6;
 
   private final long firstAttemptNanos;
-  private final Set<Integer> writtenTableIds = new HashSet<>();
+
   private int lockFailureCount;
   private boolean wasRejected;
 
@@ -42,8 +42,8 @@ final class LockEscalation {
     return new LockPolicy(
         true,
         firstAttemptNanos,
-        deadlockCount % 2 == 1,
-        deadlockCount >= TABLE_LOCK_DEADLOCK_COUNT ? Set.copyOf(writtenTableIds) : Set.of(),
+        deadlockCount,
+        deadlockCount >= (isLarge ? MAX_LARGE_DEADLOCK_COUNT : MAX_DEADLOCK_COUNT),
         wasRejected);
   }
 
@@ -58,8 +58,7 @@ final class LockEscalation {
     }
     lockFailureCount++;
     if (policy.isQueued()) {
-      writtenTableIds.addAll(failure.tableIds());
-      // Behind one long transaction, a table lock would only stall the other writers too.
+
       deadlockCount = failure.kind() == ApplyFailure.Kind.DEADLOCK ? deadlockCount + 1 : 0;
     }
   }

@@ -13,11 +13,13 @@ import org.rowship.platform.database.Blockers;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.Signal;
+import org.rowship.storage.catalog.SchemaScripts;
 
 /**
  * Cancels the lock waits of queued apply transactions that must not continue. One that is in a
- * deadlock is cancelled before the application's own check makes the application the victim. One
- * whose blockers do not change is cancelled so that it releases its rows and its connection.
+ * deadlock is cancelled before the application's own check makes the application the victim, unless
+ * its {@link LockPolicy} says otherwise. One whose blockers do not change is cancelled so that it
+ * releases its rows and its connection.
  */
 final class LockMonitor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(40);
@@ -79,7 +81,11 @@ final class LockMonitor {
           connection,
           BLOCKERS,
           row -> {
-            if (row.getBoolean(1) || isOverdue(row.getString(2), System.nanoTime())) {
+            if (row.getBoolean(1)
+                && policy.winsDeadlocks()
+                && SchemaScripts.isInstalled(connection, "superuser/50_deadlock.sql")) {
+              Sql.queryLong(connection, "SELECT rowship.cancel_deadlocked_blockers(?)", backendPid);
+            } else if (row.getBoolean(1) || isOverdue(row.getString(2), System.nanoTime())) {
               cancellation =
                   row.getBoolean(1) ? ApplyFailure.Kind.DEADLOCK : ApplyFailure.Kind.LOCK_TIMEOUT;
               blockerDescription = Blockers.describeProcesses(row.getArray(3));

@@ -1,15 +1,15 @@
 package org.rowship.replication.apply;
 
-import org.rowship.storage.log.LogEntry;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import org.rowship.core.segment.Segment;
-import org.rowship.storage.log.ChannelCursor;
-import org.rowship.core.segment.ChannelPosition;
-import java.time.Duration;
 import java.sql.SQLException;
-import org.rowship.core.version.VersionVector;
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.LogEntry;
 
 /**
  * The log entries of one channel that have deferred changes. The channel's mark stays before them,
@@ -31,7 +31,8 @@ final class PartialEntries {
   }
 
   /** Returns the cursor's next entry without its deferred changes. */
-  @Nullable LogEntry peekEntry(ChannelCursor cursor, VersionVector applied, boolean isOverdue) throws SQLException {
+  @Nullable LogEntry peekEntry(ChannelCursor cursor, VersionVector applied, boolean isOverdue)
+      throws SQLException {
     LogEntry entry = cursor.peek();
     if (entry == null) {
       return null;
@@ -41,12 +42,14 @@ final class PartialEntries {
       return entry;
     }
     VersionVector deferred = entry.segment().getVersionVector().subtract(rest.getVersionVector());
-    entriesByEnd.put(entry.end().position(), new Entry(cursor.getPosition(), entry.sourceId(), deferred));
+    entriesByEnd.put(
+        entry.end().position(), new Entry(cursor.getPosition(), entry.sourceId(), deferred));
     return new LogEntry(rest, entry.sourceId(), entry.end());
   }
 
   /** Returns deferred changes that may start, once all that precedes them has committed. */
-  @Nullable LogEntry findReadyEntry(ChannelPosition committed, VersionVector applied, long nowNanos) {
+  @Nullable LogEntry findReadyEntry(
+      ChannelPosition committed, VersionVector applied, long nowNanos) {
     if (entriesByEnd.isEmpty()) {
       pollAtNanos = nowNanos;
       return null;

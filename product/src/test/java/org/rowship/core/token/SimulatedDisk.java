@@ -22,7 +22,7 @@ final class SimulatedDisk {
   final Map<RowKey, Change> winners = new HashMap<>();
   final Set<Watermark> watermarks = new HashSet<>();
   VersionVector logged = VersionVector.EMPTY;
-VersionVector applied = VersionVector.EMPTY;
+  VersionVector applied = VersionVector.EMPTY;
   long changeCounter;
   long resumedOrigin;
 

@@ -174,12 +174,18 @@ final class TokenSimulation {
   /** A transfer is overdue at some ticks, so both waiting and deferring occur. */
   private void applyChannel(List<Change> channel, SimulatedOffice receiver) {
     int authorId = channel.get(0).id().getOfficeId();
-receiver.gate.findReadyTransfers(authorId, receiver.disk.applied).forEach(change -> applyChange(change, receiver));
+    receiver
+        .gate
+        .findReadyTransfers(authorId, receiver.disk.applied)
+        .forEach(change -> applyChange(change, receiver));
     for (Change change : channel) {
       if (receiver.disk.knownIds.contains(change.id())) {
         continue;
       } else if ((nowMillis % (3 * TICK_MILLIS) == 0 || receiver.gate.hasDeferredTransfers())
-          && receiver.gate.deferTransfers(authorId, List.of(change), receiver.disk.applied).isEmpty()) {
+          && receiver
+              .gate
+              .deferTransfers(authorId, List.of(change), receiver.disk.applied)
+              .isEmpty()) {
         receiver.disk.logChange(change);
         continue;
       }

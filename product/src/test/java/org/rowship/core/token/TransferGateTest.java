@@ -1,13 +1,13 @@
 package org.rowship.core.token;
 
-import org.rowship.core.change.Stamp;
-import java.util.List;
-import org.rowship.core.change.Change;
-import org.rowship.core.change.RowKey;
-import org.rowship.core.version.ChangeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 
@@ -29,7 +29,10 @@ class TransferGateTest {
   }
 
   private static Change createGrant(int keyByte, long counter, long epoch, long releaseCounter) {
-    return new Change(new RowKey(2, new byte[] {(byte) keyByte}), 1, new byte[0],
+    return new Change(
+        new RowKey(2, new byte[] {(byte) keyByte}),
+        1,
+        new byte[0],
         new Stamp(new ChangeId((long) MANAGER_ID << 48, counter), epoch, 0, 3, epoch),
         new ChangeId((long) HOLDER_ID << 48, releaseCounter));
   }
@@ -41,13 +44,15 @@ class TransferGateTest {
     Change otherRow = createGrant(2, 3, 3, 1);
     assertThat(gate.deferTransfers(MANAGER_ID, List.of(blocked), RELEASE)).isEmpty();
     assertThat(gate.findPredecessors(List.of(sameRow))).isEqualTo(RELEASE.union(FIRST_GRANT));
-    assertThat(gate.deferTransfers(MANAGER_ID, List.of(sameRow, otherRow), RELEASE)).containsExactly(otherRow);
+    assertThat(gate.deferTransfers(MANAGER_ID, List.of(sameRow, otherRow), RELEASE))
+        .containsExactly(otherRow);
     assertThat(gate.findReadyTransfers(MANAGER_ID, RELEASE)).isEmpty();
     assertThat(gate.getAwaitedBases(RELEASE)).isEqualTo(createChanges(HOLDER_ID, 2));
 
     VersionVector applied = RELEASE.union(createChanges(HOLDER_ID, 2));
     assertThat(gate.findReadyTransfers(MANAGER_ID, applied)).containsExactly(blocked);
-    assertThat(gate.findReadyTransfers(MANAGER_ID, applied.union(FIRST_GRANT))).containsExactly(sameRow);
+    assertThat(gate.findReadyTransfers(MANAGER_ID, applied.union(FIRST_GRANT)))
+        .containsExactly(sameRow);
   }
 
   @Test

@@ -87,16 +87,17 @@ class ApplySchedulerTest {
 
   @ParameterizedTest
   @CsvSource({"DEADLOCK, true", "LOCK_TIMEOUT, false", "OTHER, false"})
-  void onlyRepeatedDeadlocksLockTheWrittenTables(ApplyFailure.Kind kind, boolean locksTables)
+  void onlyRepeatedDeadlocksMakeTheApplicationTheVictim(ApplyFailure.Kind kind, boolean expected)
       throws SQLException {
     appendEntries(1, 1, 1);
-    Set<Integer> lockedTableIds = new HashSet<>();
+    List<Boolean> wins = new ArrayList<>();
     for (int attemptIndex = 0; attemptIndex < 100; attemptIndex++) {
       ScheduledBatch batch = scheduleOneBatch();
-      lockedTableIds.addAll(batch.getLockPolicy().lockedTableIds());
+      wins.add(batch.getLockPolicy().winsDeadlocks());
       failBatch(batch, kind);
     }
-    assertThat(lockedTableIds).isEqualTo(locksTables ? Set.of(7) : Set.of());
+    assertThat(wins.subList(0, 20)).containsOnly(false);
+    assertThat(wins.contains(true)).isEqualTo(expected);
   }
 
   @Test
@@ -143,7 +144,8 @@ class ApplySchedulerTest {
           new LogEntry(segment, channel, new ChannelPosition(position, position * rowCount, 0)));
     }
     entriesByChannel.put(channel, entries);
-    scheduler.addChannel(new ChannelCursor(log, channel, ChannelPosition.START), ChangeDeferrer.NONE);
+    scheduler.addChannel(
+        new ChannelCursor(log, channel, ChannelPosition.START), ChangeDeferrer.NONE);
     return entries;
   }
 
@@ -157,7 +159,6 @@ class ApplySchedulerTest {
   }
 
   private void failBatch(ScheduledBatch batch, ApplyFailure.Kind kind) {
-    scheduler.recordResult(
-        batch, new ApplyFailure(kind, new SQLException("failed"), Set.of(7)), nowNanos);
+    scheduler.recordResult(batch, new ApplyFailure(kind, new SQLException("failed")), nowNanos);
   }
 }
