@@ -1,11 +1,14 @@
 """The command line. Exit code 1 means a violated promise, and 2 that the run could not be done."""
 
 import argparse
+import functools
 import json
 import logging
 import os
 import shlex
 import sys
+import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -16,9 +19,11 @@ from .checker import build_report, find_violations
 from .checks.history import History, Violation
 from .collect import collect_results
 from .connection import read_office_urls
-from .fault_injector import inject_faults
+from .fault_injector import inject_fault, inject_faults
 from .fault_plan import WEIGHTS, add_upgrades, plan_faults
+from .host import Host, run_schedule
 from .local_cluster import CommandError, LocalCluster
+from .prepared import PREPARED_SETTING, end_abandoned_transactions
 from .record import read_record
 from .workload import WorkloadOptions, run_workload
 
@@ -26,7 +31,7 @@ from .workload import WorkloadOptions, run_workload
 def get_workload_options(arguments: argparse.Namespace) -> WorkloadOptions:
     return WorkloadOptions(
         arguments.seed, arguments.seconds, arguments.edit_rate, arguments.token_rate, arguments.cell_rate, arguments.merge_rate,
-        arguments.cold_rows, arguments.processes, arguments.backlog_office, arguments.backlog_rows,
+        arguments.cold_rows, arguments.processes, arguments.backlog_office, arguments.backlog_rows, arguments.prepared_share,
     )
 
 
@@ -69,11 +74,12 @@ def run_local(arguments: argparse.Namespace) -> int:
     (directory / "plan.txt").write_text("".join(f"{fault}\n" for fault in faults))
     cluster = create_cluster(arguments, directory)
     try:
-        with ThreadPoolExecutor(1) as threads:
-            injection = threads.submit(inject_faults, cluster, faults, directory / "faults.txt")
+        with end_abandoned_transactions(cluster.read_urls()), ThreadPoolExecutor(1) as threads:
+            inject = functools.partial(inject_fault, cluster)
+            injection = threads.submit(inject_faults, inject, faults, time.time(), directory / "faults.txt")
             run_workload(cluster.read_urls(), get_workload_options(arguments), directory / "record")
             injection.result()
-        collect_results(cluster.read_urls("admin_url"), directory / "record", arguments.cold_rows)
+            collect_results(cluster.read_urls("admin_url"), directory / "record", arguments.cold_rows)
         violations = verify_copies(cluster)
     finally:
         if not arguments.keep:
@@ -83,8 +89,19 @@ def run_local(arguments: argparse.Namespace) -> int:
 
 def run_remote(arguments: argparse.Namespace) -> int:
     urls = read_office_urls(arguments.urls)
-    run_workload(urls, get_workload_options(arguments), arguments.record)
-    collect_results(urls, arguments.record, arguments.cold_rows)
+    with end_abandoned_transactions(urls):
+        run_workload(urls, get_workload_options(arguments), arguments.record)
+        collect_results(urls, arguments.record, arguments.cold_rows)
+    return 0
+
+
+def inject_on_host(arguments: argparse.Namespace) -> int:
+    disk = arguments.directory.resolve()
+    with tempfile.TemporaryDirectory() as backup_directory:
+        host = Host(disk.parent, arguments.input.resolve(), Path(backup_directory))
+        if disk.name not in host.read_urls():
+            raise ValueError(f"the directory's name is {disk.name!r}, expected an office's name")
+        run_schedule(host, disk.name, arguments.schedule, arguments.start_time, arguments.faults)
     return 0
 
 
@@ -100,6 +117,7 @@ def print_file(arguments: argparse.Namespace) -> int:
         }
         print(json.dumps({"offices": offices}, indent=2))
     elif arguments.file == "schema":
+        print(f"ALTER SYSTEM SET {PREPARED_SETTING};")
         print(schema.format_schema(arguments.audit_interval, arguments.office_index), end="")
     else:
         print(schema.format_seed(arguments.cold_rows), end="")
@@ -113,6 +131,7 @@ def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--token-rate", type=float, default=300, help="token requests a second")
     parser.add_argument("--cell-rate", type=float, default=3000, help="rows a second that bulk statements address")
     parser.add_argument("--merge-rate", type=float, default=50, help="edits a second whose conflicts need no operator")
+    parser.add_argument("--prepared-share", type=float, default=0.02, help="share of the transactions that commit in two phases")
     parser.add_argument("--processes", type=int, default=min(8, os.cpu_count() or 1), help="client processes")
     parser.add_argument("--backlog-office", help="an office that inserts --backlog-rows more rows during the run")
     parser.add_argument("--backlog-rows", type=int, default=2_000_000, help="see --backlog-office")
@@ -145,6 +164,14 @@ def build_parser() -> argparse.ArgumentParser:
     workload.add_argument("record", type=Path, help="a new directory for the record")
     add_workload_arguments(workload)
     workload.set_defaults(run=run_remote)
+
+    inject = add_command("inject", "Inject this host's faults of a schedule, as root.", "/data/head input 1799418304 faults.txt --schedule FILE")
+    inject.add_argument("directory", type=Path, help="the directory of benchmarks/office.sh, which has the office's name")
+    inject.add_argument("input", type=Path, help="its input directory, with urls.json")
+    inject.add_argument("start_time", type=float, help="the Unix time at which the workload starts")
+    inject.add_argument("faults", type=Path, help="the fault file to append to")
+    inject.add_argument("--schedule", type=Path, required=True, help="a file such as torture/forty_hosts.txt")
+    inject.set_defaults(run=inject_on_host)
 
     check = add_command("check", "Check a record, and print a report as JSON.", "record faults.txt logs")
     check.add_argument("record", type=Path, help="the record's directory")

@@ -5,7 +5,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
-TRANSFER_PATTERN = re.compile(r"merged a \w+ transfer from office \d+ in \d+ ms(, by a table exchange)?")
+TRANSFER_PATTERN = re.compile(r"merged a [a-z ]+ from office \d+ in \d+ ms(, by a table exchange)?")
 FINDING_PATTERN = re.compile(r"anti-entropy(:| repaired)")
 
 

@@ -19,7 +19,7 @@ class FileCopy:
         self._cluster = cluster
         self._office = office
         self._disk = cluster.directory / office
-        self._backup = cluster.directory.parent / f"backup-{office}"
+        self._backup = cluster.run_directory / f"backup-{office}"
 
     def create_backup(self) -> None:
         self._cluster.control_office(self._office, "kill")
@@ -31,7 +31,7 @@ class FileCopy:
         shutil.rmtree(self._disk)
 
     def restore_backup(self) -> None:
-        self._backup.rename(self._disk)
+        run_program("mv", self._backup, self._disk)
 
     def start_office(self) -> None:
         self._cluster.control_office(self._office, "start")
@@ -62,7 +62,7 @@ class BaseBackup(FileCopy):
         shutil.rmtree(self._disk / "postgres")
 
     def restore_backup(self) -> None:
-        self._backup.rename(self._disk / "postgres")
+        run_program("mv", self._backup, self._disk / "postgres")
 
 
 class NewTimeline(BaseBackup):

@@ -47,7 +47,8 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
     committed = [transaction for transaction in transactions if transaction.outcome == "committed"]
     if not committed or not record.snapshots:
         raise ValueError("the record has no committed transaction or no snapshot, so it shows nothing")
-    seconds = max(t.finished_at for t in committed) - min(t.connected_at for t in committed)
+    last_commit_at = max(t.finished_at for t in committed)
+    seconds = last_commit_at - min(t.connected_at for t in committed)
     edit_count = sum(1 + transaction.entry_count + len(transaction.edits) for transaction in committed)
     convergence_seconds = delivery.get_convergence_seconds(history)
     logged_conflicts = next(iter(record.contents.values())).conflicts if record.contents else []
@@ -59,7 +60,9 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
         "offices": len(record.settlement.digests),
         "seconds": round(seconds),
         "faults": Counter(fault.kind for fault in record.faults),
+        "faults_after_workload": Counter(fault.kind for fault in record.faults if fault.started_at > last_commit_at),
         "transactions": Counter(transaction.outcome for transaction in transactions),
+        "prepared_transactions": Counter(transaction.outcome for transaction in transactions if transaction.is_prepared),
         "transaction_errors": Counter(transaction.error for transaction in transactions if transaction.error),
         "transactions_lost_with_disks": sum(not history.has_survived(transaction) for transaction in committed),
         "edits": edit_count,

@@ -43,6 +43,7 @@ DIGEST_SOURCES = {
     "parcel": ("parcel", "id, edit_ids, total"),
     "movement": ("movement", "id, parcel_id"),
     "tag": ("tag", "id, name"),
+    "prepared": ("pg_prepared_xacts", "gid"),
     "conflict": ("rowship.conflict WHERE state = 'open'", "conflict_id, table_name, row_key, losing_row"),
 }
 DIGEST_QUERIES = {

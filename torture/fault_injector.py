@@ -4,6 +4,7 @@ import contextlib
 import logging
 import random
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,14 +23,15 @@ MIGRATION = "ALTER TABLE {0} DROP IF EXISTS extra; ALTER TABLE {0} ADD extra int
 PARENT_SQL = "SELECT parent.name FROM rowship.office child JOIN rowship.office parent ON parent.id = child.parent_id WHERE child.name = %s"
 
 
-def inject_faults(cluster: LocalCluster, faults: list[PlannedFault], fault_file: Path) -> None:
+def inject_faults(
+    inject: Callable[[PlannedFault], list[FaultEvent]], faults: list[PlannedFault], started_at: float, fault_file: Path
+) -> None:
     """Runs each office's faults in order, and returns when all are undone."""
-    started_at = time.time()
 
     def inject_office_faults(office: str) -> None:
         for fault in (fault for fault in faults if fault.office == office):
             time.sleep(max(0.0, started_at + fault.offset_seconds - time.time()))
-            events = inject_fault(cluster, fault)
+            events = inject(fault)
             with fault_file.open("a") as output:
                 output.writelines(event.format_line() for event in events)
 
@@ -80,7 +82,7 @@ def change_network(cluster: LocalCluster, fault: PlannedFault) -> bool:
         if fault.kind == "move":
             cluster.run_command("office", "move", fault.office, "--parent", fault.option)
         else:
-            script = cluster.directory.parent / "migration.sql"
+            script = cluster.run_directory / "migration.sql"
             script.write_text(MIGRATION.format(fault.option))
             cluster.run_command("schema", "apply", str(script))
     except CommandError as error:
@@ -89,24 +91,24 @@ def change_network(cluster: LocalCluster, fault: PlannedFault) -> bool:
     return True
 
 
+def set_retention(cluster: LocalCluster, offices: list[str], value: str) -> None:
+    for office in offices:
+        # An office that has another fault keeps its limits.
+        with contextlib.suppress(psycopg2.Error), connect_cursor(cluster.get_admin_url(office)) as cursor:
+            cursor.execute(f"UPDATE rowship.retention SET recent_log_bytes = {value}, max_log_bytes = {value}")
+
+
 def expire_logs(cluster: LocalCluster, fault: PlannedFault) -> None:
     """Both ends of a cut link delete their segments, so each needs a snapshot transfer from the other."""
     offices = [fault.office]
     with contextlib.suppress(psycopg2.OperationalError), connect_cursor(cluster.get_admin_url(fault.office)) as cursor:
         cursor.execute(PARENT_SQL, (fault.office,))
         offices += cursor.fetchone() or []
-
-    def set_retention(value: str) -> None:
-        for office in offices:
-            # The parent can have a fault of its own, and then keeps its limits.
-            with contextlib.suppress(psycopg2.Error), connect_cursor(cluster.get_admin_url(office)) as cursor:
-                cursor.execute(f"UPDATE rowship.retention SET recent_log_bytes = {value}, max_log_bytes = {value}")
-
     cluster.control_office(fault.office, "link", "cut")
-    set_retention("0")
+    set_retention(cluster, offices, "0")
     time.sleep(fault.duration_seconds)
     cluster.control_office(fault.office, "link", "heal")
-    set_retention("DEFAULT")
+    set_retention(cluster, offices, "DEFAULT")
 
 
 def replace_disk(cluster: LocalCluster, fault: PlannedFault) -> list[FaultEvent]:

@@ -5,8 +5,10 @@ import subprocess
 from pathlib import Path
 
 from .connection import read_office_urls
+from .prepared import PREPARED_SETTING
 
 COMMAND_TIMEOUT_SECONDS = 600
+SERVER_SETTINGS = ("shared_buffers=128MB", "max_wal_size=256MB", "min_wal_size=32MB", PREPARED_SETTING)
 
 
 class CommandError(Exception):
@@ -25,6 +27,7 @@ class LocalCluster:
 
     def __init__(self, rowship_command: list[str], old_command: list[str], run_directory: Path) -> None:
         self.directory = run_directory / "cluster"
+        self.run_directory = run_directory
         self.log_directory = self.directory / "_cluster/logs"
         self._rowship_command = rowship_command
         self._initial_command = old_command or rowship_command
@@ -40,9 +43,9 @@ class LocalCluster:
 
     def create_offices(self, input_files: dict[str, str], postgres_bins: dict[str, Path]) -> None:
         """input_files has the text for each file option of `cluster up`."""
-        arguments = ["--set", "shared_buffers=128MB", "--set", "max_wal_size=256MB", "--set", "min_wal_size=32MB"]
+        arguments = [f"--set={setting}" for setting in SERVER_SETTINGS]
         for name, text in input_files.items():
-            path = self.directory.parent / name
+            path = self.run_directory / name
             path.write_text(text)
             arguments += [f"--{name}", str(path)]
         arguments += [f"--office-postgres-bin={office}={path}" for office, path in postgres_bins.items()]

@@ -1,5 +1,6 @@
 """Samples snapshots of one office."""
 
+import contextlib
 import time
 from collections.abc import Callable
 
@@ -7,7 +8,7 @@ import psycopg2
 from psycopg2.extensions import cursor as Cursor
 
 from .connection import RECONNECT_DELAY_SECONDS, connect_cursor, get_error_code
-from .record import ReadError, RecordWriter, Snapshot
+from .record import QueryError, RecordWriter, Snapshot
 
 INTERVAL_SECONDS = 0.5
 
@@ -30,12 +31,9 @@ def count_entries(cursor: Cursor, snapshot: Snapshot, seen: dict[int, tuple]) ->
 
 def sample_snapshots(office: str, url: str, query: SnapshotQuery, writer: RecordWriter, deadline: float) -> None:
     while time.time() < deadline:
-        try:
+        with contextlib.suppress(psycopg2.OperationalError):
             sample_connection(office, url, query, writer, deadline)
-        except psycopg2.Error as error:
-            if error.pgcode:
-                writer.append(ReadError(office, time.time(), get_error_code(error), error.diag.message_primary))
-            time.sleep(RECONNECT_DELAY_SECONDS)
+        time.sleep(RECONNECT_DELAY_SECONDS)
 
 
 def sample_connection(office: str, url: str, query: SnapshotQuery, writer: RecordWriter, deadline: float) -> None:
@@ -43,7 +41,11 @@ def sample_connection(office: str, url: str, query: SnapshotQuery, writer: Recor
     seen: dict[int, tuple] = {}
     with connect_cursor(url) as cursor:
         while time.time() < deadline:
-            snapshot = query(cursor, empty_snapshot, seen)
+            sent_at = time.time()
+            try:
+                snapshot = query(cursor, empty_snapshot, seen)
+            except psycopg2.Error as error:
+                return writer.append(QueryError(office, sent_at, time.time(), get_error_code(error), error.diag.message_primary))
             changed_rows = [row for row in snapshot.streams if seen.get(row[0]) != row]
             writer.append(snapshot._replace(finished_at=time.time(), streams=changed_rows))
             seen.update((row[0], row) for row in changed_rows)

@@ -32,6 +32,8 @@ class Transaction(NamedTuple):
     """sequence counts a stream's commits from 1. Only a stream's last outcome can be unknown.
 
     cell_checksum is that of the stream's cells after the transaction, and message is the server's text of the error.
+    For a refused transaction, commit_sent_at can be as early as its start.
+    For a prepared transaction, commit_sent_at is the time of PREPARE, from which on a backup can have it.
     """
 
     office: str
@@ -47,10 +49,11 @@ class Transaction(NamedTuple):
     edits: list[Edit]
     cell_checksum: int = 0
     message: str | None = None
+    is_prepared: bool = False
 
 
 class TokenRequest(NamedTuple):
-    """message is the server's text of a timeout."""
+    """message is the server's text of the error."""
 
     office: str
     key: int
@@ -78,8 +81,11 @@ class Receipt(NamedTuple):
     finished_at: float
 
 
-class ReadError(NamedTuple):
+class QueryError(NamedTuple):
+    """A failure of a reader, or of a call that has no other record."""
+
     office: str
+    sent_at: float
     finished_at: float
     error: str
     message: str | None
@@ -156,7 +162,7 @@ class Record:
     snapshots: list[Snapshot] = field(default_factory=list)
     token_holds: list[TokenHold] = field(default_factory=list)
     receipts: list[Receipt] = field(default_factory=list)
-    read_errors: list[ReadError] = field(default_factory=list)
+    query_errors: list[QueryError] = field(default_factory=list)
     faults: list[FaultEvent] = field(default_factory=list)
     contents: dict[str, Contents] = field(default_factory=dict)
     settlement: Settlement = Settlement(None, {}, [], float("inf"))
@@ -171,7 +177,7 @@ class RecordWriter:
         self._file = (record_directory / f"{name}.jsonl").open("x")
         self._lock = threading.Lock()
 
-    def append(self, operation: Transaction | TokenRequest | TokenHold | Receipt | Snapshot | ReadError) -> None:
+    def append(self, operation: Transaction | TokenRequest | TokenHold | Receipt | Snapshot | QueryError) -> None:
         line = json.dumps([type(operation).__name__, *operation], separators=(",", ":")) + "\n"
         with self._lock:
             self._file.write(line)
@@ -200,8 +206,8 @@ def read_record(record_directory: Path, fault_file: Path, log_directory: Path) -
                     record.token_holds.append(TokenHold(*values))
                 elif kind == "Receipt":
                     record.receipts.append(Receipt(*values))
-                elif kind == "ReadError":
-                    record.read_errors.append(ReadError(*values))
+                elif kind == "QueryError":
+                    record.query_errors.append(QueryError(*values))
                 else:
                     record.token_requests.append(TokenRequest(*values))
     results = json.loads((record_directory / "results.json").read_text())

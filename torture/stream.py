@@ -1,13 +1,15 @@
 """One client connection, and the recording of its transactions."""
 
 import contextlib
+import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import psycopg2
 
 from .connection import get_error_code, open_cursor
-from .record import TOKEN_TIMEOUT_CODE, Edit, Outcome, Receipt, RecordWriter, TokenHold, TokenRequest, Transaction
+from .prepared import format_transaction_name
+from .record import Edit, Outcome, QueryError, Receipt, RecordWriter, TokenHold, TokenRequest, Transaction
 
 # The stream's row goes first. _version does not exist until the office has joined, so nothing is
 # written to a rebuilt office whose tables are not yet replicated.
@@ -27,7 +29,7 @@ EDITS_PER_TRANSACTION = 10
 class Stream:
     """A connection that ends at its first failure, so that all its commits are on one disk, without a gap."""
 
-    def __init__(self, office: str, url: str, stream_id: int, writer: RecordWriter) -> None:
+    def __init__(self, office: str, url: str, stream_id: int, writer: RecordWriter, prepared_share: float = 0.0) -> None:
         self.connected_at = time.time()
         self.cursor = open_cursor(url)
         self.edits: list[Edit] = []
@@ -35,6 +37,8 @@ class Stream:
         self.stream_id = stream_id
         self._office = office
         self._writer = writer
+        self._prepared_share = prepared_share
+        self._generator = random.Random(stream_id)
         self._transaction_id = stream_id * ATTEMPTS_PER_STREAM
         self._sequence = 0
         self._entry_count = 0
@@ -60,12 +64,15 @@ class Stream:
         outcome: Outcome = "refused"
         error_code = message = None
         commit_sent_at = time.time()
+        is_prepared = self._generator.random() < self._prepared_share
         try:
             self._begin_transaction(entry_count, isolation_level)
             if write():
                 outcome, commit_sent_at = "unknown", time.time()
-                self.cursor.execute("COMMIT")
-                outcome = "committed"
+                if self._end_transaction("COMMIT", is_prepared):
+                    outcome = "committed"
+            else:
+                self._end_transaction("ROLLBACK", is_prepared)
         except psycopg2.Error as error:
             error_code, message = get_error_code(error), error.diag.message_primary
             if error_code == SERIALIZATION_FAILURE_CODE:
@@ -73,7 +80,7 @@ class Stream:
         self._writer.append(
             Transaction(
                 self._office, self.stream_id, self._transaction_id, self._sequence + 1, self.connected_at,
-                commit_sent_at, time.time(), outcome, error_code, entry_count, self.edits, self.cell_checksum, message,
+                commit_sent_at, time.time(), outcome, error_code, entry_count, self.edits, self.cell_checksum, message, is_prepared,
             )
         )
         if outcome == "committed":
@@ -82,7 +89,7 @@ class Stream:
             self._last_commit_sent_at = commit_sent_at
         elif outcome == "unknown":
             self.close()
-        else:
+        elif error_code:
             self._roll_back()
         return outcome
 
@@ -94,15 +101,13 @@ class Stream:
                 "CALL rowship.acquire_token('counter', %s, %s)", (f'{{"id": {key}}}', f"{timeout_seconds} s")
             )
         except psycopg2.Error as error:
-            error_code = get_error_code(error)
-            if error_code == TOKEN_TIMEOUT_CODE:
-                message = error.diag.message_primary
+            error_code, message = get_error_code(error), error.diag.message_primary
         self._writer.append(TokenRequest(self._office, key, sent_at, time.time(), error_code, message))
         return error_code is None
 
     def hold_table_tokens(self, condition: str | None, timeout_seconds: float, write: Callable[[], None]) -> None:
         """Calls write while this stream holds the counters that match condition, unless their acquisition fails."""
-        with contextlib.suppress(psycopg2.Error):
+        with self._record_error():
             self.cursor.execute("CALL rowship.acquire_table_tokens('counter', %s, %s)", (condition, f"{timeout_seconds} s"))
             acquired_at = time.time()
             write()
@@ -110,9 +115,17 @@ class Stream:
             self.cursor.execute("SELECT rowship.release_table_tokens('counter')")
 
     def wait_for_head_office(self) -> None:
-        with contextlib.suppress(psycopg2.Error):
+        with self._record_error():
             if self.query_row("SELECT rowship.wait_until_reached('head', '1 s')") == (True,):
                 self._writer.append(Receipt("head", self.stream_id, self._sequence, self._last_commit_sent_at, time.time()))
+
+    @contextlib.contextmanager
+    def _record_error(self) -> Iterator[None]:
+        sent_at = time.time()
+        try:
+            yield
+        except psycopg2.Error as error:
+            self._writer.append(QueryError(self._office, sent_at, time.time(), get_error_code(error), error.diag.message_primary))
 
     def _begin_transaction(self, entry_count: int, isolation_level: str) -> None:
         self.cursor.execute(
@@ -125,6 +138,20 @@ class Stream:
                 "last_index": self._entry_count + entry_count,
             },
         )
+
+    def _end_transaction(self, command: str, is_prepared: bool) -> bool:
+        """Returns false if end_abandoned_transactions has taken over the prepared transaction."""
+        if not is_prepared:
+            self.cursor.execute(command)
+            return True
+        name = format_transaction_name(self._transaction_id, command == "COMMIT")
+        self.cursor.execute("PREPARE TRANSACTION %s", (name,))
+        time.sleep(self._generator.random() ** 4)
+        try:
+            self.cursor.execute(f"{command} PREPARED %s", (name,))
+        except (psycopg2.errors.UndefinedObject, psycopg2.errors.ObjectNotInPrerequisiteState):
+            return False
+        return True
 
     def _roll_back(self) -> None:
         try:

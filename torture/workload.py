@@ -47,6 +47,7 @@ class WorkloadOptions:
     process_count: int
     backlog_office: str | None = None
     backlog_rows: int = 0
+    prepared_share: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -87,13 +88,15 @@ def plan_clients(urls: dict[str, str], options: WorkloadOptions) -> list[Client]
     return clients
 
 
-def run_writer(client: Client, run_operation: Callable[[Stream], int], writer: RecordWriter, deadline: float) -> None:
+def run_writer(
+    client: Client, run_operation: Callable[[Stream], int], prepared_share: float, writer: RecordWriter, deadline: float
+) -> None:
     """Calls run_operation at client.rate units of work a second, on a new stream after each failure."""
     stream_id = client.index * STREAMS_PER_CLIENT
     due_at = time.time() + random.Random(client.index).random() * max(1, 1 / client.rate)
     while time.time() < deadline:
         try:
-            stream = Stream(client.office, client.url, stream_id + 1, writer)
+            stream = Stream(client.office, client.url, stream_id + 1, writer, prepared_share)
         except psycopg2.Error:
             time.sleep(RECONNECT_DELAY_SECONDS)
             continue
@@ -116,19 +119,20 @@ def run_client(client: Client, options: WorkloadOptions, started_at: float, writ
         sample_snapshots(client.office, client.url, scanner.read_snapshot, writer, deadline)
     elif client.kind == "lock_holder":
         delay_exclusive_locks(client.url, deadline)
-    elif client.kind == "table_token":
-        run_writer(client, functools.partial(increment_held_counters, generator), writer, deadline)
-    elif client.kind == "cell":
-        cell_count = max(100, round(client.rate * CELL_CYCLE_SECONDS / 2))
-        run_writer(client, CellWriter(generator, cell_count).run_transaction, writer, deadline)
-    elif client.kind == "merge":
-        run_writer(client, MergeWriter(generator, started_at).run_transaction, writer, deadline)
-    elif client.kind == "mixed":
-        run_writer(client, MixedWriter(generator, started_at, options.cold_item_count).run_transaction, writer, deadline)
-    elif client.kind == "token":
-        run_writer(client, TokenWriter(generator).run_request, writer, deadline)
     else:
-        run_writer(client, insert_backlog, writer, deadline)
+        run_writer(client, create_operation(client, options, generator, started_at), options.prepared_share, writer, deadline)
+
+
+def create_operation(client: Client, options: WorkloadOptions, generator: random.Random, started_at: float) -> Callable[[Stream], int]:
+    if client.kind == "table_token":
+        return functools.partial(increment_held_counters, generator)
+    if client.kind == "cell":
+        return CellWriter(generator, max(100, round(client.rate * CELL_CYCLE_SECONDS / 2))).run_transaction
+    if client.kind == "merge":
+        return MergeWriter(generator, started_at).run_transaction
+    if client.kind == "mixed":
+        return MixedWriter(generator, started_at, options.cold_item_count).run_transaction
+    return TokenWriter(generator).run_request if client.kind == "token" else insert_backlog
 
 
 def run_process(clients: list[Client], options: WorkloadOptions, started_at: float, record_directory: Path) -> None:

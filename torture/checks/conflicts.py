@@ -57,6 +57,13 @@ class EditTree:
         """An edit can lose only to a branch that has an edit of the same version, or across a lost edit."""
         return len(self.by_version[self.writes[edit_id].edit.version]) > 1 or len(self.survivors) < len(self.writes)
 
+    def can_lose_to_delete(self, edit_id: int) -> bool:
+        version = self.writes[edit_id].edit.version
+        return self.has_rival(edit_id) and any(
+            other_id != edit_id and other.edit.operation == "delete" and other.edit.version >= version
+            for other_id, other in self.writes.items()
+        )
+
 
 def check_item(tree: EditTree, stored_id: int | None, conflicts: list[Conflict]) -> Iterator[tuple[str, str]]:
     """Yields the promise and the message of each violation for one item at one office."""
@@ -70,11 +77,7 @@ def check_item(tree: EditTree, stored_id: int | None, conflicts: list[Conflict])
             yield "conflict_logged", f"lacks edit {edit_id} of {describe_transaction(write.transaction)}"
     logged_deletes = Counter(conflict.office for conflict in open_conflicts if conflict.edit_id is None)
     resolved_deletes = Counter(c.office for c in conflicts if c.edit_id is None and c.state == "resolved")
-    # The head office resolves a delete only while another delete is the winner.
-    if resolved_deletes and (
-        resolved_deletes - tree.count_deletes_by_office(tree.survivors)
-        or resolved_deletes.total() >= tree.count_deletes_by_office(set(tree.writes)).total()
-    ):
+    if resolved_deletes and resolved_deletes - tree.count_deletes_by_office(set(filter(tree.can_lose_to_delete, tree.survivors))):
         yield "no_false_conflict", f"has resolved conflicts for deletes of {dict(resolved_deletes)} without a winning delete"
     unlogged_deletes = tree.count_deletes_by_office(tree.certain_heads) - logged_deletes - resolved_deletes
     if unlogged_deletes.total() > 1 or unlogged_deletes - winning_deletes:

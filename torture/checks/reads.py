@@ -1,17 +1,18 @@
 """Each snapshot has exactly the effects of the transactions that its stream rows count, and is not stale."""
 
+import math
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 
-from ..record import Receipt, Transaction
+from ..record import QueryError, Receipt, Transaction
 from ..schema import SEED_EDIT_ID
 from .history import History, Violation, Write, describe_snapshot, describe_transaction
 
-# A lost connection, a shutdown, a statement timeout, a serialization failure, a label's code and a missing token.
-EXPECTED_ERRORS = {"connection", "57P01", "57P02", "57014", "40001", "23505", "RS001"}
-# A missing first copy, table or stamp column, and a COPY under the first copy's row security policy.
-REBUILD_ERRORS = {"55000", "42P01", "42703", "0A000"}
+# A lost connection, a shutdown, a statement timeout, a serialization failure, a label's code, a missing token and its timeout.
+EXPECTED_ERRORS = {"connection", "57P01", "57P02", "57014", "40001", "23505", "RS001", "RS002"}
+# A missing first copy, schema, function, table or stamp column, and a table that is not yet replicated.
+REBUILD_ERRORS = {"55000", "3F000", "42883", "42P01", "42703", "22023"}
 
 
 def is_visible(write: Write, sequences: dict[int, int]) -> bool:
@@ -85,12 +86,31 @@ def check_freshness(history: History) -> Iterator[Violation]:
                     yield Violation("fresh_read", f"{describe_snapshot(snapshot)} lacks transaction {last.sequence} of stream {stream_id}")
 
 
+def find_rebuild_intervals(history: History) -> Iterator[tuple[str, float, float]]:
+    """Yields each wiped office, with the times of the wipe and of its first commit afterwards."""
+    for wipe in (fault for fault in history.record.faults if fault.kind == "wipe"):
+        commit_times = [
+            first.finished_at
+            for first, *_ in history.streams.values()
+            if first.office == wipe.office and first.outcome == "committed" and first.commit_sent_at > wipe.ended_at
+        ]
+        yield wipe.office, wipe.started_at, min(commit_times, default=math.inf)
+
+
 def check_errors(history: History) -> Iterator[Violation]:
     """No client is a deadlock victim or gets an internal error."""
-    for operation in [*history.record.transactions, *history.record.read_errors]:
-        if operation.error and operation.error not in EXPECTED_ERRORS:
-            if operation.error not in REBUILD_ERRORS or not history.was_wiped(operation.office, operation.finished_at):
-                yield Violation(
-                    "no_client_error",
-                    f"a client of {operation.office} got {operation.error} at {operation.finished_at:.3f}: {operation.message}",
-                )
+    record = history.record
+    rebuilds = list(find_rebuild_intervals(history))
+    errors = [QueryError(t.office, t.commit_sent_at, t.finished_at, t.error, t.message) for t in record.transactions if t.error]
+    for operation in [*errors, *record.token_requests, *record.query_errors]:
+        if not operation.error or operation.error in EXPECTED_ERRORS:
+            continue
+        if operation.error == "0A000" and history.was_wiped(operation.office, operation.finished_at):
+            continue
+        if operation.error not in REBUILD_ERRORS or not any(
+            office == operation.office and start < operation.finished_at and operation.sent_at < end for office, start, end in rebuilds
+        ):
+            yield Violation(
+                "no_client_error",
+                f"a client of {operation.office} got {operation.error} at {operation.finished_at:.3f}: {operation.message}",
+            )

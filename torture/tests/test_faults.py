@@ -4,6 +4,7 @@ from pathlib import Path
 
 from ..fault_events import FaultEvent, read_fault_events
 from ..fault_plan import WEIGHTS, plan_faults
+from ..host import read_schedule, select_host_faults
 from ..schema import build_parents
 
 
@@ -31,6 +32,13 @@ class FaultsTest(unittest.TestCase):
         self.assertEqual(plans[0], plans[1])
         self.assertNotEqual(plans[0], plans[2])
         self.assertEqual({fault.kind for fault in plans[0]}, set(WEIGHTS))
+
+    def test_host_resumes_its_share_of_schedule(self) -> None:
+        faults = read_schedule(Path(__file__).parents[1] / "forty_hosts.txt")
+        self.assertEqual(
+            [(fault.office, fault.kind) for fault in select_host_faults(faults, "head", 110)],
+            [("depot-27", "move"), ("head", "restore"), ("head", "migration"), ("head", "pause")],
+        )
 
     def test_forty_offices_have_six_hubs(self) -> None:
         self.assertEqual(list(build_parents(40).values()).count("head"), 6)

@@ -33,6 +33,14 @@ class MergesTest(RecordTestCase):
         self.replace_contents(items=[])
         self.assert_violated()
 
+    def test_catches_resolved_delete_that_was_replaced_in_sequence(self) -> None:
+        self.add_surviving_transaction(1, 6, Edit("item", "delete", 0, 15, 13, 4), Edit("item", "insert", 0, 16, version=5))
+        self.add_surviving_transaction(1, 7, Edit("item", "delete", 0, 17, 16, 6))
+        self.replace_contents(items=[])
+        self.assert_violated()
+        self.add_conflict(Conflict("item", 0, "concurrent_edit", "resolved", "a", None))
+        self.assert_violated("no_false_conflict")
+
     def test_catches_resolved_update(self) -> None:
         conflicts = self.record.contents["a"].conflicts
         conflicts[0] = conflicts[0]._replace(state="resolved")

@@ -1,5 +1,5 @@
 from ..fault_events import FaultEvent
-from ..record import ReadError, Receipt, Scan, Snapshot
+from ..record import QueryError, Receipt, Scan, Snapshot
 from .record_case import RecordTestCase, create_transaction
 
 
@@ -58,7 +58,15 @@ class ReadsTest(RecordTestCase):
     def test_catches_unexpected_errors(self) -> None:
         for code in ("40P01", "XX000", "55000"):
             with self.subTest(code):
-                self.record.read_errors = [ReadError("b", 12, code, "")]
+                self.record.query_errors = [QueryError("b", 11.9, 12, code, "")]
                 self.assert_violated("no_client_error")
         self.record.faults = [FaultEvent("b", "wipe", 10, 11)]
         self.assert_violated()
+
+    def test_catches_rebuild_error_after_first_commit(self) -> None:
+        self.record.faults = [FaultEvent("a", "wipe", 10, 11)]
+        self.add_surviving_transaction(5, 13)
+        self.record.query_errors = [QueryError("a", 13, 15, "55000", "")]
+        self.assert_violated()
+        self.record.query_errors = [QueryError("a", 14, 15, "55000", "")]
+        self.assert_violated("no_client_error")
