@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from collections import Counter
 from dataclasses import dataclass, replace
 
 WEIGHTS = {
@@ -65,7 +66,14 @@ def plan_faults(
             busy_until.update((fault.office, offset + duration + MIN_DURATION_SECONDS) for fault in drawn)
             faults += [replace(fault, backup_kind=next(backup_kinds)) if kind == "restore" else fault for fault in drawn]
         offset += generator.expovariate(1 / mean_gap_seconds)
-    return faults
+    return keep_one_copy(faults, list(parents))
+
+
+def keep_one_copy(faults: list[PlannedFault], offices: list[str]) -> list[PlannedFault]:
+    """Leaves one office without wipes, because slow rebuilds could otherwise destroy every copy."""
+    wipe_counts = Counter(fault.office for fault in faults if fault.kind == "wipe")
+    kept_office = min(reversed(offices), key=lambda office: wipe_counts[office])
+    return [fault for fault in faults if (fault.office, fault.kind) != (kept_office, "wipe")]
 
 
 def add_upgrades(faults: list[PlannedFault], offices: list[str], seed: int, duration_seconds: float) -> list[PlannedFault]:

@@ -33,6 +33,10 @@ class FaultsTest(unittest.TestCase):
         self.assertNotEqual(plans[0], plans[2])
         self.assertEqual({fault.kind for fault in plans[0]}, set(WEIGHTS))
 
+    def test_plan_keeps_one_copy(self) -> None:
+        faults = plan_faults(build_parents(5), ["wipe"], 1, 150, 3)
+        self.assertEqual(len({fault.office for fault in faults}), 4)
+
     def test_host_resumes_its_share_of_schedule(self) -> None:
         faults = read_schedule(Path(__file__).parents[1] / "forty_hosts.txt")
         self.assertEqual(
