@@ -1,5 +1,6 @@
 """After the workload: waits for equal copies, edits every protected row, and reads the final contents."""
 
+import functools
 import logging
 import time
 from collections.abc import Callable
@@ -108,6 +109,19 @@ def wait_until_equal(urls: dict[str, str], quiet_seconds: float) -> tuple[float 
         time.sleep(1)
 
 
+def log_differing_rows(urls: dict[str, str]) -> None:
+    """Logs examples from two offices, for each digest that differs."""
+    for name, (source, columns) in DIGEST_SOURCES.items():
+        offices_by_digest = {digest: office for office, digest in query_digests(urls, DIGEST_QUERIES[name]).items() if digest}
+        if len(offices_by_digest) > 1:
+            pair = list(offices_by_digest.values())[:2]
+            query = functools.partial(query_rows, sql=f"SELECT ROW({columns})::text FROM {source}")
+            row_sets = [set(rows or []) for rows in query_offices({office: urls[office] for office in pair}, query).values()]
+            for office, rows, other_rows in zip(pair, row_sets, reversed(row_sets)):
+                extra_rows = sorted(rows - other_rows)
+                LOG.warning("Of %s, only %s has %d rows of %s: %.1000s", pair, office, len(extra_rows), name, extra_rows[:3])
+
+
 def find_rewriting_offices(urls: dict[str, str]) -> list[str]:
     before = query_digests(urls, WRITE_DIGEST_SQL)
     time.sleep(2)
@@ -191,6 +205,8 @@ def collect_results(urls: dict[str, str], record_directory: Path, cold_item_coun
         first_digests = digests
         last_equal_at, digests = wait_until_equal(urls, FINAL_QUIET_SECONDS)
         converged_at = get_convergence_time(converged_at, first_digests, last_equal_at, digests)
+    if not converged_at:
+        log_differing_rows(urls)
     LOG.info("Reading the final contents")
     contents = {office: rows for office, rows in query_offices(urls, read_contents).items() if rows}
     settlement = Settlement(converged_at, digests, rewriting_offices, probe_started_at)
