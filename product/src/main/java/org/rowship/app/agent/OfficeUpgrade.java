@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.rowship.coordination.upgrade.DatabaseUpgrade;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.storage.catalog.StoredFormat;
 
@@ -14,9 +15,6 @@ import org.rowship.storage.catalog.StoredFormat;
 public final class OfficeUpgrade {
   /** Each attempt waits a few seconds for the claim. */
   private static final int MAX_CLAIM_ATTEMPT_COUNT = 5;
-
-  /** An agent that takes the claim terminates a connection that waits for it. */
-  private static final String TERMINATED_STATE = "57P01";
 
   private OfficeUpgrade() {}
 
@@ -28,7 +26,8 @@ public final class OfficeUpgrade {
         upgradeOffice(directory, progress);
         return;
       } catch (SQLException e) {
-        if (!DatabaseClaim.isRefusal(e) && !TERMINATED_STATE.equals(e.getSQLState())) {
+        // An agent that takes the claim terminates a connection that waits for it.
+        if (!DatabaseClaim.isRefusal(e) && !SqlStates.hasState(e, SqlStates.ADMIN_SHUTDOWN)) {
           throw e;
         }
       }

@@ -20,6 +20,7 @@ import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.PrivateFiles;
+import org.rowship.platform.task.Deadline;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -146,12 +147,12 @@ final class InviteCommand implements Callable<Integer> {
   /** Waits for an agent that has just been started. */
   private static Invitation requestInvitation(AdminClient agent, InvitationRequest request)
       throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
+    Deadline deadline = Deadline.after(AGENT_START_TIMEOUT);
     while (true) {
       try {
         return agent.call(InvitationRequest.ENDPOINT, request);
       } catch (AdminException e) {
-        if (!e.isUnavailable() || System.nanoTime() - startNanos > AGENT_START_TIMEOUT.toNanos()) {
+        if (!e.isUnavailable() || deadline.isExpired()) {
           throw e;
         }
         Thread.sleep(200);

@@ -14,10 +14,10 @@ import org.rowship.coordination.enrolment.SchemaDump;
 import org.rowship.coordination.enrolment.SchemaTemplate;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 
 /** Creates a joining office's database, roles and schema from a {@link SchemaDump}. */
 public final class DumpRestorer {
-  private static final String UNKNOWN_DATABASE = "3D000";
   private static final Pattern DATABASE_NAME = Pattern.compile("^(\\w+://[^/]*/)([^?]+)");
   private static final Pattern QUOTED_OFFICE_ROLE =
       Pattern.compile("\"?" + OfficeRoles.NAME.pattern() + "\"?");
@@ -67,7 +67,7 @@ public final class DumpRestorer {
             .replaceAll(match -> Sql.quoteIdentifier(roles.getName(match.group(1))))
             .replace(SchemaDump.DATABASE_PLACEHOLDER, Sql.quoteIdentifier(connection.getCatalog()));
     try {
-      Sql.query(connection, "SELECT rowship.run_script(?)", row -> true, script);
+      Sql.call(connection, "SELECT rowship.run_script(?)", script);
     } catch (SQLException e) {
       // The later lines of the message repeat the whole script.
       String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
@@ -82,7 +82,7 @@ public final class DumpRestorer {
       database.connect().close();
       return true;
     } catch (SQLException e) {
-      if (!UNKNOWN_DATABASE.equals(e.getSQLState())) {
+      if (!SqlStates.hasState(e, SqlStates.INVALID_CATALOG_NAME)) {
         throw e;
       }
       return false;

@@ -16,9 +16,11 @@ import org.rowship.replication.capture.ReplicationSlot;
 import org.rowship.storage.catalog.AgentRole;
 import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.DefaultPrivileges;
+import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.ObstacleFinder;
 import org.rowship.storage.catalog.ObstacleReport;
 import org.rowship.storage.catalog.SchemaScripts;
+import org.rowship.storage.store.OutboxStore;
 
 /**
  * Creates the schema {@code rowship} in an office's database. A failed installation leaves only the
@@ -152,13 +154,6 @@ public record Installer(
     }
   }
 
-  /** Returns the ID of the office that is installed, or {@link Office#NONE}. */
-  static int readOfficeId(Connection connection) throws SQLException {
-    return hasSchema(connection)
-        ? Sql.queryInt(connection, "SELECT max(office_id) FROM rowship.local_state")
-        : Office.NONE;
-  }
-
   private void enableTables(Connection connection, TableSetup setup, String slotName)
       throws SQLException {
     Sql.update(
@@ -167,12 +162,7 @@ public record Installer(
         FormatVersion.CURRENT,
         officeId,
         slotName);
-    setup.enableTables(
-        connection,
-        Sql.queryOne(
-            connection,
-            "SELECT rowship.get_origin(), rowship.draw_counter()",
-            row -> new ChangeId(row.getLong(1), row.getLong(2))));
+    setup.enableTables(connection, OutboxStore.drawChangeId(connection));
   }
 
   /** Leaves the transaction open. */
@@ -192,16 +182,12 @@ public record Installer(
     }
   }
 
-  private static boolean hasSchema(Connection connection) throws SQLException {
-    return Sql.queryBoolean(connection, "SELECT to_regclass('rowship.local_state') IS NOT NULL");
-  }
-
   private static void removeIncompleteInstallation(Connection connection) throws SQLException {
-    int installedId = readOfficeId(connection);
+    int installedId = LocalState.readOfficeId(connection);
     if (installedId != Office.NONE) {
       throw new IllegalArgumentException(
           "this database already belongs to the office with ID " + installedId);
-    } else if (hasSchema(connection)) {
+    } else if (Sql.hasRelation(connection, "rowship.local_state")) {
       ReplicationSlot.dropAll(connection);
       try (var unused = DefaultPrivileges.suspend(connection)) {
         Sql.execute(connection, REMOVAL_SCRIPT);

@@ -14,6 +14,7 @@ import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.pki.CertificateAuthority;
+import org.rowship.storage.catalog.LocalState;
 
 /**
  * Creates an office: its certificate, the schema {@code rowship} in its database, and its
@@ -83,7 +84,7 @@ public record OfficeSetup(
   public OfficeDirectory reenrol(CredentialSource credentials) throws IOException, SQLException {
     checkDirectory(directory, settings.name());
     try (Connection connection = getDatabase().connect()) {
-      if (Installer.readOfficeId(connection) != settings.id()) {
+      if (LocalState.readOfficeId(connection) != settings.id()) {
         throw new IllegalArgumentException(
             "--keep-database was passed, but the database is not that of '%s'"
                 .formatted(settings.name()));

@@ -13,6 +13,7 @@ import org.rowship.operations.server.ServerTuning;
 import org.rowship.operations.server.ServerTuning.SettingChange;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.Deadline;
 import org.rowship.storage.catalog.AgentRole;
 
 /** Gives a PostgreSQL server the settings for an office, as a superuser. */
@@ -92,8 +93,10 @@ public final class ServerPreparation {
   }
 
   private void waitUntilReady(Duration timeout) throws InterruptedException {
-    for (long startNanos = System.nanoTime(); !isReady(); Thread.sleep(POLL_INTERVAL.toMillis())) {
-      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+    for (Deadline deadline = Deadline.after(timeout);
+        !isReady();
+        Thread.sleep(POLL_INTERVAL.toMillis())) {
+      if (deadline.isExpired()) {
         throw new IllegalStateException(
             "PostgreSQL did not restart with the new settings within --restart-timeout; restart it, and repeat the command");
       }

@@ -37,10 +37,7 @@ final class TableLocks {
 
   /** Retries for about a minute. It must come first in the transaction, which it rolls back. */
   static void lockTables(Connection connection, List<TableConfig> tables) throws SQLException {
-    List<String> names = new ArrayList<>();
-    for (TableConfig table : tables) {
-      names.add(TableInstaller.resolveName(connection, table.name()));
-    }
+    List<String> names = TableInstaller.resolveNames(connection, tables);
     for (int attempt = 1; !names.isEmpty() && !tryLockTables(connection, names); attempt++) {
       if (attempt == MAX_ATTEMPT_COUNT) {
         throw new SQLException(

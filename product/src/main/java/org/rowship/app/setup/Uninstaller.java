@@ -11,10 +11,12 @@ import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.Deadline;
 import org.rowship.replication.capture.ReplicationSlot;
 import org.rowship.replication.snapshot.FirstCopyGuard;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableRemover;
@@ -58,7 +60,7 @@ public final class Uninstaller {
   public Uninstaller(Connection connection) throws SQLException {
     this.connection = connection;
     Installer.requireSuperuser(connection);
-    officeId = Installer.readOfficeId(connection);
+    officeId = LocalState.readOfficeId(connection);
     if (officeId == Office.NONE) {
       throw new IllegalArgumentException(
           "Rowship is not installed in the database " + connection.getCatalog());
@@ -68,7 +70,7 @@ public final class Uninstaller {
           "the database has an earlier format; upgrade its office first, or restore a newer backup");
     }
     catalog = CatalogReader.readCatalog(connection);
-    tables = catalog.getTables().stream().filter(table -> !table.isInternal()).toList();
+    tables = catalog.getUserTables();
   }
 
   public Report uninstall(boolean allowsUnshipped, boolean isDryRun)
@@ -101,10 +103,12 @@ public final class Uninstaller {
   }
 
   private long waitUntilShipped() throws SQLException, InterruptedException {
-    for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL_INTERVAL.toMillis())) {
+    for (Deadline deadline = Deadline.after(SHIPPING_TIMEOUT);
+        ;
+        Thread.sleep(POLL_INTERVAL.toMillis())) {
       long changeCount = countUnshippedChanges();
       if (changeCount == 0
-          || System.nanoTime() - startNanos > SHIPPING_TIMEOUT.toNanos()
+          || deadline.isExpired()
           || Sql.queryBoolean(connection, "SELECT count(*) = 0" + AGENT_BACKENDS)) {
         return changeCount;
       }

@@ -164,8 +164,6 @@ public final class RowStaging {
   }
 
   private static List<Table> readTables(Connection connection) throws SQLException {
-    return CatalogReader.readCatalog(connection).getTables().stream()
-        .filter(table -> !table.isInternal())
-        .toList();
+    return CatalogReader.readCatalog(connection).getUserTables();
   }
 }

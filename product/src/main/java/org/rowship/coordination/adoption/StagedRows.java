@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
@@ -63,8 +62,7 @@ final class StagedRows {
   List<Comparison> compareRows(Catalog catalog, List<Change> staged) throws SQLException {
     List<Change> page = catalog.upgradeChanges(staged);
     Map<RowKey, Change> stored = new HashMap<>();
-    for (List<Change> group :
-        page.stream().collect(Collectors.groupingBy(change -> change.key().tableId())).values()) {
+    for (List<Change> group : Change.groupByTable(page)) {
       SchemaVersion schemaVersion = catalog.getTable(group.get(0).key().tableId()).schemaVersion();
       new TombstoneStore(connection, schemaVersion)
           .readTombstones(group)

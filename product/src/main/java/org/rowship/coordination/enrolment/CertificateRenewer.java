@@ -11,6 +11,7 @@ import org.rowship.platform.pki.OfficeCredentials;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.routing.RpcException;
+import org.rowship.platform.task.Deadline;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +28,7 @@ final class CertificateRenewer {
 
   private final Path tlsDirectory;
   private final Rpc rpc;
-  private long nextCheckNanos = System.nanoTime();
+  private Deadline nextCheck = Deadline.now();
 
   CertificateRenewer(Path tlsDirectory, Rpc rpc) {
     this.tlsDirectory = tlsDirectory;
@@ -36,7 +37,7 @@ final class CertificateRenewer {
 
   /** Never fails the agent: the current certificate stays in use. */
   void renewIfDue(int headId) throws InterruptedException {
-    if (System.nanoTime() - nextCheckNanos < 0) {
+    if (!nextCheck.isExpired()) {
       return;
     }
     try {
@@ -54,7 +55,7 @@ final class CertificateRenewer {
       }
       LOG.warn("Cannot renew this office's certificate: {}", e.getMessage());
     }
-    nextCheckNanos = System.nanoTime() + IDLE_INTERVAL.toNanos();
+    nextCheck = Deadline.after(IDLE_INTERVAL);
   }
 
   private void installCertificate(OfficeCredentials current, X509Certificate renewed)

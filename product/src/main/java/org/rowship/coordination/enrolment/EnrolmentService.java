@@ -41,10 +41,7 @@ public final class EnrolmentService {
         "certificate-renewer",
         CertificateRenewer.CHECK_INTERVAL,
         () -> {
-          int parentId = replication.getTopology().getParentId(office.getOfficeId());
-          if (headId == office.getOfficeId()
-              || replication.getPeerStatuses().stream()
-                  .anyMatch(peer -> peer.peerId() == parentId && peer.connected())) {
+          if (replication.isHeadOffice() || replication.isParentConnected()) {
             renewer.renewIfDue(headId);
           }
         });

@@ -24,6 +24,7 @@ import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.link.Link;
 import org.rowship.platform.link.LinkListener;
+import org.rowship.platform.task.Deadline;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.replication.ship.LocalOffice;
 import org.rowship.storage.catalog.Table;
@@ -46,7 +47,7 @@ public final class LateEditSession implements LinkListener {
   private final BlockingQueue<byte[]> inbox = new LinkedBlockingQueue<>();
   private final AtomicLong inboxBytes = new AtomicLong();
   private volatile boolean isClosed;
-  private long lastRowDataNanos = System.nanoTime();
+  private Deadline idleDeadline = Deadline.after(IDLE_TIMEOUT);
 
   public LateEditSession(LocalOffice local, Link link, Supplier<Topology> topology) {
     this.local = local;
@@ -83,7 +84,7 @@ public final class LateEditSession implements LinkListener {
           new Message.Routed(
               demoted.officeId(), link.getPeerId(), 0, ParentFinder.RETIRED_TOPIC, new byte[0]));
       long frameCount = 0;
-      while (!isClosed && System.nanoTime() - lastRowDataNanos < IDLE_TIMEOUT.toNanos()) {
+      while (!isClosed && !idleDeadline.isExpired()) {
         byte[] frame = inbox.poll(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         if (frame != null && handleFrame(frame, decompressor)) {
           sendMessage(new Message.Acknowledgement(++frameCount, 0));
@@ -104,10 +105,10 @@ public final class LateEditSession implements LinkListener {
     for (Message message : messages) {
       if (message instanceof Message.Chunk chunk) {
         local.writer().append(link.getPeerId(), List.of(chunk), List.of()).get();
-        lastRowDataNanos = System.nanoTime();
+        idleDeadline = Deadline.after(IDLE_TIMEOUT);
       } else if (message instanceof Message.SegmentData data) {
         acceptSegment(data.segment());
-        lastRowDataNanos = System.nanoTime();
+        idleDeadline = Deadline.after(IDLE_TIMEOUT);
       }
     }
     inboxBytes.addAndGet(-frame.length);
@@ -143,10 +144,7 @@ public final class LateEditSession implements LinkListener {
   /** Drops changes of internal tables, through which a retired office could change the network. */
   private List<Change> demoteChanges(long demotedOrigin, CounterSet unknown, List<Change> changes) {
     List<Integer> tableIds =
-        local.catalogs().get().getTables().stream()
-            .filter(table -> !table.isInternal())
-            .map(Table::id)
-            .toList();
+        local.catalogs().get().getUserTables().stream().map(Table::id).toList();
     return changes.stream()
         .filter(
             change ->

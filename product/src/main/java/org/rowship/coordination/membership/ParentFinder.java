@@ -19,6 +19,7 @@ import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Router;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.routing.RpcException;
+import org.rowship.platform.task.Deadline;
 import org.rowship.platform.task.ThreadPools;
 import org.rowship.replication.progress.Replication;
 import org.slf4j.Logger;
@@ -48,7 +49,7 @@ public final class ParentFinder {
   private final LinkConfig config;
   private final IntConsumer onParentFound;
   private final AtomicBoolean isRetired = new AtomicBoolean();
-  private long nextPingNanos = System.nanoTime();
+  private Deadline nextPing = Deadline.now();
   private int searchCount;
 
   public ParentFinder(
@@ -86,7 +87,7 @@ public final class ParentFinder {
 
   /** Runs until the thread is interrupted. At the head office, it returns at once. */
   public void run() throws InterruptedException {
-    while (replication.getTopology().getParentId(config.officeId()) != Office.NONE) {
+    while (replication.getParentId() != Office.NONE) {
       Thread.sleep(MIN_INTERVAL.toMillis() * Math.min(MAX_INTERVAL_FACTOR, 1 + searchCount / 10));
       if (isHeadReachable()) {
         searchCount = 0;
@@ -97,17 +98,14 @@ public final class ParentFinder {
   }
 
   private boolean isHeadReachable() throws InterruptedException {
-    Topology topology = replication.getTopology();
-    int parentId = topology.getParentId(config.officeId());
-    if (replication.getPeerStatuses().stream()
-        .noneMatch(peer -> peer.peerId() == parentId && peer.connected())) {
+    if (!replication.isParentConnected()) {
       return false;
-    } else if (isRetired.get() || System.nanoTime() - nextPingNanos < 0) {
+    } else if (isRetired.get() || !nextPing.isExpired()) {
       return true;
     }
     try {
-      rpc.call(topology.getHead().id(), PING, true, PING_TIMEOUT);
-      nextPingNanos = System.nanoTime() + PING_INTERVAL.toNanos();
+      rpc.call(replication.getTopology().getHead().id(), PING, true, PING_TIMEOUT);
+      nextPing = Deadline.after(PING_INTERVAL);
       return true;
     } catch (RpcException e) {
       return false;

@@ -51,10 +51,7 @@ final class DiscardedValues {
             .collect(Collectors.joining(", "));
     String columns =
         names.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", t.", "t.", ""));
-    String key =
-        table.schemaVersion().keyColumns().stream()
-            .map(Column::getQuotedName)
-            .collect(Collectors.joining(", t.", "t.", ""));
+    String key = table.schemaVersion().joinKeyColumns("t.%s", ", ");
     VersionVector known = migration.headVersionVector().filterOffice(officeId);
     String isUnknown =
         " AND " + StoredChanges.getUnknownCondition(known, "t._origin", "t._origin_counter");

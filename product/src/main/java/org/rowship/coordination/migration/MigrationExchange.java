@@ -50,7 +50,7 @@ final class MigrationExchange {
 
   synchronized void sendOffers(Connection connection) throws SQLException {
     int lastVersion = MigrationStore.readLastVersion(connection);
-    for (int neighborId : replication.getTopology().getNeighborIds(replication.getOfficeId())) {
+    for (int neighborId : replication.getNeighborIds()) {
       CompletableFuture<Reply> call = callsByNeighbor.get(neighborId);
       if (call != null && !call.isDone()) {
         continue;
@@ -79,7 +79,7 @@ final class MigrationExchange {
 
   private synchronized Reply receiveOffer(Connection connection, int senderId, Offer offer)
       throws SQLException {
-    if (!replication.getTopology().getNeighborIds(replication.getOfficeId()).contains(senderId)) {
+    if (!replication.getNeighborIds().contains(senderId)) {
       throw new IllegalArgumentException("office " + senderId + " is not a neighbor");
     }
     int lastVersion = MigrationStore.readLastVersion(connection);

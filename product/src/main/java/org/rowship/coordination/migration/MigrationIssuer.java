@@ -14,6 +14,7 @@ import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.task.Deadline;
 import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
@@ -66,13 +67,13 @@ public final class MigrationIssuer {
     // Loading the JSON library takes longer than most migrations, so it precedes the locks.
     Json.encode(change);
     LockBackoff backoff = new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT);
-    for (long startNanos = System.nanoTime(); ; backoff.waitForRetry(monitor)) {
+    for (Deadline deadline = Deadline.after(LOCK_TIMEOUT); ; backoff.waitForRetry(monitor)) {
       try (Connection connection = office.getDatabase().connect()) {
         return tryMigration(connection, change, backoff);
       } catch (SQLException e) {
         if (!SqlStates.isLockFailure(e)) {
           throw e;
-        } else if (System.nanoTime() - startNanos > LOCK_TIMEOUT.toNanos()) {
+        } else if (deadline.isExpired()) {
           throw new IllegalStateException(
               "the migration has waited over %s s for the locks of %s; nothing was changed"
                   .formatted(LOCK_TIMEOUT.toSeconds(), backoff.describeBlockers(monitor)),
@@ -152,13 +153,13 @@ public final class MigrationIssuer {
    * A restored head office could otherwise give a second migration the version of a forgotten one.
    */
   private void waitUntilCurrent(Connection connection) throws SQLException, InterruptedException {
-    for (long startNanos = System.nanoTime();
+    for (Deadline deadline = Deadline.after(SYNC_TIMEOUT);
         !options.assumesCurrent();
         Thread.sleep(RETRY_DELAY.toMillis())) {
       List<String> names = Sql.queryStrings(connection, UNSYNCED_NEIGHBORS);
       if (names.isEmpty()) {
         return;
-      } else if (System.nanoTime() - startNanos > SYNC_TIMEOUT.toNanos()) {
+      } else if (deadline.isExpired()) {
         throw new IllegalStateException(
             "the agent has not reached %s since this database started, so a migration may be missing here; if the database was not restored from a backup, pass --assume-current"
                 .formatted(String.join(", ", names)));

@@ -42,13 +42,7 @@ public record SchemaChange(
   List<Table> findRemovedTables(Connection connection, Catalog catalog) throws SQLException {
     Set<Table> tables = new LinkedHashSet<>();
     for (String configuredName : removedTables) {
-      String name = TableInstaller.resolveName(connection, configuredName);
-      tables.add(
-          catalog.getTables().stream()
-              .filter(table -> table.name().equals(name) && !table.isInternal())
-              .findFirst()
-              .orElseThrow(
-                  () -> new IllegalArgumentException("table " + name + " is not replicated")));
+      tables.add(catalog.getUserTable(TableInstaller.resolveName(connection, configuredName)));
     }
     return List.copyOf(tables);
   }

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.RowImage;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.SchemaVersion;
@@ -21,7 +22,6 @@ import org.rowship.storage.catalog.SchemaVersionStep;
  * reproduced on a change that an offline office saves in the earlier schema version.
  */
 final class StepPlanner {
-  private static final String NOT_IMMUTABLE = "42P17";
   private static final Pattern CONVERSION =
       Pattern.compile("(?i)\\bALTER\\b[^;]*\\bTYPE\\b[^;]*\\bUSING\\b");
   private static final Pattern RELATIVE_TIME =
@@ -212,7 +212,7 @@ final class StepPlanner {
           "CREATE TEMP TABLE probe (%s %s GENERATED ALWAYS AS (%s) STORED); INSERT INTO pg_temp.probe DEFAULT VALUES"
               .formatted(column.getQuotedName(), column.declaredType(), expression));
     } catch (SQLException e) {
-      if (NOT_IMMUTABLE.equals(e.getSQLState())) {
+      if (SqlStates.hasState(e, SqlStates.INVALID_OBJECT_DEFINITION)) {
         throw createRefusal(remedy);
       }
       throw e;

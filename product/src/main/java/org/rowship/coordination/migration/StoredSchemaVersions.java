@@ -1,6 +1,5 @@
 package org.rowship.coordination.migration;
 
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -46,7 +45,7 @@ final class StoredSchemaVersions {
           connection,
           RENAME,
           step.tableId(),
-          new String(Json.encode(newNames), StandardCharsets.UTF_8),
+          Json.encodeText(newNames),
           step.droppedColumns().toArray(String[]::new));
     }
     for (String logName : List.of("rowship.conflict_entry", "rowship.violation")) {

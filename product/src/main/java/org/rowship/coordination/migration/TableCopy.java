@@ -50,11 +50,6 @@ final class TableCopy {
   private final String name;
   private final List<String> constraintIds;
 
-  @FunctionalInterface
-  interface Action {
-    void run() throws SQLException;
-  }
-
   private TableCopy(Connection connection, Table table, String orderClause) throws SQLException {
     this.connection = connection;
     tableId = table.id();
@@ -75,7 +70,7 @@ final class TableCopy {
    * is emptied for the next attempt. {@code orderClause} numbers the rows of the alias {@code t}.
    */
   static List<TableCopy> runOnEmptiedTables(
-      Connection connection, Catalog catalog, String orderClause, Action action)
+      Connection connection, Catalog catalog, String orderClause, Sql.Action action)
       throws SQLException {
     Map<Integer, TableCopy> copies = new LinkedHashMap<>();
     for (List<Integer> tableIds = DeferredConstraints.readTableIds(connection); ; ) {
@@ -120,7 +115,7 @@ final class TableCopy {
     runWithoutTriggers(() -> ApplicationSettings.executeScript(connection, buildInsert()));
   }
 
-  void runWithoutTriggers(Action action) throws SQLException {
+  void runWithoutTriggers(Sql.Action action) throws SQLException {
     List<String> scripts =
         Sql.queryOne(
             connection,

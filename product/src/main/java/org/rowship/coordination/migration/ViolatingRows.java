@@ -12,6 +12,7 @@ import org.rowship.core.change.Change;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.MigrationProgress;
@@ -82,8 +83,7 @@ public final class ViolatingRows {
 
   /** Returns whether the SQLSTATE has the class of integrity constraint violations. */
   static boolean isViolation(Exception failure) {
-    return failure instanceof SQLException sql
-        && String.valueOf(sql.getSQLState()).startsWith("23");
+    return SqlStates.hasState(failure, "23.*");
   }
 
   private void findKeys(int officeId, @Nullable SchemaChange change, String orderClause)
@@ -142,7 +142,7 @@ public final class ViolatingRows {
           "SAVEPOINT batch; %s WHERE row_number BETWEEN %s AND %s; RELEASE batch"
               .formatted(insert, first, last));
     } catch (SQLException e) {
-      if (!ViolatingRows.isViolation(e)) {
+      if (!isViolation(e)) {
         throw e;
       }
       Sql.execute(connection, "ROLLBACK TO batch; RELEASE batch");

@@ -10,6 +10,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.RowKey;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.Deadline;
 import org.rowship.storage.catalog.Table;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +24,7 @@ final class EditRestorer {
 
   private final TokenContext context;
   private Future<Void> job = CompletableFuture.completedFuture(null);
-  private long reportedUntilNanos = System.nanoTime();
+  private Deadline reportDeadline = Deadline.now();
   private boolean isUnreported;
 
   EditRestorer(TokenContext context) {
@@ -60,7 +61,7 @@ final class EditRestorer {
 
   /** Returns whether a job has made or will make changes that the caller may not know. */
   synchronized boolean takePendingState() {
-    boolean isPending = isUnreported || !job.isDone() || System.nanoTime() - reportedUntilNanos < 0;
+    boolean isPending = isUnreported || !job.isDone() || !reportDeadline.isExpired();
     isUnreported = false;
     return isPending;
   }
@@ -71,6 +72,6 @@ final class EditRestorer {
       job = context.applier().runExclusively(edits);
     }
     isUnreported = true;
-    reportedUntilNanos = System.nanoTime() + REPORT_DURATION.toNanos();
+    reportDeadline = Deadline.after(REPORT_DURATION);
   }
 }

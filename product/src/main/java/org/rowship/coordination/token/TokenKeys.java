@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.rowship.core.change.RowKey;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.CatalogReader;
-import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.Table;
 
 /** Reads primary keys as an operator types them. */
@@ -27,18 +27,13 @@ public final class TokenKeys {
     if (texts.isEmpty()) {
       return List.of();
     }
-    Table table =
-        CatalogReader.readCatalog(connection).getTables().stream()
-            .filter(candidate -> candidate.name().equals(tableName))
-            .findFirst()
-            .orElseThrow(
-                () -> new IllegalArgumentException("table " + tableName + " is not replicated"));
+    Table table = CatalogReader.readCatalog(connection).getUserTable(tableName);
     List<String> keys = new ArrayList<>();
     for (String text : texts) {
       try {
         keys.add(parseKey(connection, table, text));
       } catch (SQLException e) {
-        if (!String.valueOf(e.getSQLState()).matches(INVALID_VALUE_STATES)) {
+        if (!SqlStates.hasState(e, INVALID_VALUE_STATES)) {
           throw e;
         }
         List<String> columns =
@@ -55,8 +50,7 @@ public final class TokenKeys {
 
   private static String parseKey(Connection connection, Table table, String text)
       throws SQLException {
-    String[] names =
-        table.schemaVersion().keyColumns().stream().map(Column::name).toArray(String[]::new);
+    String[] names = table.schemaVersion().getKeyNames();
     String json =
         text.stripLeading().startsWith("{")
             ? text
@@ -65,12 +59,8 @@ public final class TokenKeys {
                 "SELECT jsonb_object(?::text[], ?::text[])",
                 names,
                 text.split(", *", names.length));
-    Sql.forEachRow(
-        connection,
-        "SELECT rowship.get_key_condition(?::regclass, ?::jsonb)",
-        row -> {},
-        table.name(),
-        json);
+    Sql.call(
+        connection, "SELECT rowship.get_key_condition(?::regclass, ?::jsonb)", table.name(), json);
     if (!table.token()) {
       return json;
     }

@@ -19,6 +19,7 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
 import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TokenSql;
 import org.rowship.storage.catalog.TombstoneTable;
@@ -138,7 +139,7 @@ final class TokenTable {
             waitsForLocks ? "" : "SKIP LOCKED",
             schemaVersion.getKeyImage("t"),
             schemaVersion.getValuesImage("t"),
-            readOutboxIndex(),
+            LocalState.readOutboxIndex(connection),
             OUTBOX_COLUMNS,
             schemaVersion.tableId(),
             schemaVersion.id());
@@ -164,7 +165,7 @@ final class TokenTable {
             getKeySource(relation),
             TokenSql.getTokenQuery(schemaVersion),
             schemaVersion.tableId(),
-            readOutboxIndex(),
+            LocalState.readOutboxIndex(connection),
             OUTBOX_COLUMNS,
             schemaVersion.id(),
             tombstones.getName(),
@@ -181,17 +182,12 @@ final class TokenTable {
             .mapToInt(transfer -> TableTokens.getProtectedTableId(transfer.key()))
             .distinct()
             .toArray();
-    Sql.forEachRow(
+    Sql.call(
         connection,
         schemaVersion.tableId() == TokenSql.TABLE_TOKEN_ID
             ? "UPDATE rowship.table_token_lock SET locked_table_id = locked_table_id WHERE locked_table_id = ANY (?) RETURNING 1"
             : "SELECT FROM rowship.table_token_lock WHERE locked_table_id = ANY (?) FOR SHARE",
-        row -> {},
         (Object) tableIds);
-  }
-
-  private int readOutboxIndex() throws SQLException {
-    return Sql.queryInt(connection, "SELECT pg_sequence_last_value('rowship.outbox_index')");
   }
 
   private ChangeRelation createTransferRelation(List<Transfer> transfers) {

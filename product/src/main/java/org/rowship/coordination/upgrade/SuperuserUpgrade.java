@@ -7,6 +7,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.AgentRole;
+import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.SchemaScripts;
 
@@ -23,7 +25,7 @@ public final class SuperuserUpgrade {
   public static List<String> runScripts(Connection superuser, Connection agent, int officeId)
       throws SQLException {
     checkArgument(
-        Sql.queryBoolean(superuser, "SELECT current_setting('is_superuser')::bool"),
+        AgentRole.isSuperuser(superuser),
         "the upgrade replaces event triggers; pass a superuser's URL with --database");
     checkSameDatabase(superuser, agent);
     List<String> missingFeatures = SchemaScripts.findMissingFeatures(agent);
@@ -33,7 +35,7 @@ public final class SuperuserUpgrade {
     SchemaScripts.executeSuperuserScripts(superuser, officeId);
     superuser.commit();
     SchemaScripts.recordSuperuserScripts(agent);
-    Sql.execute(agent, "INSERT INTO rowship.catalog_change DEFAULT VALUES");
+    CatalogReader.incrementVersion(agent);
     return missingFeatures;
   }
 

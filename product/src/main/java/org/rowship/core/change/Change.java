@@ -2,7 +2,9 @@ package org.rowship.core.change;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
@@ -100,5 +102,11 @@ public record Change(
   /** Returns the size by which segments and batches are limited. */
   public int getByteCount() {
     return STAMP_BYTES + key.image().length + (values == null ? 0 : values.length);
+  }
+
+  public static Collection<List<Change>> groupByTable(List<Change> changes) {
+    return changes.stream()
+        .collect(Collectors.groupingBy(change -> change.key().tableId()))
+        .values();
   }
 }

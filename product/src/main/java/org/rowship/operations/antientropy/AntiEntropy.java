@@ -257,6 +257,6 @@ public final class AntiEntropy {
   }
 
   private List<Integer> getNeighborIds() {
-    return replication.getTopology().getNeighborIds(replication.getOfficeId());
+    return replication.getNeighborIds();
   }
 }

@@ -110,11 +110,7 @@ final class OfficeSnapshot {
 
   SchemaDescription describeSchema() throws SQLException {
     return SchemaDescription.read(
-        connection,
-        catalog.getTables().stream()
-            .filter(table -> !table.isInternal())
-            .map(Table::name)
-            .toList());
+        connection, catalog.getUserTables().stream().map(Table::name).toList());
   }
 
   Connection getConnection() {

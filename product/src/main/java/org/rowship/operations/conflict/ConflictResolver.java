@@ -115,10 +115,9 @@ public final class ConflictResolver {
 
   private ResolutionPreview resolveAndCompare(
       long conflictId, Keep keep, @Nullable String winningChange) throws SQLException {
-    Sql.forEachRow(
+    Sql.call(
         connection,
         "SELECT rowship.resolve_conflict(?, ?, ?)",
-        row -> {},
         conflictId,
         keep.name().toLowerCase(Locale.ROOT),
         winningChange);

@@ -8,8 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.rowship.coordination.migration.ViolatingRows;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.database.Database;
@@ -116,12 +114,7 @@ public record SetAsideService(
         TableReader.readTable(connection, rejection.change().key().tableId()).schemaVersion();
     ChangeRelation relation =
         new ChangeRelation(List.of(rejection.change())).withKeyColumns(schemaVersion.keyColumns());
-    String columns =
-        IntStream.range(0, schemaVersion.keyColumns().size())
-            .mapToObj(
-                index ->
-                    "u.k" + index + " AS " + schemaVersion.keyColumns().get(index).getQuotedName())
-            .collect(Collectors.joining(", "));
+    String columns = schemaVersion.joinKeyColumns("u.k%2$s AS %1$s", ", ");
     return Sql.queryOne(
         connection,
         "SELECT to_jsonb(k.*) FROM (SELECT " + columns + " FROM " + relation.toSql() + ") k",

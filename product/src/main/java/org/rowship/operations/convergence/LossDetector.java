@@ -14,6 +14,7 @@ import org.rowship.operations.conflict.UnreportedConflicts;
 import org.rowship.operations.merge.Merger;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.task.Deadline;
 import org.rowship.replication.progress.Replication;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,9 +90,9 @@ public final class LossDetector {
       }
       surviving = surviving.union(result.captured());
     }
-    long startNanos = System.nanoTime();
+    Deadline deadline = Deadline.after(APPLY_TIMEOUT);
     while (!replication.getCheckedVersionVector().containsAll(surviving)) {
-      if (System.nanoTime() - startNanos > APPLY_TIMEOUT.toNanos()) {
+      if (deadline.isExpired()) {
         return false;
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);

@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -178,7 +177,7 @@ public final class ProbeService {
           pollNeighbor(peer);
         }
       }
-      return answeredIds.containsAll(getNeighborIds());
+      return answeredIds.containsAll(replication.getNeighborIds());
     }
 
     /** Sends the probe again after a reconnection, which may have dropped it or its result. */
@@ -220,15 +219,11 @@ public final class ProbeService {
         merges.cancel(false);
       }
       activeIds.add(replication.getOfficeId());
-      activeIds.addAll(getNeighborIds());
+      activeIds.addAll(replication.getNeighborIds());
       if (probe.visitedIds().isEmpty()) {
         replication.getTopology().getActiveOffices().forEach(office -> activeIds.add(office.id()));
       }
       return new Probe.Result(captured.build(), versions, activeIds, doneIds, repairingIds);
-    }
-
-    private List<Integer> getNeighborIds() {
-      return replication.getTopology().getNeighborIds(replication.getOfficeId());
     }
   }
 }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 
 /** Checks the server's version and the settings that a saved edit depends on. */
@@ -25,17 +24,6 @@ public final class SettingChecks {
         .filter(check -> check.level() == Check.Level.ERROR)
         .map(Check::formatFailure)
         .toList();
-  }
-
-  /** Fails before an installation at which the agent would refuse to run. */
-  public static void requireNoErrors(Database database) throws SQLException {
-    try (Connection connection = database.connect()) {
-      List<String> errors = findErrors(connection);
-      if (!errors.isEmpty()) {
-        throw new IllegalArgumentException(
-            "the database is not ready: " + String.join("\n", errors));
-      }
-    }
   }
 
   static List<Check> checkSettings(Connection connection) throws SQLException {

@@ -2,7 +2,6 @@ package org.rowship.operations.merge;
 
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.OffsetDateTime;
@@ -148,7 +147,7 @@ record MergeQueue(Connection connection) {
         UPDATE rowship.conflict_entry SET is_examined = true, merge_error = nullif((SELECT ?::jsonb) ->> conflict_id::text, '')
         WHERE ctid = ANY (ARRAY(SELECT ctid FROM rowship.conflict_entry WHERE conflict_id = ANY (?) FOR NO KEY UPDATE SKIP LOCKED))
         """,
-        new String(Json.encode(errorsById), StandardCharsets.UTF_8),
+        Json.encodeText(errorsById),
         Longs.toArray(errorsById.keySet()));
   }
 

@@ -31,7 +31,6 @@ final class MergeSession implements AutoCloseable {
   private static final Duration TERMINATION_DELAY = Duration.ofSeconds(2);
 
   private static final int SPLIT_FACTOR = 16;
-  private static final String SERIALIZATION_FAILURE = "40001";
   private static final String SAVE =
       "SELECT * FROM rowship.merge_conflicts(?::regclass, ?::text[], '{}', ?, ?::text[], ?::jsonb[])";
 
@@ -85,7 +84,8 @@ final class MergeSession implements AutoCloseable {
             Lists.partition(conflictIds, 1 + conflictIds.size() / SPLIT_FACTOR)) {
           errorsById.putAll(mergeLosers(subset, destroyedSequenceNumber));
         }
-      } else if (!SqlStates.isLockFailure(e) && !SERIALIZATION_FAILURE.equals(e.getSQLState())) {
+      } else if (!SqlStates.isLockFailure(e)
+          && !SqlStates.hasState(e, SqlStates.SERIALIZATION_FAILURE)) {
         errorsById.put(conflictIds.get(0), cause);
       }
     }
@@ -139,7 +139,7 @@ final class MergeSession implements AutoCloseable {
         current,
         SAVE,
         row -> {
-          if (row.getString(2).equals(SERIALIZATION_FAILURE)) {
+          if (row.getString(2).equals(SqlStates.SERIALIZATION_FAILURE)) {
             errorsById.remove(row.getLong(1));
           } else {
             errorsById.put(row.getLong(1), row.getString(3));
@@ -175,9 +175,7 @@ final class MergeSession implements AutoCloseable {
     }
     ServerErrorMessage message =
         failure instanceof PSQLException server ? server.getServerErrorMessage() : null;
-    if (message == null
-        || current.isClosed()
-        || String.valueOf(failure.getSQLState()).matches("(53|58).*")) {
+    if (message == null || current.isClosed() || SqlStates.hasState(failure, "(53|58).*")) {
       throw failure;
     }
     current.rollback();

@@ -118,7 +118,7 @@ public final class Merger {
   }
 
   private boolean isHeadOffice() {
-    return replication.getTopology().getHead().id() == replication.getOfficeId();
+    return replication.isHeadOffice();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed capture ends the session.

@@ -123,7 +123,10 @@ public final class DelayText {
   }
 
   static String describeTransfer(OfficeStatus.SnapshotTransfer transfer) {
-    return "state transfer from " + transfer.source() + ": " + describeTransferProgress(transfer);
+    return "snapshot transfer from "
+        + transfer.source()
+        + ": "
+        + describeTransferProgress(transfer);
   }
 
   /** The phase and the time left are first, because a progress bar truncates the text. */

@@ -92,8 +92,7 @@ final class HealthMonitor {
     retainedWalBytes =
         tryQuery(pool, DatabaseProbes::readRetainedWalBytes).flatMap(bytes -> bytes).orElse(null);
     Duration startTime = session.elapsed();
-    if (replication.getTopology().getHead().id() == replication.getOfficeId()
-        && startTime.compareTo(nextMergeReadTime) >= 0) {
+    if (replication.isHeadOffice() && startTime.compareTo(nextMergeReadTime) >= 0) {
       merge = tryQuery(pool, MergeStatus::read).orElse(null);
       nextMergeReadTime =
           startTime.plus(session.elapsed().minus(startTime).multipliedBy(MERGE_PAUSE_FACTOR));

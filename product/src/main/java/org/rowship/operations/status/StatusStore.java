@@ -1,7 +1,6 @@
 package org.rowship.operations.status;
 
 import com.google.common.base.Stopwatch;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -88,7 +87,7 @@ final class StatusStore {
         SET updated_at = excluded.updated_at, status = excluded.status, reports = excluded.reports
         """,
         ERROR_DETAIL
-            .matcher(new String(Json.encode(status), StandardCharsets.UTF_8))
+            .matcher(Json.encodeText(status))
             .replaceAll("; run 'rowship status' for details"),
         Json.encode(new Batch(reports)));
   }

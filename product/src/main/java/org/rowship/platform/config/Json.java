@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 
 /**
  * The JSON form of messages and reports: names in snake case, times in ISO 8601, exact decimals.
@@ -39,6 +40,10 @@ public final class Json {
     } catch (JsonProcessingException e) {
       throw new IllegalStateException("cannot encode " + value.getClass() + " as JSON", e);
     }
+  }
+
+  public static String encodeText(Object value) {
+    return new String(encode(value), StandardCharsets.UTF_8);
   }
 
   /** Throws {@link IllegalArgumentException} if {@code json} is not a {@code type}. */

@@ -112,10 +112,9 @@ public record ApplicationSettings(String searchPath, String timeZone) {
   }
 
   private void setConfig(Connection connection, boolean isLocal) throws SQLException {
-    Sql.forEachRow(
+    Sql.call(
         connection,
         "SELECT set_config('search_path', ?, ?), set_config('TimeZone', ?, ?)",
-        row -> {},
         searchPath,
         isLocal,
         timeZone,

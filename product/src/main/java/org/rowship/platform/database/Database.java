@@ -32,7 +32,6 @@ public final class Database {
           "xmloption", "content");
 
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
-  private static final String TOO_MANY_CONNECTIONS = "53300";
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
 
   private static final String SESSION_SETTINGS =
@@ -148,7 +147,7 @@ public final class Database {
     try {
       return openForAgent(DEFAULT_PROPERTIES, tasks);
     } catch (SQLException e) {
-      if (TOO_MANY_CONNECTIONS.equals(e.getSQLState())) {
+      if (SqlStates.hasState(e, SqlStates.TOO_MANY_CONNECTIONS)) {
         return null;
       }
       throw e;

@@ -19,6 +19,12 @@ public final class Sql {
 
   private Sql() {}
 
+  /** Database work without a parameter or a result. */
+  @FunctionalInterface
+  public interface Action {
+    void run() throws SQLException;
+  }
+
   /** Converts the current row of a result. */
   @FunctionalInterface
   public interface RowMapper<T> {
@@ -37,6 +43,24 @@ public final class Sql {
       statement.setEscapeProcessing(false);
       statement.execute(script);
     }
+  }
+
+  /** Runs a query for its side effects. */
+  public static void call(Connection connection, String sql, @Nullable Object... parameters)
+      throws SQLException {
+    forEachRow(connection, sql, row -> {}, parameters);
+  }
+
+  /** Runs each statement that {@code query} returns. */
+  public static void executeGenerated(
+      Connection connection, String query, @Nullable Object... parameters) throws SQLException {
+    for (String statement : queryStrings(connection, query, parameters)) {
+      execute(connection, statement);
+    }
+  }
+
+  public static boolean hasRelation(Connection connection, String name) throws SQLException {
+    return queryBoolean(connection, "SELECT to_regclass(?) IS NOT NULL", name);
   }
 
   /** Runs a statement and returns the number of rows that it changed. */

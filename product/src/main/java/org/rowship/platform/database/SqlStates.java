@@ -6,13 +6,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Classifies failures by their SQLSTATE. */
 public final class SqlStates {
-  private static final String LOCK_NOT_AVAILABLE = "55P03";
-  private static final String DEADLOCK_DETECTED = "40P01";
-  private static final String QUERY_CANCELED = "57014";
-  private static final String UNIQUE_VIOLATION = "23505";
-  private static final String NOT_NULL_VIOLATION = "23502";
-  private static final String CHECK_VIOLATION = "23514";
-  private static final String INSUFFICIENT_PRIVILEGE = "42501";
+  public static final String LOCK_NOT_AVAILABLE = "55P03";
+  public static final String DEADLOCK_DETECTED = "40P01";
+  public static final String QUERY_CANCELED = "57014";
+  public static final String UNIQUE_VIOLATION = "23505";
+  public static final String NOT_NULL_VIOLATION = "23502";
+  public static final String ADMIN_SHUTDOWN = "57P01";
+  public static final String INVALID_CATALOG_NAME = "3D000";
+  public static final String INVALID_OBJECT_DEFINITION = "42P17";
+  public static final String SERIALIZATION_FAILURE = "40001";
+  public static final String TOO_MANY_CONNECTIONS = "53300";
+  public static final String UNDEFINED_OBJECT = "42704";
+  public static final String PROGRAM_LIMIT_EXCEEDED = "54000";
+  public static final String INSUFFICIENT_PRIVILEGE = "42501";
 
   private SqlStates() {}
 
@@ -39,10 +45,6 @@ public final class SqlStates {
     return hasState(failure, UNIQUE_VIOLATION);
   }
 
-  public static boolean isCheckOrNotNullViolation(@Nullable Throwable failure) {
-    return hasState(failure, CHECK_VIOLATION) || hasState(failure, NOT_NULL_VIOLATION);
-  }
-
   public static boolean isInsufficientPrivilege(@Nullable Throwable failure) {
     return hasState(failure, INSUFFICIENT_PRIVILEGE);
   }
@@ -61,7 +63,8 @@ public final class SqlStates {
     return hasState(failure, "(?!23505|23P01)(22|23|27|2F|38|39|44|54|P0).*");
   }
 
-  private static boolean hasState(@Nullable Throwable failure, String statePattern) {
+  /** {@code statePattern} is a SQLSTATE or a regular expression. */
+  public static boolean hasState(@Nullable Throwable failure, String statePattern) {
     return failure instanceof SQLException sql
         && String.valueOf(sql.getSQLState()).matches(statePattern);
   }

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
+import org.rowship.platform.task.Deadline;
 import org.rowship.platform.task.ThreadPools;
 
 /**
@@ -50,7 +51,7 @@ final class ParentDialer implements AutoCloseable {
    */
   private final ExecutorService resolver = ThreadPools.createFixed("link-resolver", 1);
 
-  private long nextAttemptNanos = System.nanoTime();
+  private Deadline nextAttempt = Deadline.now();
   private int attemptCount;
   private boolean isResolving;
 
@@ -82,12 +83,12 @@ final class ParentDialer implements AutoCloseable {
     }
     if (isResolving
         || resolver.isShutdown()
-        || System.nanoTime() - nextAttemptNanos < 0
+        || !nextAttempt.isExpired()
         || registry.getConnections().stream()
             .anyMatch(attempt -> attempt.isDialed() && attempt.isResponsive())) {
       return;
     }
-    nextAttemptNanos = System.nanoTime() + ATTEMPT_INTERVAL.toNanos();
+    nextAttempt = Deadline.after(ATTEMPT_INTERVAL);
     isResolving = true;
     var unused =
         CompletableFuture.supplyAsync(() -> resolveAddress(parent), resolver)
@@ -187,7 +188,7 @@ final class ParentDialer implements AutoCloseable {
 
   private void scheduleRefusalRetry() {
     if (attemptCount <= MAX_REFUSAL_RETRY_COUNT && !resolver.isShutdown()) {
-      nextAttemptNanos = System.nanoTime() + REFUSAL_RETRY_DELAY.toNanos();
+      nextAttempt = Deadline.after(REFUSAL_RETRY_DELAY);
       var unused =
           eventLoop.schedule(
               this::dialIfNeeded, REFUSAL_RETRY_DELAY.toNanos(), TimeUnit.NANOSECONDS);

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.conflict.Loser;
@@ -70,10 +69,7 @@ public final class SlowPath {
   private static void mergeRows(
       ApplyTransaction transaction, List<Change> changes, LoserReader losers, Merger merger)
       throws SQLException {
-    for (List<Change> tableChanges :
-        changes.stream()
-            .collect(Collectors.groupingBy(change -> change.key().tableId()))
-            .values()) {
+    for (List<Change> tableChanges : Change.groupByTable(changes)) {
       SchemaVersion schemaVersion =
           transaction.getCatalog().getTable(tableChanges.get(0).key().tableId()).schemaVersion();
       if (!tryMerge(

@@ -96,9 +96,7 @@ record Colliders(List<Collider> list) {
             String.join(", ", values),
             index.predicate(),
             StoredChanges.getRowRecord(schemaVersion),
-            schemaVersion.keyColumns().stream()
-                .map(column -> "t." + column.getQuotedName())
-                .collect(Collectors.joining(", ")),
+            schemaVersion.joinKeyColumns("t.%s", ", "),
             index.isExclusion(),
             schemaVersion.tableName(),
             String.join(" AND ", comparisons),

@@ -123,7 +123,7 @@ public final class ShadowConstraints {
   public static boolean isLostRace(SQLException failure) {
     return SqlStates.isLockFailure(failure)
         || isCollision(failure)
-        || "40001".equals(failure.getSQLState());
+        || SqlStates.hasState(failure, SqlStates.SERIALIZATION_FAILURE);
   }
 
   /** Queues a check of all rows for each foreign key from or to a table that was exchanged. */

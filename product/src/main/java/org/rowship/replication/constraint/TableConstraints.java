@@ -95,10 +95,7 @@ record TableConstraints(
 
   /** Returns the condition that {@code t} has the key of {@code c}. */
   String matchKey() {
-    return schemaVersion.keyColumns().stream()
-        .map(Column::getQuotedName)
-        .map(name -> "t." + name + " = c." + name)
-        .collect(Collectors.joining(" AND "));
+    return schemaVersion.getKeyMatch("c");
   }
 
   private List<String> selectTyped(List<Column> columns, String prefix) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,13 +24,12 @@ import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 
 /**
  * Keeps the constraints that span rows in one apply transaction, which runs in the replica role.
  */
 public final class TransactionChecks {
-  private static final String UNIQUE_VIOLATION = "23505";
-  private static final Set<String> COLLISION_STATES = Set.of(UNIQUE_VIOLATION, "23P01");
 
   /** Beyond 64 subtransactions in one transaction, every snapshot on the server gets slower. */
   private static final int MAX_SAVEPOINT_COUNT = 32;
@@ -151,7 +149,7 @@ public final class TransactionChecks {
       return;
     }
     PendingChecks checks = new PendingChecks(connection);
-    for (List<Change> group : groupByTable(changes)) {
+    for (List<Change> group : Change.groupByTable(changes)) {
       TableConstraints table = definitions.tables().get(group.get(0).key().tableId());
       if (table == null || table.isEmpty()) {
         continue;
@@ -173,7 +171,7 @@ public final class TransactionChecks {
    */
   public void evictCollisions(List<Change> winners, boolean hasRows) throws SQLException {
     Set<RowKey> evictedKeys = new HashSet<>();
-    for (List<Change> group : groupByTable(winners)) {
+    for (List<Change> group : Change.groupByTable(winners)) {
       TableConstraints table = getTable(group.get(0));
       List<Colliders> colliders = Colliders.find(connection, table, table.getIndexes(false), group);
       Map<RowKey, Change> evicted = new HashMap<>();
@@ -182,7 +180,8 @@ public final class TransactionChecks {
         Change winner = group.get(index);
         List<Change> rows = colliders.get(index).getRows();
         if (rows.stream().anyMatch(row -> evictingKeys.contains(row.key()))) {
-          throw new SQLException("the changes collide with each other's rows", UNIQUE_VIOLATION);
+          throw new SQLException(
+              "the changes collide with each other's rows", SqlStates.UNIQUE_VIOLATION);
         } else if (CollisionRule.isBlocked(rank, winner, rows)) {
           evicted.put(winner.key(), hasRows ? winner : winner.withBase(ChangeId.NONE));
         } else {
@@ -248,17 +247,11 @@ public final class TransactionChecks {
         table.schemaVersion().tableId(), id -> new Evictor(connection, table, awaited));
   }
 
-  private static Collection<List<Change>> groupByTable(List<Change> changes) {
-    return changes.stream()
-        .collect(Collectors.groupingBy(change -> change.key().tableId()))
-        .values();
-  }
-
   private TableConstraints getTable(Change change) {
     return requireNonNull(definitions.tables().get(change.key().tableId()));
   }
 
   static boolean isCollision(SQLException failure) {
-    return COLLISION_STATES.contains(String.valueOf(failure.getSQLState()));
+    return SqlStates.hasState(failure, "23505|23P01");
   }
 }

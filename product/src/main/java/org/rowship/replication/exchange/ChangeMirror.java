@@ -89,10 +89,7 @@ final class ChangeMirror {
 
   /** Returns the condition that the rows {@code t} and {@code alias} have one key. */
   static String matchKeys(SchemaVersion schemaVersion, String alias) {
-    return schemaVersion.keyColumns().stream()
-        .map(Column::getQuotedName)
-        .map(name -> "t." + name + " = " + alias + "." + name)
-        .collect(Collectors.joining(" AND "));
+    return schemaVersion.getKeyMatch(alias);
   }
 
   /**

@@ -41,4 +41,16 @@ public interface OfficeProgress {
 
   /** Returns the offices with an open link, which can briefly include a former neighbor. */
   List<Integer> getConnectedIds();
+
+  default boolean isHeadOffice() {
+    return getTopology().getHead().id() == getOfficeId();
+  }
+
+  default int getParentId() {
+    return getTopology().getParentId(getOfficeId());
+  }
+
+  default List<Integer> getNeighborIds() {
+    return getTopology().getNeighborIds(getOfficeId());
+  }
 }

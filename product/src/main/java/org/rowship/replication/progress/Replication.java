@@ -43,4 +43,10 @@ public interface Replication extends OfficeProgress {
 
   /** Calls {@code listener}, which must not block, after each commit of received changes. */
   void addApplyListener(Runnable listener);
+
+  default boolean isParentConnected() {
+    int parentId = getParentId();
+    return getPeerStatuses().stream()
+        .anyMatch(peer -> peer.peerId() == parentId && peer.connected());
+  }
 }

@@ -14,29 +14,23 @@ public final class AgentRole {
    * REVOKE can take those away, and no event trigger can refuse them.
    */
   public static void grantAccess(Connection connection, String table) throws SQLException {
-    for (String statement :
-        Sql.queryStrings(
-            connection,
-            """
+    Sql.executeGenerated(
+        connection,
+        """
             SELECT format('GRANT SELECT, INSERT, UPDATE, DELETE ON %s TO %s', part, relowner::regrole)
             FROM rowship.get_table_tree(?::regclass) part, pg_class c JOIN pg_roles r ON r.oid = relowner
             WHERE c.oid = 'rowship.local_state'::regclass AND NOT rolsuper
             """,
-            table)) {
-      Sql.execute(connection, statement);
-    }
+        table);
   }
 
   /** Names the roles of an installed office. Without an agent role, both are its superuser. */
   static Map<String, String> getScriptVariables(Connection connection) throws SQLException {
-    String owner =
+    String agent =
         Sql.queryString(
             connection,
             "SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = 'rowship.local_state'::regclass");
-    return getRoleVariables(owner, owner.replaceFirst("^rowship_agent_", "rowship_guard_"));
-  }
-
-  private static Map<String, String> getRoleVariables(String agent, String guard) {
+    String guard = agent.replaceFirst("^rowship_agent_", "rowship_guard_");
     return Map.of(
         "agent", Sql.quoteIdentifier(agent),
         "guard", Sql.quoteIdentifier(guard),

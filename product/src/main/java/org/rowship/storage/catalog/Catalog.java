@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.rowship.core.change.Change;
+import org.rowship.platform.database.SqlStates;
 
 /** The replicated tables at one moment. */
 public final class Catalog {
-  private static final String UNDEFINED_OBJECT = "42704";
 
   private final long version;
   private final SchemaVersionHistory history;
@@ -40,6 +40,19 @@ public final class Catalog {
     return tablesById.values();
   }
 
+  /** Omits Rowship's own replicated tables. */
+  public List<Table> getUserTables() {
+    return getTables().stream().filter(table -> !table.isInternal()).toList();
+  }
+
+  /** Takes a quoted, qualified name from a user's input. */
+  public Table getUserTable(String name) {
+    return getUserTables().stream()
+        .filter(table -> table.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("table " + name + " is not replicated"));
+  }
+
   public boolean observesEachChange() {
     return !observedTableIds.isEmpty();
   }
@@ -66,7 +79,7 @@ public final class Catalog {
               + tableId
               + ", which this office does not replicate: "
               + mismatchCause,
-          UNDEFINED_OBJECT);
+          SqlStates.UNDEFINED_OBJECT);
     }
     return table;
   }
@@ -79,7 +92,7 @@ public final class Catalog {
               + getTable(tableId).name()
               + " has a schema version that this office does not know: "
               + mismatchCause,
-          UNDEFINED_OBJECT);
+          SqlStates.UNDEFINED_OBJECT);
     }
     return schemaVersion;
   }

@@ -22,4 +22,9 @@ public final class CatalogReader {
             "SELECT coalesce(max(cause), 'a migration has not run here yet, or the offices were installed with different schemas') FROM rowship.migration_failure"),
         TableReader.readTables(connection, Integer.MIN_VALUE, Integer.MAX_VALUE));
   }
+
+  /** Makes the agent read the catalog again once the transaction has committed. */
+  public static void incrementVersion(Connection connection) throws SQLException {
+    Sql.execute(connection, "INSERT INTO rowship.catalog_change DEFAULT VALUES");
+  }
 }

@@ -1,6 +1,9 @@
 package org.rowship.storage.catalog;
 
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
 
@@ -21,6 +24,13 @@ public record Column(
           "_timestamptz", "tstzrange", "_tstzrange", "tstzmultirange", "_tstzmultirange", "other");
   private static final Set<String> FIXED_FORMAT_TYPES =
       Set.of("text", "varchar", "bpchar", "enum", "json", "jsonb", "inet");
+
+  /** Joins SQL for each column. {@code format} takes its quoted name and its index. */
+  public static String joinColumns(List<Column> columns, String format, String separator) {
+    return IntStream.range(0, columns.size())
+        .mapToObj(index -> format.formatted(columns.get(index).getQuotedName(), index))
+        .collect(Collectors.joining(separator));
+  }
 
   public String getQuotedName() {
     return Sql.quoteIdentifier(name);

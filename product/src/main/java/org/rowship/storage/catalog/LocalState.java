@@ -2,14 +2,18 @@ package org.rowship.storage.catalog;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.rowship.core.topology.Office;
 import org.rowship.platform.database.Sql;
 
 /** Reads {@code rowship.local_state}. */
 public final class LocalState {
   private LocalState() {}
 
+  /** Returns the ID of the office that is installed, or {@link Office#NONE}. */
   public static int readOfficeId(Connection connection) throws SQLException {
-    return Sql.queryInt(connection, "SELECT office_id FROM rowship.local_state");
+    return Sql.hasRelation(connection, "rowship.local_state")
+        ? Sql.queryInt(connection, "SELECT max(office_id) FROM rowship.local_state")
+        : Office.NONE;
   }
 
   /** Returns the origin of the running incarnation. */
@@ -20,5 +24,10 @@ public final class LocalState {
   /** Returns whether this office has its first copy of the rows. */
   public static boolean hasRows(Connection connection) throws SQLException {
     return Sql.queryBoolean(connection, "SELECT has_rows FROM rowship.local_state");
+  }
+
+  /** Returns which outbox table takes new changes. */
+  public static int readOutboxIndex(Connection connection) throws SQLException {
+    return Sql.queryInt(connection, "SELECT pg_sequence_last_value('rowship.outbox_index')");
   }
 }

@@ -96,8 +96,7 @@ public final class SchemaScripts {
   }
 
   private static boolean hasRun(Connection connection, String name) throws SQLException {
-    return Sql.queryBoolean(
-            connection, "SELECT to_regclass('rowship.installed_script') IS NOT NULL")
+    return Sql.hasRelation(connection, "rowship.installed_script")
         && Sql.queryBoolean(
             connection,
             "SELECT EXISTS (SELECT FROM rowship.installed_script WHERE name = ?)",

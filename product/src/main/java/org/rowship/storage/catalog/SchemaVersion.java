@@ -64,6 +64,20 @@ public record SchemaVersion(
     return Stream.concat(keyColumns.stream(), valueColumns.stream()).toList();
   }
 
+  public String[] getKeyNames() {
+    return keyColumns.stream().map(Column::name).toArray(String[]::new);
+  }
+
+  /** See {@link Column#joinColumns}. */
+  public String joinKeyColumns(String format, String separator) {
+    return Column.joinColumns(keyColumns, format, separator);
+  }
+
+  /** Returns the condition that the aliases {@code t} and {@code row} have the same key. */
+  public String getKeyMatch(String row) {
+    return joinKeyColumns("t.%1$s = " + row + ".%1$s", " AND ");
+  }
+
   /** Returns SQL for the key of {@code row} as a row image. */
   public String getKeyImage(String row) {
     return getImage(keyColumns, row);

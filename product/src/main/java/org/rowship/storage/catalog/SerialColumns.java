@@ -2,7 +2,6 @@ package org.rowship.storage.catalog;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.rowship.platform.config.TableConfig;
@@ -48,14 +47,10 @@ public final class SerialColumns {
    */
   public static void assignRanges(Connection connection, List<TableConfig> tables)
       throws SQLException {
-    List<String> names = new ArrayList<>();
-    for (TableConfig table : tables) {
-      names.add(TableInstaller.resolveName(connection, table.name()));
-    }
-    Sql.query(
+    List<String> names = TableInstaller.resolveNames(connection, tables);
+    Sql.call(
         connection,
         "SELECT rowship.assign_sequence_ranges(?::regclass[])",
-        row -> true,
         (Object) names.toArray(String[]::new));
   }
 
@@ -63,7 +58,7 @@ public final class SerialColumns {
   public static void adaptColumns(Connection connection, String table) throws SQLException {
     for (Map.Entry<String, String> column : readActions(connection, UNIQUE_COLUMNS, table)) {
       if (column.getValue().startsWith("ADD")) {
-        runStatements(connection, IDENTITY_REPLACEMENT, table, column.getKey());
+        Sql.executeGenerated(connection, IDENTITY_REPLACEMENT, table, column.getKey());
       }
       alterColumn(connection, table, column.getKey(), "SET DEFAULT rowship.next_key()");
       recordAction(connection, table, column.getKey(), column.getValue());
@@ -89,15 +84,14 @@ public final class SerialColumns {
         alterColumn(connection, table, column.getKey(), "DROP DEFAULT");
       }
       if (column.getValue().startsWith("ADD")) {
-        runStatements(connection, SEQUENCE_REMOVAL, table, column.getKey());
+        Sql.executeGenerated(connection, SEQUENCE_REMOVAL, table, column.getKey());
       }
       alterColumn(connection, table, column.getKey(), column.getValue());
-      runStatements(connection, RANGE_REMOVAL, table, column.getKey());
-      Sql.query(
+      Sql.executeGenerated(connection, RANGE_REMOVAL, table, column.getKey());
+      Sql.call(
           connection,
           "SELECT setval(pg_get_serial_sequence(?, ?), max(%1$s)) FROM %2$s WHERE %1$s BETWEEN 1 AND (1::int8 << 51) - 1"
               .formatted(Sql.quoteIdentifier(column.getKey()), table),
-          row -> true,
           table,
           column.getKey());
     }
@@ -107,14 +101,6 @@ public final class SerialColumns {
       Connection connection, String query, String table) throws SQLException {
     return Sql.query(
         connection, query, row -> Map.entry(row.getString(1), row.getString(2)), table);
-  }
-
-  /** Runs the statements that {@code query} returns for a column. */
-  private static void runStatements(
-      Connection connection, String query, String table, String column) throws SQLException {
-    for (String statement : Sql.queryStrings(connection, query, table, column)) {
-      Sql.execute(connection, statement);
-    }
   }
 
   private static void alterColumn(Connection connection, String table, String column, String action)

@@ -6,6 +6,7 @@ import java.util.List;
 import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 
 /** The columns that Rowship adds to a replicated table. */
 public final class StampColumns {
@@ -24,7 +25,6 @@ public final class StampColumns {
   public static final long UNSET_COUNTER = -Long.MAX_VALUE;
 
   private static final int MAX_UNCHECKED_ROW_BYTES = 7800;
-  private static final String PROGRAM_LIMIT_EXCEEDED = "54000";
 
   private StampColumns() {}
 
@@ -80,7 +80,7 @@ public final class StampColumns {
           """
               .formatted(tableName, MAX_UNCHECKED_ROW_BYTES));
     } catch (SQLException e) {
-      if (!PROGRAM_LIMIT_EXCEEDED.equals(e.getSQLState())) {
+      if (!SqlStates.hasState(e, SqlStates.PROGRAM_LIMIT_EXCEEDED)) {
         throw e;
       }
       throw new IllegalArgumentException(

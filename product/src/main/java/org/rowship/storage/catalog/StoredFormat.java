@@ -12,7 +12,7 @@ public final class StoredFormat {
 
   /** Returns 0 if Rowship is not installed. */
   public static int readVersion(Connection connection) throws SQLException {
-    return hasTable(connection, "rowship.local_state")
+    return Sql.hasRelation(connection, "rowship.local_state")
         ? Sql.queryInt(connection, "SELECT max(format_version) FROM rowship.local_state")
         : 0;
   }
@@ -28,7 +28,8 @@ public final class StoredFormat {
           "the database has stored format %s, which is newer than format %s of Rowship %s; nothing was changed; install the release that upgraded it"
               .formatted(version, FormatVersion.CURRENT, FormatVersion.RELEASE));
     }
-    return version < FormatVersion.CURRENT || hasTable(connection, "rowship.pending_upgrade");
+    return version < FormatVersion.CURRENT
+        || Sql.hasRelation(connection, "rowship.pending_upgrade");
   }
 
   public static void requireCurrent(Connection connection) throws SQLException {
@@ -37,9 +38,5 @@ public final class StoredFormat {
           "the database is not yet upgraded to Rowship %s; start this release's agent, which upgrades it"
               .formatted(FormatVersion.RELEASE));
     }
-  }
-
-  private static boolean hasTable(Connection connection, String name) throws SQLException {
-    return Sql.queryBoolean(connection, "SELECT to_regclass(?) IS NOT NULL", name);
   }
 }

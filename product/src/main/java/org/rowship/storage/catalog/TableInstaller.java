@@ -2,6 +2,7 @@ package org.rowship.storage.catalog;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.rowship.core.change.Change;
@@ -24,6 +25,15 @@ public final class TableInstaller {
                     "table "
                         + configuredName
                         + " does not exist; create it before enabling replication"));
+  }
+
+  public static List<String> resolveNames(Connection connection, List<TableConfig> tables)
+      throws SQLException {
+    List<String> names = new ArrayList<>();
+    for (TableConfig table : tables) {
+      names.add(resolveName(connection, table.name()));
+    }
+    return names;
   }
 
   public static Optional<String> findName(Connection connection, String configuredName)
@@ -54,8 +64,7 @@ public final class TableInstaller {
     long origin = LocalState.readOrigin(connection);
     SchemaVersion schemaVersion =
         enableTable(connection, config, new ChangeId(origin, 0), migrationId).schemaVersion();
-    int outboxIndex =
-        Sql.queryInt(connection, "SELECT pg_sequence_last_value('rowship.outbox_index')");
+    int outboxIndex = LocalState.readOutboxIndex(connection);
     // The reference to t makes the subquery run for each row. A function in FROM would run once.
     ApplicationSettings.executeScript(
         connection,
@@ -119,7 +128,7 @@ public final class TableInstaller {
       new TombstoneTable(table.schemaVersion()).create(connection);
       CaptureTriggers.install(connection, table, seed.getOfficeId());
     }
-    Sql.execute(connection, "INSERT INTO rowship.catalog_change DEFAULT VALUES");
+    CatalogReader.incrementVersion(connection);
     return table;
   }
 

@@ -31,9 +31,7 @@ public final class TableRemover {
 
   public static void removeTable(Connection connection, Table table) throws SQLException {
     SerialColumns.restoreColumns(connection, table.name());
-    for (String statement : Sql.queryStrings(connection, CLEANUP_STATEMENTS, table.id())) {
-      Sql.execute(connection, statement);
-    }
+    Sql.executeGenerated(connection, CLEANUP_STATEMENTS, table.id());
     Sql.execute(
         connection,
         StampColumns.NAMES.stream()

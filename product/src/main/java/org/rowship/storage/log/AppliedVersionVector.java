@@ -9,10 +9,10 @@ import org.postgresql.util.ServerErrorMessage;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 
 /** The changes that are visible in this office's tables, uncaptured local ones aside. */
 public final class AppliedVersionVector {
-  private static final String NOT_NULL_VIOLATION = "23502";
 
   /**
    * Another catalog version makes the value null, so that the server skips the COMMIT. Deferred
@@ -78,7 +78,7 @@ public final class AppliedVersionVector {
     ServerErrorMessage message =
         failure instanceof PSQLException cause ? cause.getServerErrorMessage() : null;
     return message != null
-        && NOT_NULL_VIOLATION.equals(message.getSQLState())
+        && SqlStates.NOT_NULL_VIOLATION.equals(message.getSQLState())
         && "rowship".equals(message.getSchema());
   }
 

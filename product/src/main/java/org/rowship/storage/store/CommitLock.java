@@ -13,7 +13,7 @@ public record CommitLock(long key) {
   public static CommitLock acquire(Connection connection) throws SQLException {
     // A random key meets no application's lock.
     CommitLock lock = new CommitLock(ThreadLocalRandom.current().nextLong());
-    Sql.forEachRow(connection, "SELECT pg_advisory_xact_lock(?)", row -> {}, lock.key);
+    Sql.call(connection, "SELECT pg_advisory_xact_lock(?)", lock.key);
     return lock;
   }
 

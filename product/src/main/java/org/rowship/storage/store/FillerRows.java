@@ -42,7 +42,7 @@ final class FillerRows {
                 new Filler(row.getBoolean(1), row.getString(2), row.getString(3), row.getString(4)),
             table,
             table,
-            schemaVersion.keyColumns().stream().map(Column::name).toArray(String[]::new));
+            schemaVersion.getKeyNames());
     if (filler.needsPlaceholders) {
       return;
     }
