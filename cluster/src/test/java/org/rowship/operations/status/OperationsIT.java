@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.testing.Waits.waitUntilAsserted;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,7 +11,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
@@ -53,9 +51,6 @@ class OperationsIT {
           assertThat(link.at("/from_parent/backlog_rows").asLong()).isEqualTo(100);
           assertThat(link.at("/to_parent/backlog_rows").isNull()).isTrue();
         });
-    CommandResult launched = runLauncherWithoutJava("status");
-    assertThat(launched.exitCode()).isEqualTo(1);
-    assertThat(launched.stdout()).contains("depot-1").endsWith("\n").doesNotContain("exit code");
     assertThat(cluster.runCommand("status", "--critical-lag", "1ms").exitCode()).isEqualTo(2);
     cluster.waitUntilValue(
         "head", "SELECT from_parent_rows FROM rowship.office_status WHERE office = 'depot-1'", 100);
@@ -81,25 +76,6 @@ class OperationsIT {
     cluster.healLink("depot-1");
     cluster.runCommand("wait").assertSuccess();
     cluster.assertCopiesEqual();
-  }
-
-  @Test
-  void launcherPrintsStatusWithoutJava() throws Exception {
-    cluster.waitUntilConverged();
-    CommandResult result = runLauncherWithoutJava("status", "--json", "--office=hub-1");
-    JsonNode expected = cluster.runCommand("status", "--json", "--office=hub-1").parseJson();
-    assertThat(result.parseJson().get("office")).isNotNull().isEqualTo(expected.get("office"));
-    assertThat(result.parseJson().get("offices")).hasSize(3);
-    runLauncherWithoutJava("status", "--office", "unknown").assertFailure("Java 17");
-    runLauncherWithoutJava("status", "--critical-lag", "1ms").assertFailure("Java 17");
-  }
-
-  private static CommandResult runLauncherWithoutJava(String... arguments) throws IOException {
-    ProcessBuilder builder = new ProcessBuilder("bin/rowship");
-    builder.command().addAll(List.of(arguments));
-    builder.command().addAll(List.of("--directory", cluster.getDirectory().toString()));
-    builder.environment().put("JAVA_HOME", "/dev/null");
-    return CommandResult.runProcess(builder);
   }
 
   @Test

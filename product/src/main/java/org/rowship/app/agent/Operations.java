@@ -13,7 +13,6 @@ import org.rowship.operations.antientropy.AntiEntropy;
 import org.rowship.operations.convergence.LossDetector;
 import org.rowship.operations.convergence.ProbeService;
 import org.rowship.operations.merge.Merger;
-import org.rowship.operations.status.LauncherEndpoints;
 import org.rowship.operations.status.MonitoringEndpoints;
 import org.rowship.operations.status.StatusService;
 import org.rowship.platform.admin.AdminServer;
@@ -79,7 +78,6 @@ final class Operations implements AutoCloseable {
     Merger merger = ConflictWiring.startMerger(session.getContext(), replication);
     status.start(pool, session.getDirectory().getTlsDirectory(), merger::getFailures, tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
-    LauncherEndpoints.register(admin, status, tasks);
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
     tasks.register(monitoring.attachSession(status, replication));
     LossDetector lossDetector = new LossDetector(replication, merger);
