@@ -1,11 +1,12 @@
 """Each snapshot has exactly the effects of the transactions that its stream rows count, and is not stale."""
 
 import math
+import re
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 
-from ..record import QueryError, Receipt, Transaction
+from ..record import QueryError, Receipt, TokenRequest, Transaction
 from ..schema import SEED_EDIT_ID
 from .history import History, Violation, Write, describe_snapshot, describe_transaction
 
@@ -50,7 +51,7 @@ def check_scans(history: History, seeded_item_keys: Collection[int]) -> Iterator
         writes.sort(key=lambda write: -write.edit.version)
     counter_writes = {write.edit.edit_id: write for write in history.iterate_writes("counter") if write.has_survived}
     # Release 0.1.0 applies a grant before the last holder's transaction.
-    upgraded_at = max((fault.ended_at for fault in history.record.faults if fault.kind == "upgrade"), default=0.0)
+    upgraded_at = max(history.upgraded_at.values(), default=0.0)
     for snapshot, sequences in history.iterate_snapshots():
         if not (scan := snapshot.scan):
             continue
@@ -97,13 +98,22 @@ def find_rebuild_intervals(history: History) -> Iterator[tuple[str, float, float
         yield wipe.office, wipe.started_at, min(commit_times, default=math.inf)
 
 
+def needs_upgrade(history: History, operation: QueryError | TokenRequest) -> bool:
+    """Release 0.1.0 lacks two routines. An office can hear of another's upgrade at any later time."""
+    if operation.office not in history.upgraded_at or not operation.message:
+        return False
+    if operation.error == "42883" and re.search(r"rowship\.(wait_until_reached|acquire_table_tokens)\(", operation.message):
+        return operation.sent_at < history.upgraded_at[operation.office]
+    return "need this release of Rowship at all offices" in operation.message
+
+
 def check_errors(history: History) -> Iterator[Violation]:
     """No client is a deadlock victim or gets an internal error."""
     record = history.record
     rebuilds = list(find_rebuild_intervals(history))
     errors = [QueryError(t.office, t.commit_sent_at, t.finished_at, t.error, t.message) for t in record.transactions if t.error]
     for operation in [*errors, *record.token_requests, *record.query_errors]:
-        if not operation.error or operation.error in EXPECTED_ERRORS:
+        if not operation.error or operation.error in EXPECTED_ERRORS or needs_upgrade(history, operation):
             continue
         if operation.error == "0A000" and history.was_wiped(operation.office, operation.finished_at):
             continue

@@ -70,3 +70,10 @@ class ReadsTest(RecordTestCase):
         self.assert_violated()
         self.record.query_errors = [QueryError("a", 14, 15, "55000", "")]
         self.assert_violated("no_client_error")
+
+    def test_accepts_only_new_routines_as_missing_before_upgrade(self) -> None:
+        self.record.faults = [FaultEvent("a", "upgrade", 10, 11)]
+        for sent_at, name, is_valid in ((9, "wait_until_reached", True), (12, "wait_until_reached", False), (9, "internal", False)):
+            with self.subTest(sent_at=sent_at, name=name):
+                self.record.query_errors = [QueryError("a", sent_at, 13, "42883", f"function rowship.{name}() does not exist")]
+                self.assert_violated(*([] if is_valid else ["no_client_error"]))
