@@ -70,7 +70,15 @@ final class Agent implements OfficeProgress {
     capture = new Capture(server, log, writer);
 
     TransferContext context =
-        new TransferContext(officeId, log, applied, marks, this::getTopology, taskStarter, ticker);
+        new TransferContext(
+            officeId,
+            log,
+            applied,
+            marks,
+            this::getTopology,
+            taskStarter,
+            ticker,
+            /* minRelayedRowCount= */ 0);
     applier = new FakeApplier(server, context);
     retention = new Retention(server, context);
     snapshotSender = new SnapshotSender(context, new FakeSnapshotSource(server, storage));

@@ -44,7 +44,7 @@ final class FakeSnapshotTarget implements SnapshotTarget, SnapshotTarget.Running
   }
 
   boolean isAwaitingChunks() {
-    return incoming != null && !incoming.hasAllChunks() && !incoming.isAbandoned();
+    return incoming != null && !incoming.hasAllChunks() && !incoming.isInterrupted();
   }
 
   /** Returns whether a merge waits for the running apply batches to end. */
@@ -61,7 +61,8 @@ final class FakeSnapshotTarget implements SnapshotTarget, SnapshotTarget.Running
       context.log().raiseLogStart(logStartAddition);
       context.applied().setHasRows();
       endMerge(Trace.Event.SNAPSHOT_MERGED);
-    } else if (incoming.isAbandoned() || hasLostChunks()) {
+    } else if ((incoming.isInterrupted() && server.environment.isOneIn(8)) || hasLostChunks()) {
+      incoming.abandon();
       endMerge(Trace.Event.SNAPSHOT_ABANDONED);
     } else if (isMergeQueued() && isApplierIdle) {
       tryCommitSnapshot(incoming.getHeader());

@@ -80,7 +80,10 @@ final class SnapshotBackfillIT {
       cluster.waitUntilValue(
           "hub-1", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'", 1);
       long catalogVersion = cluster.queryLong("hub-1", selectVersion);
-      cluster.waitUntilValue("hub-1", "SELECT needs_backfill FROM rowship.migration_failure", "f");
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(cluster.readAgentLog("hub-1"))
+                  .contains("migration 4 (change.sql) waits for the merge"));
       assertThat(cluster.queryLong("hub-1", selectVersion)).isEqualTo(catalogVersion);
     }
     assertConverges();

@@ -3,10 +3,12 @@ package org.rowship.replication.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.StringReader;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.postgresql.PGConnection;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
@@ -39,8 +41,10 @@ class FirstCopyIT {
       "SELECT concat(pg_get_indexdef(indexrelid), indisvalid, relowner::regrole, obj_description(indexrelid, 'pg_class'))"
           + " FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = 'scan'::regclass ORDER BY 1";
 
-  private static final String HAS_SHADOW =
-      "SELECT to_regclass(rowship.get_shadow_name('scan'::regclass)) IS NOT NULL";
+  private static final String SHADOW_FILE =
+      "SELECT pg_relation_filenode(to_regclass(rowship.get_shadow_name('scan'::regclass)))";
+  private static final String POLICY_COUNT =
+      "SELECT count(*) FROM pg_policies WHERE schemaname = 'public'";
 
   @RegisterExtension
   static final TestCluster cluster =
@@ -48,17 +52,31 @@ class FirstCopyIT {
           .withSeed(SEED);
 
   @Test
-  void dropsShadowWhenLinkIsCutAndResumes() throws Exception {
+  void keepsShadowWhileLinkIsCut() throws Exception {
     cluster.deleteDisk("depot-1");
     cluster.slowLink("depot-1", 5, 40);
     cluster.start("depot-1", ProcessKind.BOTH);
-    cluster.waitUntilValue("depot-1", HAS_SHADOW, "t");
+    cluster.waitUntilValue("depot-1", SHADOW_FILE + " IS NOT NULL", "t");
+    long shadowFile = cluster.queryLong("depot-1", SHADOW_FILE);
     cluster.cutLink("depot-1");
-    cluster.waitUntilValue("depot-1", HAS_SHADOW, "f");
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(
+                    cluster
+                        .readAgentLog("depot-1")
+                        .lines()
+                        .filter(line -> line.contains("Link to")))
+                .last()
+                .asString()
+                .contains("is down"));
     assertThat(cluster.queryStrings("depot-1", INDEXES))
         .isEqualTo(cluster.queryStrings("head", INDEXES));
     cluster.healLink("depot-1");
     cluster.waitUntilValue("depot-1", "SELECT has_rows FROM rowship.local_state", "t");
+    assertThat(cluster.queryLong("depot-1", "SELECT pg_relation_filenode('scan')"))
+        .isEqualTo(shadowFile);
+    // COPY FROM fails while a table has row security.
+    assertThat(cluster.queryLong("depot-1", POLICY_COUNT)).isZero();
     for (String query :
         List.of(
             INDEXES,
@@ -85,11 +103,18 @@ class FirstCopyIT {
       Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
       cluster.start("hub-1", ProcessKind.AGENT);
       Waits.waitUntilAsserted(() -> cluster.execute("depot-1", "TABLE label"));
+      cluster.waitUntilValue("depot-1", POLICY_COUNT, 0);
+      try (Connection writer = cluster.connect("depot-1")) {
+        writer
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn("COPY document (id) FROM STDIN", new StringReader("3\n"));
+      }
+      cluster.executeAsAdmin("depot-1", "ANALYZE public.label");
       assertThatThrownBy(() -> Sql.execute(reader, "TABLE label"))
           .hasMessageContaining("first copy");
     }
-    cluster.waitUntilValue(
-        "depot-1", "SELECT count(*) FROM pg_policies WHERE schemaname = 'public'", 0);
+    cluster.waitUntilValue("depot-1", "SELECT count(*) FROM pg_statistic_ext", 0);
     cluster.waitUntilConverged();
   }
 

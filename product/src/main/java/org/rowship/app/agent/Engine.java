@@ -46,7 +46,7 @@ final class Engine implements Replication {
 
   private final OfficeContext office;
   private final ApplyWiring apply;
-  private final SnapshotWiring snapshots;
+  final SnapshotWiring snapshots;
   private final TokenWiring tokens;
   private final SegmentWriter segmentWriter;
   private final LocalOffice local;

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import org.rowship.coordination.migration.PendingMigrations;
 import org.rowship.replication.apply.Applier;
+import org.rowship.replication.snapshot.BacklogGate;
 import org.rowship.replication.snapshot.BulkTransactionGate;
 import org.rowship.replication.snapshot.ChangeObservers;
 import org.rowship.replication.snapshot.ExchangeMaintenance;
@@ -22,11 +23,14 @@ final class SnapshotWiring {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CONDITION_INTERVAL = Duration.ofSeconds(10);
 
+  /** A smaller snapshot is merged within seconds, and the neighbors then get their own. */
+  private static final long MIN_RELAYED_ROW_COUNT = 100_000;
+
   final SnapshotSender sender;
   final SnapshotReceiver receiver;
+  final ExchangeMaintenance maintenance;
   private final OfficeContext office;
   private final PostgresSnapshotTarget target;
-  private final ExchangeMaintenance maintenance;
 
   SnapshotWiring(OfficeContext office, Applier applier) throws SQLException {
     this.office = office;
@@ -36,6 +40,7 @@ final class SnapshotWiring {
             office.database,
             office.pool,
             office.tasks,
+            office.catalogs,
             office.log,
             office.applied,
             office.marks,
@@ -43,6 +48,7 @@ final class SnapshotWiring {
             applier,
             connection -> PendingMigrations.admitMerge(connection)::downgradeChanges);
     maintenance = new ExchangeMaintenance(context);
+    applier.addGate(new BacklogGate(context, maintenance));
     applier.addGate(new BulkTransactionGate(context, maintenance));
     TransferContext transfers =
         new TransferContext(
@@ -52,12 +58,11 @@ final class SnapshotWiring {
             office.marks,
             office.topology,
             office.tasks,
-            Ticker.systemTicker());
+            Ticker.systemTicker(),
+            MIN_RELAYED_ROW_COUNT);
     target =
         new PostgresSnapshotTarget(
-            context,
-            new ChangeObservers(context, office.catalogs, office.claimConnection),
-            maintenance);
+            context, new ChangeObservers(context, office.claimConnection), maintenance);
     sender = new SnapshotSender(transfers, new PostgresSnapshotSource(context, office.writer));
     receiver = new SnapshotReceiver(transfers, sender, target);
     target.checkExchangeConditions(office.claimConnection);

@@ -9,7 +9,12 @@ final class UpgradeWiring {
   private UpgradeWiring() {}
 
   static void start(OfficeContext office, Engine engine, Rpc rpc) {
-    new MigrationService(office.database, office.pool, engine, office.tasks)
+    new MigrationService(
+            office.database,
+            office.pool,
+            engine,
+            engine.snapshots.maintenance::isMergeFinishing,
+            office.tasks)
         .start(rpc, office.scheduler);
   }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.Comparators;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.rowship.core.topology.Office;
 import org.rowship.platform.database.ConnectionPool;
@@ -40,6 +41,7 @@ public final class MigrationService {
   private final Database database;
   private final ConnectionPool pool;
   private final Replication replication;
+  private final BooleanSupplier isMergeFinishing;
   private final TaskGroup tasks;
 
   /** Whether the last attempt that got its locks failed for rows that a change can correct. */
@@ -51,7 +53,12 @@ public final class MigrationService {
   }
 
   public MigrationService(
-      Database database, ConnectionPool pool, Replication replication, TaskGroup tasks) {
+      Database database,
+      ConnectionPool pool,
+      Replication replication,
+      BooleanSupplier isMergeFinishing,
+      TaskGroup tasks) {
+    this.isMergeFinishing = isMergeFinishing;
     this.database = database;
     this.pool = pool;
     this.replication = replication;
@@ -136,7 +143,14 @@ public final class MigrationService {
       hasViolatingRows = false;
     }
 
-    boolean tryAttempt(Attempt attempt) throws SQLException {
+    boolean tryAttempt(Attempt attempt) throws SQLException, InterruptedException {
+      // Even a failed attempt would make that merge start again.
+      if (isMergeFinishing.getAsBoolean()) {
+        LOG.info("{} waits for the merge of a snapshot", name);
+      }
+      while (isMergeFinishing.getAsBoolean()) {
+        Thread.sleep(POLL_INTERVAL.toMillis());
+      }
       Stopwatch stopwatch = Stopwatch.createUnstarted();
       try (Connection connection = database.connect(tasks)) {
         MigrationTransaction transaction =

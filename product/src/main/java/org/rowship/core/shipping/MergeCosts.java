@@ -14,7 +14,7 @@ public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCou
   private static final double IN_PLACE_SECONDS_PER_ROW = 23e-6;
   private static final double IN_PLACE_SECONDS_PER_BYTE = 2e-8;
   private static final double LOAD_SECONDS_PER_ROW = 1.5e-6;
-  private static final double COPY_SECONDS_PER_ROW = 1e-6;
+  private static final double COPY_SECONDS_PER_ROW = 2e-6;
   private static final double INDEX_SECONDS_PER_ROW = 1.5e-6;
 
   /** An exchange can block writers as long. */
@@ -54,6 +54,14 @@ public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCou
             && seconds <= Math.min(MAX_CHANNEL_PAUSE_SECONDS, estimateFinishSeconds() / 3)
         ? "few of the rows changed, and nobody is writing"
         : null;
+  }
+
+  /**
+   * Returns whether a long in-place first copy would not wait for the rest of its transfer. It only
+   * appends rows, which costs a fraction of a merge.
+   */
+  public boolean isMergeSlowerThanLink(double transferSecondsLeft) {
+    return estimateInPlaceSeconds() / 6 > Math.max(MAX_CHANNEL_PAUSE_SECONDS, transferSecondsLeft);
   }
 
   /**

@@ -55,18 +55,14 @@ record ChangedKeys(Catalog catalog, KeyMerger merger) {
                 + live.tableId());
         continue;
       }
+      // The copy has queued the rows. A tombstone is missing from the shadow if the snapshot has
+      // its key.
       queries.add(
-          "SELECT %s, %s FROM %s t WHERE %s"
-              .formatted(
-                  live.tableId(),
-                  live.getKeyImage("t"),
-                  live.tableName(),
-                  StoredChanges.getUnknownCondition(covered, "t._origin", "t._origin_counter")));
-      queries.add(
-          "SELECT table_id, key FROM %s t WHERE %s"
+          "SELECT table_id, key FROM %s t WHERE %s AND NOT EXISTS (SELECT FROM %s s WHERE (s.compact_key, s.origin, s.counter) = (t.compact_key, t.origin, t.counter))"
               .formatted(
                   new TombstoneTable(live).getSubquery(),
-                  StoredChanges.getUnknownCondition(covered, "t.origin", "t.counter")));
+                  StoredChanges.getUnknownCondition(covered, "t.origin", "t.counter"),
+                  table.tombstones().getRoot().shadowName()));
       queries.add(
           "SELECT table_id, key FROM rowship.conflict_entry WHERE is_head AND table_id = "
               + live.tableId());

@@ -1,15 +1,13 @@
 package org.rowship.replication.exchange;
 
-import java.io.File;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.rowship.platform.database.Sql;
-import org.rowship.platform.text.Units;
 import org.rowship.storage.catalog.SchemaScripts;
 
 /** Refuses an exchange that somebody could observe, or that cannot succeed. */
-final class ExchangeConditions {
+public final class ExchangeConditions {
   private static final String SERVER_PROBLEM =
       """
       SELECT 'table exchanges are tested only up to PostgreSQL 18' WHERE current_setting('server_version_num')::int / 10000 > 18
@@ -74,55 +72,32 @@ final class ExchangeConditions {
     }
   }
 
-  /**
-   * Returns the free space of the server's data directory, or the maximum if it is on another host.
-   */
-  static long readFreeBytes(Connection connection) throws SQLException {
-    for (String directory :
-        Sql.queryStrings(
-            connection,
-            "SELECT current_setting('data_directory') WHERE inet_server_addr() IS NOT DISTINCT FROM inet_client_addr()")) {
-      if (new File(directory).exists()) {
-        return new File(directory).getUsableSpace();
-      }
+  /** Returns the names of all replicated tables and their partitions. */
+  public static List<String> readTableNames(Connection connection) throws SQLException {
+    return Sql.queryStrings(
+        connection,
+        "SELECT member::regclass::text FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation, rowship.get_table_tree(relation) member");
+  }
+
+  /** Returns whether the server and all replicated tables allow an exchange. */
+  public static boolean isExchangePossible(Connection connection) throws SQLException {
+    try {
+      List<String> names = readTableNames(connection);
+      checkServer(connection);
+      checkTables(connection, names);
+      new DiskSpace(connection, names).checkExchangeFits(0);
+      return true;
+    } catch (ExchangeRefusedException e) {
+      return false;
     }
-    return Long.MAX_VALUE;
   }
 
-  /** The shadows take the tables' size, and their WAL and sort files as much again. */
-  static void checkSpace(Connection connection, List<String> names, long freeBytes)
-      throws SQLException {
-    checkRequiredBytes(connection, "2 * live", names, freeBytes);
-  }
-
-  /**
-   * Repeats the check after the load, which can have filled the disk with new rows and WAL. Each
-   * copied row and index entry is also written to the WAL, and to a sort file or a spill file of
-   * logical decoding.
-   */
-  static void checkSpaceAfterLoad(Connection connection, List<String> names) throws SQLException {
-    checkRequiredBytes(
-        connection, "3 * greatest(live - shadow, shadow / 3)", names, readFreeBytes(connection));
-  }
-
-  /** {@code expression} has the sizes {@code live} and {@code shadow} of each table. */
-  private static void checkRequiredBytes(
-      Connection connection, String expression, List<String> names, long freeBytes)
-      throws SQLException {
-    long requiredBytes =
-        Sql.queryLong(
-            connection,
-            """
-            SELECT sum(%s)::int8 FROM unnest(?::text[]::regclass[]) relation, pg_total_relation_size(relation) live,
-              pg_total_relation_size(to_regclass(rowship.get_shadow_name(relation))) shadow
-            """
-                .formatted(expression),
-            (Object) names.toArray(String[]::new));
-    if (freeBytes < requiredBytes) {
-      throw new ExchangeRefusedException(
-          "shadow tables need %s of disk space, and %s are free"
-              .formatted(Units.formatBytes(requiredBytes), Units.formatBytes(freeBytes)));
-    }
+  static void checkSpace(Connection connection, List<String> names) throws SQLException {
+    new DiskSpace(connection, names)
+        .checkExchangeFits(
+            Sql.queryLong(
+                connection,
+                "SELECT sum(pg_table_size(oid))::int8 FROM pg_class WHERE relnamespace = 'rowship_shadow'::regnamespace"));
   }
 
   /** Copying and indexing a row costs about a quarter of applying a change in place. */

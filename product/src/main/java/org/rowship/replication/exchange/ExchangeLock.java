@@ -100,6 +100,30 @@ final class ExchangeLock implements AutoCloseable {
         "SET LOCAL idle_in_transaction_session_timeout = %s; %s IN ACCESS SHARE MODE; SET LOCAL deadlock_timeout = 1; SET LOCAL lock_timeout = 2; SET LOCAL log_min_messages = fatal; SAVEPOINT unlocked"
             .formatted(10 * timeoutMillis, getLockStatement()));
     long deadlineNanos = System.nanoTime() + timeoutMillis * 1_000_000L;
+    if (barrierTables.isEmpty()) {
+      acquireWithoutBarriers(exchange, deadlineNanos);
+    } else {
+      acquireBehindBarriers(exchange, deadlineNanos);
+    }
+    Sql.execute(
+        exchange,
+        "RELEASE unlocked; SET LOCAL lock_timeout = 25; SET LOCAL idle_in_transaction_session_timeout = 900");
+  }
+
+  /**
+   * The locks come first, so that no MVCC snapshot that survives the wait has read the old files.
+   */
+  private void acquireWithoutBarriers(Connection exchange, long deadlineNanos)
+      throws SQLException, InterruptedException {
+    while (!tryLock(exchange, getLockStatement())) {
+      checkDeadline(deadlineNanos);
+    }
+    waiters.submit(this::awaitOldSnapshots);
+    waiters.finish();
+  }
+
+  private void acquireBehindBarriers(Connection exchange, long deadlineNanos)
+      throws SQLException, InterruptedException {
     for (String table : barrierTables) {
       waiters.submit(connection -> runBarrier(connection, table));
     }
@@ -132,8 +156,7 @@ final class ExchangeLock implements AutoCloseable {
           && busyTables.isEmpty()
           && tryLock(
               exchange,
-              getLockStatement()
-                  + "; RELEASE unlocked; SET LOCAL lock_timeout = 25; SET LOCAL idle_in_transaction_session_timeout = 900")) {
+              getLockStatement() + "; SET LOCAL idle_in_transaction_session_timeout = 900")) {
         if (countWaiters(exchange, "relation") < barrierTables.size()) {
           throw createTimeout();
         }

@@ -12,12 +12,12 @@ import org.rowship.storage.catalog.CatalogReader;
 public final class ShadowCleaner {
   /**
    * A dump fails if a table or trigger disappears between its MVCC snapshot and its locks, while it
-   * reads catalogs.
+   * reads catalogs. One with another application name has locked {@code pg_extension}.
    */
   private static final String IS_DUMP_RUNNING =
       """
       SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name NOT LIKE 'rowship%'
-        AND (application_name = 'pg_dump' OR backend_xmin IS NOT NULL AND query ~ '^LOCK TABLE .* IN ACCESS SHARE MODE|FROM pg_'))
+        AND (application_name = 'pg_dump' OR backend_xmin IS NOT NULL AND pid IN (SELECT pid FROM pg_locks WHERE relation = 'pg_extension'::regclass)))
       """;
 
   private static final String DROP_FUNCTIONS =

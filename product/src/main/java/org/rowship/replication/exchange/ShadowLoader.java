@@ -30,7 +30,6 @@ final class ShadowLoader {
   private final ShadowSet shadows;
   private final Catalog catalog;
   private final ExchangeSource source;
-  private final long freeBytes;
 
   /** Only in these tables can the snapshot change a key whose heads are all known here. */
   private final Set<Integer> tableIdsWithMissingBases;
@@ -41,7 +40,7 @@ final class ShadowLoader {
     this.shadows = shadows;
     this.catalog = catalog;
     this.source = source;
-    freeBytes = ExchangeConditions.readFreeBytes(control);
+
     tableIdsWithMissingBases =
         Set.copyOf(Sql.queryInts(control, "SELECT DISTINCT table_id FROM rowship.missing_base"));
   }
@@ -110,7 +109,7 @@ final class ShadowLoader {
   private void addTable(Table table) throws SQLException {
     shadows.addTable(control, table);
     ExchangeConditions.checkTables(control, shadows.getLiveNames());
-    ExchangeConditions.checkSpace(control, shadows.getLiveNames(), freeBytes);
+    ExchangeConditions.checkSpace(control, shadows.getLiveNames());
     if (source.isTransaction()) {
       ExchangeConditions.checkChangedShare(
           control, shadows.getLiveNames(), source.covered().getCount());

@@ -12,7 +12,7 @@ import org.rowship.platform.database.Sql;
  *
  * @param lockHolders the transactions that held a lock on one of the tables at the mark
  */
-record SnapshotHorizon(Connection connection, List<String> lockHolders) {
+public record SnapshotHorizon(Connection connection, List<String> lockHolders) {
   private static final String BLOCKER =
       """
       SELECT description FROM (
@@ -43,16 +43,24 @@ record SnapshotHorizon(Connection connection, List<String> lockHolders) {
             (Object) tableNames.toArray(String[]::new)));
   }
 
-  boolean hasPassed() throws SQLException {
-    Sql.execute(
-        connection, "VACUUM (TRUNCATE off, INDEX_CLEANUP on) rowship_shadow.horizon_marker");
+  /**
+   * Returns whether each MVCC snapshot includes all commits that wrote the small table {@code
+   * tableName}.
+   */
+  public static boolean isAllVisible(Connection connection, String tableName) throws SQLException {
+    Sql.execute(connection, "VACUUM (TRUNCATE off, INDEX_CLEANUP on) " + tableName);
     return Sql.queryBoolean(
         connection,
-        """
-        SELECT relallvisible = relpages AND NOT EXISTS (SELECT FROM pg_locks WHERE virtualtransaction = ANY (?) AND mode <> 'SIReadLock')
-        FROM pg_class WHERE oid = 'rowship_shadow.horizon_marker'::regclass
-        """,
-        (Object) lockHolders.toArray(String[]::new));
+        "SELECT relallvisible = relpages FROM pg_class WHERE oid = ?::regclass",
+        tableName);
+  }
+
+  boolean hasPassed() throws SQLException {
+    return isAllVisible(connection, "rowship_shadow.horizon_marker")
+        && Sql.queryBoolean(
+            connection,
+            "SELECT NOT EXISTS (SELECT FROM pg_locks WHERE virtualtransaction = ANY (?) AND mode <> 'SIReadLock')",
+            (Object) lockHolders.toArray(String[]::new));
   }
 
   String describeBlocker() throws SQLException {

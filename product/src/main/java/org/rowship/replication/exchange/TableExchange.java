@@ -1,5 +1,6 @@
 package org.rowship.replication.exchange;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Ints;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,6 +21,7 @@ import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.apply.ApplyTransaction;
 import org.rowship.replication.constraint.ShadowConstraints;
 import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.CatalogCache;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
@@ -51,7 +53,7 @@ public final class TableExchange implements AutoCloseable {
   private static final String SETTINGS =
       """
       SET session_replication_role = replica; SET synchronous_commit = off; SET deadlock_timeout = 1;
-      SET client_connection_check_interval = 1000; SET cursor_tuple_fraction = 1; SET max_parallel_workers_per_gather = 4;
+      SET client_connection_check_interval = 100; SET cursor_tuple_fraction = 1; SET max_parallel_workers_per_gather = 4;
       SELECT set_config('search_path', %s, false), set_config('TimeZone', %s, false);
       SELECT set_config(name, greatest(setting::int8, 96 * 1024)::text, false) FROM pg_settings WHERE name = 'maintenance_work_mem'
       """;
@@ -83,6 +85,13 @@ public final class TableExchange implements AutoCloseable {
     void commit(Step step) throws SQLException, InterruptedException;
   }
 
+  /** Supplies the changes. Those of one key are consecutive, and all in one batch. */
+  @FunctionalInterface
+  public interface BatchSource {
+    /** The result is empty at the end. */
+    List<Change> readBatch() throws SQLException;
+  }
+
   @FunctionalInterface
   private interface Attempt {
     void run(int lockTimeoutMillis) throws SQLException, InterruptedException;
@@ -93,6 +102,7 @@ public final class TableExchange implements AutoCloseable {
   private final Connection control;
   private final ExchangeSource source;
   private final ExchangeObserver observer;
+  private final CatalogCache catalogs;
   private final Catalog catalog;
   private final ShadowSet shadows;
   private final ShadowConstraints constraints;
@@ -106,6 +116,7 @@ public final class TableExchange implements AutoCloseable {
       Database database,
       TaskGroup tasks,
       Connection control,
+      CatalogCache catalogs,
       AppliedVersionVector applied,
       ExchangeSource source,
       ExchangeObserver observer)
@@ -113,6 +124,7 @@ public final class TableExchange implements AutoCloseable {
     this.database = database;
     this.tasks = tasks;
     this.control = control;
+    this.catalogs = catalogs;
     this.source = source;
     this.observer = observer;
     ExchangeConditions.checkServer(control);
@@ -133,23 +145,37 @@ public final class TableExchange implements AutoCloseable {
     workers = ConnectionWorkers.open("exchange", database, tasks, WORKER_COUNT, settings);
   }
 
-  /** Returns whether the server and all replicated tables allow an exchange. */
-  public static boolean isPossible(Connection connection) throws SQLException {
-    try {
-      ExchangeConditions.checkServer(connection);
-      ExchangeConditions.checkTables(
-          connection,
-          Sql.queryStrings(
-              connection,
-              "SELECT relation::text FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation"));
-      return true;
-    } catch (ExchangeRefusedException e) {
-      return false;
+  /**
+   * Performs all steps, and returns the names of the exchanged tables.
+   *
+   * @throws ExchangeRefusedException if the changes must be merged in place
+   */
+  public List<String> exchangeTables(BatchSource batches, Committer committer)
+      throws SQLException, InterruptedException {
+    ExchangeWatchdog watchdog =
+        new ExchangeWatchdog(
+            new DiskSpace(control, ExchangeConditions.readTableNames(control)),
+            () -> isMigrated(catalogs.get()),
+            ImmutableList.<Connection>builder()
+                .add(control)
+                .addAll(workers.getConnections())
+                .build());
+    try (watchdog) {
+      tasks.start("exchange-watchdog", watchdog::run);
+      for (List<Change> batch = batches.readBatch();
+          !batch.isEmpty();
+          batch = batches.readBatch()) {
+        loadChanges(batch);
+      }
+      workers.finish();
+      finishExchange(committer);
+    } catch (SQLException e) {
+      throw watchdog.explainFailure(e);
     }
+    return shadows.getRelations().stream().map(relation -> relation.getRoot().liveName()).toList();
   }
 
-  /** Takes changes of the snapshot. Those of one key are consecutive, and all in one call. */
-  public void loadChanges(List<Change> changes) throws SQLException, InterruptedException {
+  private void loadChanges(List<Change> changes) throws SQLException, InterruptedException {
     List<Change> upgraded = catalog.upgradeChanges(changes);
     if (source.isTransaction()) {
       workers.submit(connection -> new TransactionBases(connection).appendBases(upgraded));
@@ -161,23 +187,18 @@ public final class TableExchange implements AutoCloseable {
         workers);
   }
 
-  /** Performs the steps after the load, and returns the names of the exchanged tables. */
-  public List<String> exchangeTables(Committer committer)
-      throws SQLException, InterruptedException {
-    workers.finish();
-    ExchangeConditions.checkSpaceAfterLoad(control, shadows.getLiveNames());
+  private void finishExchange(Committer committer) throws SQLException, InterruptedException {
     observer.startPhase(TransferProgress.Phase.COPYING);
     for (Map.Entry<String, String> script : ChangeMirror.getScripts(shadows).entrySet()) {
       retryWhileBusy(
           timeoutMillis -> createTriggers(script.getKey(), script.getValue(), timeoutMillis));
     }
     triggerVersions = ChangeMirror.readTriggerVersions(control);
-    ShadowBuilder builder = new ShadowBuilder(control, workers, shadows, constraints);
-    VersionVector replaced = builder.copyLiveRows(source);
+    VersionVector replaced = new LiveRowCopier(control, workers, shadows).copyLiveRows(source);
     ChangedKeys changedKeys =
         new ChangedKeys(catalog, new KeyMerger(shadows, source, replaced, applied, constraints));
     observer.startPhase(TransferProgress.Phase.INDEXING);
-    builder.buildIndexes();
+    new IndexBuilder(control, workers, shadows, constraints).buildIndexes();
     observer.startPhase(TransferProgress.Phase.MERGING_LOCAL_CHANGES);
     changedKeys.mergeContestedKeys(control, workers);
     observer.startPhase(TransferProgress.Phase.EXCHANGING);
@@ -197,7 +218,6 @@ public final class TableExchange implements AutoCloseable {
             committer.commit(transaction -> exchangeFiles(transaction, lock, changedKeys));
           }
         });
-    return shadows.getRelations().stream().map(relation -> relation.getRoot().liveName()).toList();
   }
 
   @Override
@@ -272,15 +292,21 @@ public final class TableExchange implements AutoCloseable {
     ExchangeConditions.checkServer(connection);
     ExchangeConditions.checkTables(connection, shadows.getLiveNames());
     boolean isUnchanged =
-        getSchemaVersions(catalog).equals(getSchemaVersions(transaction.getCatalog()))
+        !isMigrated(transaction.getCatalog())
             && triggerVersions.equals(ChangeMirror.readTriggerVersions(connection));
     for (ShadowRelation relation : shadows.getRelations()) {
       isUnchanged &=
           relation.equals(ShadowRelation.read(connection, relation.getRoot().liveName()));
     }
     if (!isUnchanged) {
-      throw new SQLException("a table's definition changed while its shadow was built");
+      throw new DefinitionChangedException();
     }
+  }
+
+  /** An apply transaction with an older catalog cannot commit. */
+  private boolean isMigrated(Catalog latest) {
+    return latest.getVersion() > catalog.getVersion()
+        && !getSchemaVersions(latest).equals(getSchemaVersions(catalog));
   }
 
   private static List<SchemaVersion> getSchemaVersions(Catalog catalog) {

@@ -61,10 +61,14 @@ final class SnapshotProtocol {
       frames.write(preference);
       sentPreference = preference;
     }
-    VersionVector withheld = shipper.getWithheld();
-    if (local.applied().hasRows()
-        ? !withheld.isEmpty()
-        : !peerHello.hasRows() && local.snapshotSender().isRelaying()) {
+    VersionVector withheld =
+        local.applied().hasRows() ? shipper.getWithheld() : VersionVector.EMPTY;
+    if (!peerHello.hasRows() || (peerPreference != null && peerPreference.canExchange())) {
+      withheld =
+          withheld.union(
+              local.snapshotSender().getRelayedChanges(peerId, shipper.getMark().versionVector()));
+    }
+    if (!withheld.isEmpty()) {
       frames.write(new Message.SnapshotOffer(withheld.limitOrigins(MAX_OFFERED_ORIGIN_COUNT)));
     }
   }

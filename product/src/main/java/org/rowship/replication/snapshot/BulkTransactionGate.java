@@ -1,6 +1,5 @@
 package org.rowship.replication.snapshot;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -120,6 +119,7 @@ public final class BulkTransactionGate implements SegmentGate {
       if (first != null && payload.equals(first.segment().chunkedPayload())) {
         maintenance.runMerge(
             BUSY_TIMEOUT,
+            () -> true,
             () -> {
               try {
                 return exchangeTables(first, payload);
@@ -153,40 +153,34 @@ public final class BulkTransactionGate implements SegmentGate {
       throw new ExchangeRefusedException(
           "it depends on changes in transit, or a snapshot has covered it");
     }
-    try (Connection connection = context.database().connect(context.tasks());
-        TableExchange exchange =
-            new TableExchange(
-                context.database(),
-                context.tasks(),
-                connection,
-                context.applied(),
-                source,
-                REFUSE_DELAY)) {
-      SnapshotReader reader =
-          new SnapshotReader(
-              new ChunkReader(context.log().getStore(), payload),
-              UnaryOperator.identity(),
-              rowCount -> {});
-      for (List<Change> batch = reader.readBatch(); !batch.isEmpty(); batch = reader.readBatch()) {
-        if (Change.containsMigration(batch)
-            || batch.stream()
-                .anyMatch(
-                    change ->
-                        own.contains(change.base())
-                            // A demoted change has no base that would reveal a repeated key.
-                            || change.stamp().version() == 0
-                            || source.initial().contains(change.id()))) {
-          throw new ExchangeRefusedException(
-              "it is a migration or demoted, changes a row twice or is partly applied");
-        }
-        exchange.loadChanges(batch);
-      }
-      List<String> tableNames =
-          exchange.exchangeTables(
-              step ->
-                  Pipeline.getResult(context.applier().runExclusively(new Commit(source, step))));
-      LOG.info("applied a transaction of {} changes by a table exchange", segment.rowCount());
-      return tableNames;
+    SnapshotReader reader =
+        new SnapshotReader(
+            new ChunkReader(context.log().getStore(), payload),
+            UnaryOperator.identity(),
+            rowCount -> {});
+    List<String> tableNames =
+        context.exchangeTables(
+            source,
+            REFUSE_DELAY,
+            () -> checkBatch(source, reader.readBatch()),
+            step -> Pipeline.getResult(context.applier().runExclusively(new Commit(source, step))));
+    LOG.info("applied a transaction of {} changes by a table exchange", segment.rowCount());
+    return tableNames;
+  }
+
+  private static List<Change> checkBatch(ExchangeSource source, List<Change> batch)
+      throws ExchangeRefusedException {
+    if (Change.containsMigration(batch)
+        || batch.stream()
+            .anyMatch(
+                change ->
+                    source.covered().contains(change.base())
+                        // A demoted change has no base that would reveal a repeated key.
+                        || change.stamp().version() == 0
+                        || source.initial().contains(change.id()))) {
+      throw new ExchangeRefusedException(
+          "it is a migration or demoted, changes a row twice or is partly applied");
     }
+    return batch;
   }
 }

@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rowship.platform.database.Sql;
-import org.rowship.storage.catalog.CatalogCache;
 
 /**
  * Knows which neighbors lead to an office with a replica trigger. An office that merges a snapshot
@@ -14,13 +13,12 @@ import org.rowship.storage.catalog.CatalogCache;
  */
 public final class ChangeObservers {
   private final SnapshotContext context;
-  private final CatalogCache catalogs;
+
   private final Set<Integer> neighborIds = ConcurrentHashMap.newKeySet();
 
-  public ChangeObservers(SnapshotContext context, CatalogCache catalogs, Connection connection)
-      throws SQLException {
+  public ChangeObservers(SnapshotContext context, Connection connection) throws SQLException {
     this.context = context;
-    this.catalogs = catalogs;
+
     neighborIds.addAll(Sql.queryInts(connection, "SELECT peer_id FROM rowship.observing_neighbor"));
   }
 
@@ -28,7 +26,7 @@ public final class ChangeObservers {
    * Returns whether a trigger here or beyond another neighbor fires for what {@code peerId} sends.
    */
   public boolean observesChangesFrom(int peerId) {
-    return catalogs.get().observesEachChange()
+    return context.catalogs().get().observesEachChange()
         || context.getNeighborIds().stream()
             .anyMatch(id -> id != peerId && neighborIds.contains(id));
   }

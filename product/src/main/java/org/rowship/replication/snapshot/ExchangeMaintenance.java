@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.exchange.ShadowCleaner;
 import org.slf4j.Logger;
@@ -20,6 +21,7 @@ public final class ExchangeMaintenance {
   private final Lock lock = new ReentrantLock(true);
   private boolean mayHaveShadows = true;
   private long callCount;
+  private volatile BooleanSupplier isFinishing = () -> false;
 
   /** Work that may create shadows. It returns the names of the tables that it exchanged. */
   @FunctionalInterface
@@ -48,8 +50,17 @@ public final class ExchangeMaintenance {
     }
   }
 
+  /**
+   * Returns whether a merge has all its rows and is not delayed, so that other bulk work should
+   * follow it.
+   */
+  public boolean isMergeFinishing() {
+    return isFinishing.getAsBoolean();
+  }
+
   /** Runs {@code merge}, unless another one still runs after {@code timeout}. */
-  void runMerge(Duration timeout, Merge merge) throws SQLException, InterruptedException {
+  void runMerge(Duration timeout, BooleanSupplier isMergeFinishing, Merge merge)
+      throws SQLException, InterruptedException {
     if (!lock.tryLock(timeout.toSeconds(), TimeUnit.SECONDS)) {
       return;
     }
@@ -57,8 +68,10 @@ public final class ExchangeMaintenance {
     try {
       mayHaveShadows = true;
       callCount = 0;
+      isFinishing = isMergeFinishing;
       exchangedTables = merge.run();
     } finally {
+      isFinishing = () -> false;
       lock.unlock();
     }
     context.pool().run(this::dropShadows);

@@ -2,10 +2,13 @@ package org.rowship.replication.snapshot;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TableReader;
 
 /**
  * Row security policies that keep applications from taking the empty tables of a new office for a
@@ -30,6 +33,9 @@ public final class FirstCopyGuard {
   private FirstCopyGuard() {}
 
   public static void installPolicies(Connection connection) throws SQLException {
+    for (String ddl : readPlannerCheckRemovals(connection)) {
+      Sql.execute(connection, ddl);
+    }
     installPolicies(connection, CatalogReader.readCatalog(connection).getTables());
   }
 
@@ -62,6 +68,35 @@ public final class FirstCopyGuard {
             """)) {
       Sql.execute(connection, ddl);
     }
+  }
+
+  /**
+   * Refuses older MVCC snapshots without row security, under which {@code COPY FROM} fails. The
+   * planner evaluates the expression of a statistics object for each query of its table.
+   */
+  static void installPlannerCheck(Connection connection, Table table) throws SQLException {
+    Sql.execute(
+        connection,
+        "CREATE STATISTICS rowship.first_copy_%s ON (rowship.refuse_before_first_copy()) FROM %s"
+            .formatted(table.id(), table.name()));
+  }
+
+  /** Returns the statements that undo {@link #installPlannerCheck}. */
+  static List<String> readPlannerCheckRemovals(Connection connection) throws SQLException {
+    return Sql.queryStrings(
+        connection,
+        "SELECT format('DROP STATISTICS IF EXISTS rowship.%I', stxname) FROM pg_statistic_ext WHERE stxnamespace = 'rowship'::regnamespace");
+  }
+
+  static List<Table> findGuardedTables(Connection connection) throws SQLException {
+    List<Table> tables = new ArrayList<>();
+    for (int tableId :
+        Sql.queryInts(
+            connection,
+            "SELECT table_id FROM rowship.guarded_table JOIN rowship.replicated_table USING (relation)")) {
+      tables.add(TableReader.readTable(connection, tableId));
+    }
+    return tables;
   }
 
   public static void removePolicies(Connection connection) throws SQLException {

@@ -3,60 +3,52 @@ package org.rowship.replication.snapshot;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.replication.exchange.SnapshotHorizon;
 import org.rowship.replication.exchange.TableExchange;
-import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.Table;
 
 /**
- * Removes the {@link FirstCopyGuard} once no transaction can have an MVCC snapshot without the
- * first copy.
+ * Removes the {@link FirstCopyGuard} after an in-place first copy. If an MVCC snapshot without that
+ * copy remains, here or on a standby, the planner checks replace the policies until it ends.
  */
 final class GuardRemoval {
-  private static final String TRANSACTIONS =
-      """
-      SELECT virtualxid FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE virtualxid = virtualtransaction
-        AND datname = current_database() AND backend_xmin IS NOT NULL AND backend_type = 'client backend' AND application_name <> ?
-      """;
+  /** Most older MVCC snapshots end within these attempts. */
+  private static final int MAX_DELAYED_ATTEMPT_COUNT = 5;
 
-  private @Nullable List<String> oldTransactions;
+  private static final String BEGIN =
+      "BEGIN; SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off; SET LOCAL deadlock_timeout = 1; SET LOCAL lock_timeout = 200";
+
+  private int attemptCount;
   private boolean isRemoved;
 
-  /** Takes an auto-commit connection, and returns whether no table is guarded any more. */
+  /** Takes an auto-commit connection, and returns whether no table has the policies any more. */
   synchronized boolean tryRemovePolicies(Connection connection) throws SQLException {
-    isRemoved = isRemoved || tryRemoval(connection);
-    return isRemoved;
-  }
-
-  private boolean tryRemoval(Connection connection) throws SQLException {
-    if (!Sql.queryBoolean(
-        connection,
-        "SELECT EXISTS (SELECT FROM rowship.guarded_table JOIN rowship.replicated_table USING (relation))")) {
-      return true;
-    } else if (!LocalState.hasRows(connection)) {
-      return false;
+    if (isRemoved || !LocalState.hasRows(connection)) {
+      return isRemoved;
     }
-    List<String> running =
-        Sql.queryStrings(connection, TRANSACTIONS, Database.AGENT_APPLICATION_NAME);
-    if (oldTransactions != null) {
-      running.retainAll(oldTransactions);
-    }
-    oldTransactions = running;
-    if (!running.isEmpty()) {
+    List<Table> tables = FirstCopyGuard.findGuardedTables(connection);
+    List<String> checkRemovals = FirstCopyGuard.readPlannerCheckRemovals(connection);
+    isRemoved = tables.isEmpty() && checkRemovals.isEmpty();
+    boolean hasOldSnapshot =
+        !isRemoved && !SnapshotHorizon.isAllVisible(connection, "rowship.local_state");
+    if (hasOldSnapshot && ++attemptCount <= MAX_DELAYED_ATTEMPT_COUNT) {
       return false;
     }
     try {
       // One table in each transaction, so that no application is a deadlock victim.
-      for (Table table : CatalogReader.readCatalog(connection).getTables()) {
-        Sql.execute(
-            connection,
-            "BEGIN; SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off; SET LOCAL deadlock_timeout = 1; SET LOCAL lock_timeout = 200");
+      for (Table table : tables) {
+        Sql.execute(connection, BEGIN);
         FirstCopyGuard.removePolicies(connection, List.of(table));
+        if (hasOldSnapshot) {
+          FirstCopyGuard.installPlannerCheck(connection, table);
+        }
         Sql.execute(connection, TableExchange.KEEP_CATALOG_VERSION + "; COMMIT");
+      }
+      for (String ddl : hasOldSnapshot ? List.<String>of() : checkRemovals) {
+        Sql.execute(connection, BEGIN + "; " + ddl + "; COMMIT");
       }
       return true;
     } catch (SQLException e) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.SnapshotRole;
@@ -18,7 +19,9 @@ import org.rowship.replication.apply.ChunkPipeline;
 import org.rowship.replication.apply.FastPath;
 import org.rowship.replication.apply.SlowPath;
 import org.rowship.replication.apply.TriggerCheck;
+import org.rowship.replication.constraint.TransactionChecks;
 import org.rowship.replication.exchange.ExchangeSource;
+import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.ConflictStore;
 
@@ -33,7 +36,7 @@ final class InPlaceMerge {
     isFirstCopy = source.isFirstCopy();
   }
 
-  void mergeSnapshot(ApplyTransaction transaction, SnapshotReader reader)
+  void mergeSnapshot(ApplyTransaction transaction, TableExchange.BatchSource reader)
       throws SQLException, InterruptedException {
     forkedKeys.load(transaction.getConnection());
     Predicate<ChangeId> isApplied = transaction.getKnownChanges();
@@ -57,12 +60,19 @@ final class InPlaceMerge {
               : rows.computeIfAbsent(change.key(), key -> new ArrayList<>(1)))
           .add(change);
     }
-    transaction
-        .getChecks()
-        .applyBisecting(
-            List.copyOf(rows.values()),
-            row -> row.get(0).key(),
-            subset -> mergeRows(transaction, subset, rows, isApplied));
+    // After a collision, the checks write each chunk twice, so they get only the rows that can
+    // collide.
+    TransactionChecks checks = transaction.getChecks();
+    Map<Boolean, List<List<Change>>> rowsByCanCollide =
+        rows.values().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    row -> checks.dependsOnRowOrder(row.get(0).key().tableId())));
+    TransactionChecks.Step<List<Change>> step =
+        subset -> mergeRows(transaction, subset, rows, isApplied);
+    step.apply(requireNonNull(rowsByCanCollide.get(false)));
+    checks.applyBisecting(
+        requireNonNull(rowsByCanCollide.get(true)), row -> row.get(0).key(), step);
     for (Map.Entry<SchemaVersion, List<Change>> group :
         transaction.groupBySchemaVersion(superseded).entrySet()) {
       new ConflictStore(transaction.getConnection())

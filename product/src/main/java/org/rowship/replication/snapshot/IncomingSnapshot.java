@@ -1,6 +1,8 @@
 package org.rowship.replication.snapshot;
 
+import com.google.common.base.Stopwatch;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.SnapshotHeader;
 
@@ -9,9 +11,13 @@ public final class IncomingSnapshot {
   private SnapshotHeader header;
   private int chunkCount;
   private boolean isLinkClosed;
+  private boolean isAbandoned;
+  private final int firstChunkCount;
+  private final Stopwatch sinceStart = Stopwatch.createStarted();
 
   IncomingSnapshot(SnapshotHeader header, int loggedChunkCount) {
     this.header = header;
+    firstChunkCount = loggedChunkCount;
     chunkCount = loggedChunkCount;
   }
 
@@ -35,14 +41,28 @@ public final class IncomingSnapshot {
     return (long) chunkCount * ChunkedPayload.CHUNK_BYTES;
   }
 
-  synchronized void recordChunks(SnapshotHeader latest, int loggedChunkCount) {
-    if (latest.chunkedPayload().id() == header.chunkedPayload().id()
-        && !isLinkClosed
-        && !hasAllChunks()) {
+  /** Extrapolates the rate so far. The result is infinite before the second chunk. */
+  synchronized double estimateSecondsLeft() {
+    double receivedBytes = (double) (chunkCount - firstChunkCount) * ChunkedPayload.CHUNK_BYTES;
+    return Math.max(1, header.getExpectedByteCount() - getByteCount())
+        / receivedBytes
+        * (sinceStart.elapsed().toMillis() + 1)
+        / 1000;
+  }
+
+  /**
+   * Resumes the snapshot after a closed link. Returns false if {@code latest} cannot continue it.
+   */
+  synchronized boolean tryRecordChunks(SnapshotHeader latest, int loggedChunkCount) {
+    if (latest.chunkedPayload().id() != header.chunkedPayload().id() || isAbandoned) {
+      return false;
+    } else if (!hasAllChunks()) {
       header = latest;
       chunkCount = loggedChunkCount;
+      isLinkClosed = false;
       notifyAll();
     }
+    return true;
   }
 
   synchronized void recordClosedLink() {
@@ -50,26 +70,42 @@ public final class IncomingSnapshot {
     notifyAll();
   }
 
-  /** Returns whether the link has closed before the last chunk. */
-  public synchronized boolean isAbandoned() {
+  /**
+   * Returns whether the link has closed before the last chunk, and the transfer has not resumed.
+   */
+  public synchronized boolean isInterrupted() {
     return isLinkClosed && !hasAllChunks();
+  }
+
+  /** Prevents an interrupted snapshot from resuming. */
+  public synchronized void abandon() {
+    isAbandoned = true;
+    notifyAll();
+  }
+
+  synchronized boolean isAbandoned() {
+    return isAbandoned;
   }
 
   /**
    * Waits until the chunk {@code index} is in the log, and returns false if the snapshot ends
-   * before it.
+   * before it. Abandons a snapshot that stays interrupted for {@code resumeTimeout}.
    */
-  synchronized boolean awaitChunk(int index) throws SQLException {
+  synchronized boolean awaitChunk(int index, Duration resumeTimeout) throws SQLException {
+    Stopwatch sinceClose = Stopwatch.createStarted();
     while (index >= chunkCount && !hasAllChunks()) {
-      if (isLinkClosed) {
+      isAbandoned |= isLinkClosed && sinceClose.elapsed().compareTo(resumeTimeout) >= 0;
+      if (isAbandoned) {
         throw new SQLException(
             "the link closed before chunk " + index + " of the snapshot arrived");
+      } else if (!isLinkClosed) {
+        sinceClose.reset().start();
       }
       try {
-        wait();
+        wait(1000);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
-        isLinkClosed = true;
+        isAbandoned = true;
       }
     }
     return !header.isComplete() || index < header.chunkedPayload().chunkCount();

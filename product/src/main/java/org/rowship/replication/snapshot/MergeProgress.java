@@ -16,6 +16,9 @@ final class MergeProgress implements ExchangeObserver {
   /** A delay has ended when it is no longer reported. */
   private static final Duration DELAY_LIFETIME = Duration.ofSeconds(3);
 
+  /** A merge that is delayed in a longer phase no longer precedes other work. */
+  private static final Duration MAX_PRIORITY_DELAY = Duration.ofSeconds(15);
+
   private final IncomingSnapshot snapshot;
   private final LocalActivity activity;
   private final Stopwatch phaseTimer = Stopwatch.createStarted();
@@ -61,6 +64,7 @@ final class MergeProgress implements ExchangeObserver {
   @Override
   public synchronized void startPhase(TransferProgress.Phase next) {
     phaseTimes.add(describePhase());
+    delayCause = null;
     phase = next;
     phaseTimer.reset().start();
     if (!sinceLoad.isRunning()) {
@@ -76,6 +80,12 @@ final class MergeProgress implements ExchangeObserver {
       throw new ExchangeRefusedException(
           "nobody is writing, and an exchange would wait for " + cause);
     }
+  }
+
+  /** See {@link ExchangeMaintenance#isMergeFinishing}. */
+  synchronized boolean isFinishing() {
+    return phase != TransferProgress.Phase.RECEIVING
+        && (delayCause == null || phaseTimer.elapsed().compareTo(MAX_PRIORITY_DELAY) < 0);
   }
 
   /** Returns the path and the duration of each phase of the last attempt, for the log. */

@@ -5,7 +5,7 @@ import java.sql.SQLException;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.rowship.core.shipping.Message;
-import org.rowship.replication.exchange.TableExchange;
+import org.rowship.replication.exchange.ExchangeConditions;
 
 /** Merges snapshots into the replicated tables, and knows what a merge would cost their users. */
 public final class PostgresSnapshotTarget implements SnapshotTarget {
@@ -48,12 +48,14 @@ public final class PostgresSnapshotTarget implements SnapshotTarget {
             "snapshot-merge",
             () ->
                 maintenance.runMerge(
-                    ChronoUnit.FOREVER.getDuration(), () -> runMerge(merger, endAction)));
+                    ChronoUnit.FOREVER.getDuration(),
+                    merger::isFinishing,
+                    () -> runMerge(merger, endAction)));
     return merger;
   }
 
   public void checkExchangeConditions(Connection connection) throws SQLException {
-    canExchange = TableExchange.isPossible(connection);
+    canExchange = ExchangeConditions.isExchangePossible(connection);
   }
 
   public void sampleActivity(Connection connection) throws SQLException {

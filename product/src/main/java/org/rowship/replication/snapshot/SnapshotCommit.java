@@ -49,14 +49,19 @@ record SnapshotCommit(
   @Override
   public void apply(ApplyTransaction transaction) throws SQLException, InterruptedException {
     Connection connection = transaction.getConnection();
-    context.migrations().admitMerge(connection);
+    rowWriter.run(transaction);
     // Deleting the chunks takes too long for an exchange's locks. The sender deletes them with this
     // entry.
     new OutgoingSnapshots(connection).assignSnapshot(context.getOfficeId(), snapshot.getHeader());
-    rowWriter.run(transaction);
     mergeOmittedRows(transaction);
     if (source.isFirstCopy()) {
-      FirstCopyGuard.admitReaders(connection);
+      if (managesLocks) {
+        // Each MVCC snapshot that survives an exchange sees all rows.
+        FirstCopyGuard.removePolicies(connection, transaction.getCatalog().getTables());
+        Sql.execute(connection, TableExchange.KEEP_CATALOG_VERSION);
+      } else {
+        FirstCopyGuard.admitReaders(connection);
+      }
       KeyCounter.raiseAboveStoredKeys(connection, transaction.getCatalog());
     }
     VersionVectorStore.LOG_START.append(connection, getLogStartAddition());

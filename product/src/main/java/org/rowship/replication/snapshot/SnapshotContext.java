@@ -1,5 +1,7 @@
 package org.rowship.replication.snapshot;
 
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Supplier;
 import org.rowship.core.topology.Topology;
@@ -8,6 +10,10 @@ import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.apply.Applier;
+import org.rowship.replication.exchange.ExchangeObserver;
+import org.rowship.replication.exchange.ExchangeSource;
+import org.rowship.replication.exchange.TableExchange;
+import org.rowship.storage.catalog.CatalogCache;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.Marks;
 import org.rowship.storage.log.SegmentLog;
@@ -18,6 +24,7 @@ public record SnapshotContext(
     Database database,
     ConnectionPool pool,
     TaskGroup tasks,
+    CatalogCache catalogs,
     SegmentLog log,
     AppliedVersionVector applied,
     Marks marks,
@@ -26,6 +33,20 @@ public record SnapshotContext(
     MigrationGate migrations) {
   int getOfficeId() {
     return ChangeId.getOfficeId(origin);
+  }
+
+  /** Runs one {@link TableExchange}, and returns the names of the exchanged tables. */
+  List<String> exchangeTables(
+      ExchangeSource source,
+      ExchangeObserver observer,
+      TableExchange.BatchSource batches,
+      TableExchange.Committer committer)
+      throws SQLException, InterruptedException {
+    try (Connection control = database.connect(tasks);
+        TableExchange exchange =
+            new TableExchange(database, tasks, control, catalogs, applied, source, observer)) {
+      return exchange.exchangeTables(batches, committer);
+    }
   }
 
   List<Integer> getNeighborIds() {

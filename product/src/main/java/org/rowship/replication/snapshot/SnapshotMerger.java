@@ -6,13 +6,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.rowship.core.change.Change;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.shipping.TransferProgress;
+import org.rowship.platform.text.Units;
+import org.rowship.replication.apply.ApplyTransaction;
+import org.rowship.replication.exchange.DiskSpace;
+import org.rowship.replication.exchange.ExchangeConditions;
 import org.rowship.replication.exchange.ExchangeRefusedException;
 import org.rowship.replication.exchange.ExchangeSource;
 import org.rowship.replication.exchange.ShadowCleaner;
-import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.ChunkReader;
 import org.slf4j.Logger;
@@ -24,9 +26,15 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotMerger.class);
+  private static final String DISK_FULL = "53100";
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** A second attempt is enough after concurrent DDL. */
+  /** Shadows are kept for this long after the link has closed. */
+  private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(2);
+
+  /** The disk space that a large in-place merge leaves to the applications. */
+  private static final long MAX_RESERVED_BYTES = 256 << 20;
+
   private static final int MAX_EXCHANGE_FAILURE_COUNT = 2;
 
   private final SnapshotContext context;
@@ -35,7 +43,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   private final ExchangeSource source;
   private final MergeProgress progress;
   private final SnapshotCommit inPlaceCommit;
-  private @Nullable String inPlaceReason;
+  private volatile @Nullable String inPlaceReason;
   private int exchangeFailureCount;
   private List<String> exchangedTables = List.of();
   private volatile @Nullable ChannelStatus failure;
@@ -55,15 +63,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
                 ? ExchangeSource.Kind.SNAPSHOT
                 : ExchangeSource.Kind.FIRST_COPY);
     progress = new MergeProgress(snapshot, activity);
-    inPlaceCommit =
-        new SnapshotCommit(
-            context,
-            snapshot,
-            source,
-            transaction ->
-                new InPlaceMerge(source)
-                    .mergeSnapshot(transaction, createReader(transaction.getConnection())),
-            false);
+    inPlaceCommit = new SnapshotCommit(context, snapshot, source, this::writeRowsInPlace, false);
   }
 
   @Override
@@ -73,7 +73,11 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
 
   @Override
   public @Nullable ChannelStatus getFailure() {
-    return failure;
+    return inPlaceReason == null && isFinishing() ? null : failure;
+  }
+
+  boolean isFinishing() {
+    return progress.isFinishing();
   }
 
   List<String> getExchangedTables() {
@@ -113,6 +117,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
             LOG.warn("office {}: {}; retrying", source.peerId(), cause);
           }
           failure = new ChannelStatus(source.peerId(), startedAt, cause);
+          progress.startAttempt(inPlaceReason);
           Thread.sleep(RETRY_DELAY.toMillis());
         }
       }
@@ -124,13 +129,13 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   private boolean tryExchange() throws SQLException, InterruptedException {
     progress.startAttempt(null);
     // The size of wide rows shows only in the first chunks.
-    snapshot.awaitChunk(0);
-    try (Connection connection = context.database().connect(context.tasks())) {
-      progress.setTableRowCount(SnapshotEstimator.estimateTableRowCount(connection));
-      activity.sampleCounter(connection);
-      inPlaceReason = progress.getCosts().findInPlaceReason(activity.getIdleSeconds());
+    snapshot.awaitChunk(0, Duration.ZERO);
+    progress.setTableRowCount(context.pool().call(SnapshotEstimator::estimateTableRowCount));
+    context.pool().run(activity::sampleCounter);
+    inPlaceReason = progress.getCosts().findInPlaceReason(activity.getIdleSeconds());
+    try {
       if (inPlaceReason == null) {
-        exchangeTables(connection, createReader(connection));
+        exchangeTables();
       }
     } catch (ExchangeRefusedException e) {
       inPlaceReason = e.getMessage();
@@ -138,44 +143,81 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
     return inPlaceReason == null;
   }
 
-  private void exchangeTables(Connection connection, SnapshotReader reader)
-      throws SQLException, InterruptedException {
-    try (TableExchange exchange =
-        new TableExchange(
-            context.database(), context.tasks(), connection, context.applied(), source, progress)) {
-      for (List<Change> batch = reader.readBatch(); !batch.isEmpty(); batch = reader.readBatch()) {
-        exchange.loadChanges(batch);
-      }
-      failure = null;
+  private void exchangeTables() throws SQLException, InterruptedException {
+    long catalogVersion = readCatalogVersion();
+    SnapshotReader reader =
+        context.pool().call(connection -> createReader(connection, RESUME_TIMEOUT));
+    try {
       exchangedTables =
-          exchange.exchangeTables(
+          context.exchangeTables(
+              source,
+              progress,
+              reader::readBatch,
               step -> new SnapshotCommit(context, snapshot, source, step, true).runExclusively());
+    } catch (ExchangeRefusedException e) {
+      throw e;
     } catch (SQLException e) {
       // An unknown table or schema version only means that its migration is still in transit.
-      if (e instanceof ExchangeRefusedException
-          || "42704".equals(e.getSQLState())
-          || ++exchangeFailureCount < MAX_EXCHANGE_FAILURE_COUNT) {
+      if ("42704".equals(e.getSQLState())
+          || catalogVersion != readCatalogVersion()
+          || (++exchangeFailureCount < MAX_EXCHANGE_FAILURE_COUNT
+              && !DISK_FULL.equals(e.getSQLState()))) {
         throw e;
       }
       throw new ExchangeRefusedException("the table exchange failed: " + e.getMessage());
     }
   }
 
-  /** Its locks must not wait for the link, so it starts after the last chunk. */
+  private long readCatalogVersion() throws SQLException {
+    return context.pool().call(context.catalogs()::refresh).getVersion();
+  }
+
+  /** Writers must not wait for the link, so only a first copy starts before the last chunk. */
   private void mergeInPlace() throws SQLException, InterruptedException {
     progress.startAttempt(inPlaceReason);
-    context.pool().run(ShadowCleaner::tryDropShadows);
-    snapshot.awaitChunk(Integer.MAX_VALUE);
+    // The backends of an aborted exchange keep their locks for a moment.
+    for (int attempt = 0;
+        attempt < 10 && !context.pool().call(ShadowCleaner::tryDropShadows);
+        attempt++) {
+      Thread.sleep(100);
+    }
+    for (int index = 0; snapshot.awaitChunk(index, Duration.ZERO); index++) {
+      if (source.isFirstCopy()
+          && progress.getCosts().isMergeSlowerThanLink(snapshot.estimateSecondsLeft())) {
+        break;
+      }
+    }
     progress.startPhase(TransferProgress.Phase.MERGING_IN_PLACE);
     inPlaceCommit.runExclusively();
   }
 
-  private SnapshotReader createReader(Connection connection) throws SQLException {
+  private void writeRowsInPlace(ApplyTransaction transaction)
+      throws SQLException, InterruptedException {
+    Connection connection = transaction.getConnection();
+    SnapshotReader reader = createReader(connection, Duration.ZERO);
+    DiskSpace space = new DiskSpace(connection, ExchangeConditions.readTableNames(connection));
+    long reservedBytes =
+        Math.min(MAX_RESERVED_BYTES, 10 * snapshot.getHeader().getExpectedByteCount());
+    new InPlaceMerge(source)
+        .mergeSnapshot(
+            transaction,
+            () -> {
+              if (space.readFreeBytes() < reservedBytes) {
+                throw new SQLException(
+                    "less than " + Units.formatBytes(reservedBytes) + " of disk space are free",
+                    DISK_FULL);
+              }
+              return reader.readBatch();
+            });
+  }
+
+  private SnapshotReader createReader(Connection connection, Duration resumeTimeout)
+      throws SQLException {
     return new SnapshotReader(
         new ChunkReader(
             context.log().getStore(),
             snapshot.getHeader().chunkedPayload().id(),
-            snapshot::awaitChunk),
+            index -> snapshot.awaitChunk(index, resumeTimeout)),
         context.migrations().admitMerge(connection),
         progress::setMergedRowCount);
   }

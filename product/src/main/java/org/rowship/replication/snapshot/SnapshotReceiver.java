@@ -17,7 +17,8 @@ import org.rowship.storage.log.SegmentLog;
  * unnecessary. Neighbors repeat their offers, and the parent's is preferred.
  *
  * <p>Idle, then receiving once an offer is accepted, then also merging from the first header on,
- * then idle. A closed link ends the transfer, unless all chunks are in the log.
+ * then idle. After a closed link it takes offers again, unless all chunks are in the log. The merge
+ * continues if the same snapshot follows.
  */
 public final class SnapshotReceiver {
   private static final Duration PARENT_PREFERENCE = Duration.ofMillis(1500);
@@ -29,6 +30,7 @@ public final class SnapshotReceiver {
   private final AppliedVersionVector applied;
 
   private int activePeerId = Office.NONE;
+  private int incomingPeerId = Office.NONE;
   private long idleSinceNanos;
   private @Nullable IncomingSnapshot incoming;
   private SnapshotTarget.@Nullable RunningMerge merger;
@@ -69,23 +71,32 @@ public final class SnapshotReceiver {
     if (peerId != activePeerId || !applied.get().containsAll(header.since())) {
       return;
     }
-    if (incoming != null) {
-      incoming.recordChunks(header, loggedChunkCount);
+    if (incoming != null && !incoming.isInterrupted()) {
+      incoming.tryRecordChunks(header, loggedChunkCount);
       return;
+    } else if (incoming != null
+        && peerId == incomingPeerId
+        && incoming.tryRecordChunks(header, loggedChunkCount)) {
+      sender.startRelay(peerId, incoming);
+      return;
+    } else if (incoming != null) {
+      incoming.abandon();
     }
     IncomingSnapshot started = new IncomingSnapshot(header, loggedChunkCount);
     incoming = started;
-    if (!applied.hasRows() && header.since().isEmpty() && context.getNeighborIds().size() > 1) {
-      context.tasks().start("snapshot-relay", () -> sender.relayFirstCopy(started));
-    }
-    merger = target.startMerge(peerId, started, this::reset);
+    incomingPeerId = peerId;
+    sender.startRelay(peerId, started);
+    merger = target.startMerge(peerId, started, () -> endMerge(started));
   }
 
   public synchronized void recordClosedLink(int peerId) {
-    if (peerId == activePeerId && incoming == null) {
-      reset();
-    } else if (peerId == activePeerId && incoming != null) {
+    if (peerId != activePeerId) {
+      return;
+    } else if (incoming != null) {
       incoming.recordClosedLink();
+    }
+    if (incoming == null || incoming.isInterrupted()) {
+      releasePeer();
     }
   }
 
@@ -108,10 +119,18 @@ public final class SnapshotReceiver {
     return Stream.ofNullable(merger == null ? null : merger.getFailure()).toList();
   }
 
-  private synchronized void reset() {
+  private synchronized void endMerge(IncomingSnapshot ended) {
+    if (ended.equals(incoming)) {
+      incoming = null;
+      merger = null;
+      if (!ended.isInterrupted()) {
+        releasePeer();
+      }
+    }
+  }
+
+  private void releasePeer() {
     activePeerId = Office.NONE;
     idleSinceNanos = context.ticker().read();
-    incoming = null;
-    merger = null;
   }
 }

@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
@@ -19,7 +21,7 @@ import org.rowship.core.version.VersionVector;
 /**
  * Provides the snapshots that peers request, and keeps each until it is merged, so a transfer can
  * resume. One snapshot grows at a time, and peers that lack about the same rows share it. An office
- * that is receiving its first copy relays that to new neighbors.
+ * that is receiving a large snapshot relays it to the neighbors that need it too.
  */
 public final class SnapshotSender {
   /** A peer accepts a snapshot that is this much larger than its own would be. */
@@ -43,7 +45,8 @@ public final class SnapshotSender {
   /** Is held while a snapshot grows, and for each write of the {@link SnapshotStore}. */
   private final Lock lock = new ReentrantLock();
 
-  private volatile boolean isRelaying;
+  private final AtomicInteger runningRelayCount = new AtomicInteger();
+  private volatile @Nullable SnapshotRelay latestRelay;
   private volatile VersionVector sent = VersionVector.EMPTY;
 
   public SnapshotSender(TransferContext context, SnapshotSource source) {
@@ -52,9 +55,13 @@ public final class SnapshotSender {
     this.source = source;
   }
 
-  /** Returns whether a peer without rows can get a snapshot although this office has none yet. */
-  public boolean isRelaying() {
-    return isRelaying;
+  /**
+   * Returns what a peer that has {@code known} can get from a snapshot that this office has yet to
+   * merge.
+   */
+  public VersionVector getRelayedChanges(int peerId, VersionVector known) {
+    SnapshotRelay relay = findRelay(peerId, known);
+    return relay == null ? VersionVector.EMPTY : relay.newChanges().subtract(known);
   }
 
   /**
@@ -94,15 +101,10 @@ public final class SnapshotSender {
 
   /** Deletes the snapshots that are merged, or whose receiver is no longer a neighbor. */
   public void deleteFinishedSnapshots(SnapshotStore store) throws SQLException {
-    if (context.applied().hasRows() && lock.tryLock()) {
+    if (runningRelayCount.get() == 0 && context.applied().hasRows() && lock.tryLock()) {
       try {
         for (Map.Entry<Integer, SnapshotHeader> entry : store.readHeaders().entrySet()) {
-          if (!context.getNeighborIds().contains(entry.getKey())
-              || context
-                  .marks()
-                  .get(entry.getKey())
-                  .versionVector()
-                  .containsAll(entry.getValue().covered())) {
+          if (isFinished(entry.getKey(), entry.getValue().covered())) {
             store.deleteEntry(entry.getKey());
           }
         }
@@ -112,41 +114,88 @@ public final class SnapshotSender {
     }
   }
 
-  /** Relays this office's first copy while it arrives. */
-  void relayFirstCopy(IncomingSnapshot snapshot) throws SQLException, InterruptedException {
-    lock.lockInterruptibly();
-    try {
-      isRelaying = true;
-      SnapshotHeader prefix = snapshot.getLoggedPrefix();
-      for (; !prefix.isComplete() && !snapshot.isAbandoned(); prefix = snapshot.getLoggedPrefix()) {
-        growing.publishHeader(prefix);
-        Thread.sleep(100);
-      }
-      SnapshotHeader last = prefix;
-      isRelaying = last.isComplete();
-      if (last.isComplete()) {
+  private boolean isFinished(int receiverId, VersionVector covered) {
+    return receiverId == officeId
+        ? context.applied().get().containsAll(covered)
+        : !context.getNeighborIds().contains(receiverId)
+            || context.marks().get(receiverId).versionVector().containsAll(covered);
+  }
+
+  /**
+   * Relays a first copy or a large snapshot until it is complete or interrupted. It must precede
+   * the merge.
+   */
+  void startRelay(int sourceId, IncomingSnapshot snapshot) {
+    SnapshotHeader prefix = snapshot.getLoggedPrefix();
+    latestRelay = null;
+    if (context.getNeighborIds().size() > 1
+        && (!context.applied().hasRows()
+            || prefix.getExpectedRowCount() >= context.minRelayedRowCount())) {
+      SnapshotRelay relay =
+          new SnapshotRelay(
+              sourceId,
+              snapshot,
+              prefix.covered().subtract(context.log().getLogged()),
+              new GrowingSnapshot());
+      // A subscriber gets a complete header only after its entry is stored.
+      relay
+          .growing()
+          .publishHeader(prefix.withContent(prefix.rowCount(), prefix.chunkedPayload(), false));
+      latestRelay = relay;
+      runningRelayCount.incrementAndGet();
+      context.tasks().start("snapshot-relay", () -> runRelay(relay));
+    }
+  }
+
+  private void runRelay(SnapshotRelay relay) throws SQLException, InterruptedException {
+    SnapshotHeader last = relay.publishHeaders();
+    if (last.isComplete()) {
+      lock.lockInterruptibly();
+      try {
         source.updateStore(
             store -> {
               store.assignSnapshot(officeId, last);
-              completeSnapshot(store, last);
+              completeSnapshot(store, relay.growing(), last);
             });
-      } else {
-        growing.takeSubscribers().values().forEach(subscriber -> subscriber.abortAction.run());
+      } finally {
+        lock.unlock();
       }
-    } finally {
-      lock.unlock();
+    } else {
+      relay
+          .growing()
+          .takeSubscribers()
+          .values()
+          .forEach(subscriber -> subscriber.abortAction.run());
     }
+    runningRelayCount.decrementAndGet();
+  }
+
+  private @Nullable SnapshotRelay findRelay(int peerId, VersionVector known) {
+    SnapshotRelay relay = latestRelay;
+    return relay != null
+            && !context.applied().get().containsAll(relay.newChanges())
+            && relay.isSuitable(peerId, known)
+        ? relay
+        : null;
   }
 
   private void provideSnapshot(int peerId, VersionVector applied, Subscriber subscriber)
       throws SQLException, InterruptedException {
+    SnapshotRelay relay = findRelay(peerId, applied);
+    if (relay != null && relay.growing().trySubscribe(peerId, subscriber, header -> true)) {
+      return;
+    }
     long rowCount = applied.isEmpty() ? 0 : source.estimateSnapshotRowCount(applied);
     Predicate<SnapshotHeader> isSuitable =
         header ->
-            isUseful(header, applied)
-                && header.covered().union(applied).containsAll(context.log().getLogStart())
-                && (header.since().equals(applied)
-                    || header.estimatedRowCount() <= MAX_SHARED_GROWTH * rowCount);
+            (relay != null
+                    && header
+                        .chunkedPayload()
+                        .equals(relay.snapshot().getHeader().chunkedPayload()))
+                || (isUseful(header, applied)
+                    && header.covered().union(applied).containsAll(context.log().getLogStart())
+                    && (header.since().equals(applied)
+                        || header.estimatedRowCount() <= MAX_SHARED_GROWTH * rowCount));
     while (!lock.tryLock(50, TimeUnit.MILLISECONDS)) {
       if (growing.trySubscribe(peerId, subscriber, isSuitable)) {
         return;
@@ -168,6 +217,7 @@ public final class SnapshotSender {
       growing.subscribe(peerId, subscriber);
       completeSnapshot(
           store,
+          growing,
           stored.isPresent()
               ? stored.get()
               : session.buildSnapshot(
@@ -201,9 +251,10 @@ public final class SnapshotSender {
     return since;
   }
 
-  private void completeSnapshot(SnapshotStore store, SnapshotHeader header) throws SQLException {
+  private void completeSnapshot(
+      SnapshotStore store, GrowingSnapshot completed, SnapshotHeader header) throws SQLException {
     sent = sent.union(header.covered());
-    for (Map.Entry<Integer, Subscriber> entry : growing.takeSubscribers().entrySet()) {
+    for (Map.Entry<Integer, Subscriber> entry : completed.takeSubscribers().entrySet()) {
       store.assignSnapshot(entry.getKey(), header);
       entry.getValue().headerConsumer.accept(header);
     }

@@ -17,7 +17,8 @@ public record TransferContext(
     Marks marks,
     Supplier<Topology> topology,
     TaskStarter tasks,
-    Ticker ticker) {
+    Ticker ticker,
+    long minRelayedRowCount) {
   List<Integer> getNeighborIds() {
     return topology.get().getNeighborIds(officeId);
   }

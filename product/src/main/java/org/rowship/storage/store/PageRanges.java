@@ -21,12 +21,26 @@ public final class PageRanges {
    */
   public static List<String> splitTable(Connection connection, String tableName, int maxCount)
       throws SQLException {
-    long pageCount =
-        Sql.queryLong(
-            connection,
-            "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int",
-            tableName);
-    long count = Longs.constrainToRange(pageCount / MIN_PAGE_COUNT, 1, maxCount);
+    long pageCount = countPages(connection, tableName);
+    return getConditions(
+        pageCount, Longs.constrainToRange(pageCount / MIN_PAGE_COUNT, 1, maxCount));
+  }
+
+  /** Like {@link #splitTable}, for any number of ranges with up to {@code maxPageCount} pages. */
+  public static List<String> splitBySize(Connection connection, String tableName, int maxPageCount)
+      throws SQLException {
+    long pageCount = countPages(connection, tableName);
+    return getConditions(pageCount, pageCount / maxPageCount + 1);
+  }
+
+  private static long countPages(Connection connection, String tableName) throws SQLException {
+    return Sql.queryLong(
+        connection,
+        "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int",
+        tableName);
+  }
+
+  private static List<String> getConditions(long pageCount, long count) {
     List<String> conditions = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       conditions.add(

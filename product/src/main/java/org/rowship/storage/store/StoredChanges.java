@@ -54,17 +54,22 @@ public final class StoredChanges {
 
   /** Returns the condition that {@code known} lacks the change ID in two columns. */
   public static String getUnknownCondition(VersionVector known, String origin, String counter) {
-    if (known.isEmpty()) {
-      return "true";
-    }
+    return known.isEmpty()
+        ? "true"
+        : "NOT EXISTS (SELECT FROM %s WHERE k.origin = %s AND k.counters @> %s)"
+            .formatted(getCounterRelation(known), origin, counter);
+  }
+
+  /** Returns {@code known} as the relation {@code k (origin, counters)}. */
+  public static String getCounterRelation(VersionVector known) {
     String values =
         known.asMap().entrySet().stream()
             .map(
                 entry ->
                     "(" + entry.getKey() + "::int8, '" + entry.getValue() + "'::int8multirange)")
             .collect(Collectors.joining(", "));
-    return "NOT EXISTS (SELECT FROM (VALUES %s) k (origin, counters) WHERE k.origin = %s AND k.counters @> %s)"
-        .formatted(values, origin, counter);
+    return "(VALUES %s) k (origin, counters)"
+        .formatted(values.isEmpty() ? "(0, int8multirange())" : values);
   }
 
   /** Decodes the first column of {@code row}. */
