@@ -12,9 +12,10 @@ const EXPLANATIONS_BY_KIND = {
     + "Insert the parent again, or change or delete this row, and the conflict closes by itself.",
 };
 
-function describeResolution({ conflict, winner_is_historical }) {
+function describeResolution({ conflict, winner_is_historical, columns }) {
   const action = conflict.kept === "merged" ? "merged both sides" : `kept the ${conflict.kept}`;
   const summary = `${conflict.resolved_by} ${action} on ${formatTime(conflict.resolved_at)}.`;
+  if (columns.length === 0) return createElement("p", {}, `Both offices deleted this row. ${summary}`);
   return winner_is_historical
     ? createElement("p", {}, `${summary} Both rows are shown as they were then.`)
     : createNotice(`${summary} The winner of that time was not recorded, so the table shows today's row instead.`);

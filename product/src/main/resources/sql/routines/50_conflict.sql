@@ -34,7 +34,9 @@ SELECT e.conflict_id, t.relation, e.row_key, e.losing_row, e.losing_row || coale
   CASE WHEN r.conflict_id IS NOT NULL THEN 'resolved' WHEN e.is_head THEN 'open' ELSE 'superseded' END AS state,
   e.colliders, coalesce(e.colliders -> 0 -> 'key', e.row_key) AS winning_key, rowship.find_tombstone_stamp(e.conflict_id) AS tombstone_stamp,
   coalesce(p.keep, r.keep) AS kept, coalesce(p.resolved_at, r.resolved_at) AS resolved_at, coalesce(p.resolved_by, r.resolved_by) AS resolved_by,
-  p.resolver_origin, p.row_values AS resolved_winning_row, p.origin AS resolved_winning_origin, p.edited_at AS resolved_winning_edited_at
+  -- The merger resolves only equal rows by itself, and logs no second copy.
+  coalesce(p.row_values, CASE WHEN (r.resolved_by, r.keep) = ('rowship', 'winner') THEN coalesce(e.losing_row, 'null') END) AS resolved_winning_row,
+  p.resolver_origin, p.origin AS resolved_winning_origin, p.edited_at AS resolved_winning_edited_at
 FROM rowship.conflict_log e
   JOIN rowship.readable_table t USING (table_id)
   LEFT JOIN rowship.resolution r USING (conflict_id)

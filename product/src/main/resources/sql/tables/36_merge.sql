@@ -28,3 +28,7 @@ CREATE INDEX conflict_entry_merge_failure ON rowship.conflict_entry (conflict_id
 
 -- The merge function with which each table's losers were examined. Another fingerprint has them examined again.
 CREATE TABLE rowship.merge_function (table_id int PRIMARY KEY, fingerprint text NOT NULL);
+
+-- The last incarnation that has applied all that its disk may have lost, and so may merge.
+CREATE TABLE rowship.merge_barrier (origin bigint PRIMARY KEY);
+INSERT INTO rowship.merge_barrier VALUES (0);

@@ -17,6 +17,7 @@ import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -102,6 +103,10 @@ class OrdinaryServerIT {
       cluster.execute("head", "INSERT INTO driver SELECT generate_series(1000, 50000)");
       cluster.execute(DEPOT, "INSERT INTO driver VALUES (2)");
       cluster.waitUntilConverged();
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(cluster.runCommand("status").stdout())
+                  .contains("the CONNECTION LIMIT of the database"));
     } finally {
       cluster.executeAsAdmin(HUB, limitConnections(-1));
     }
@@ -126,6 +131,40 @@ class OrdinaryServerIT {
     }
     cluster.waitUntilValue(DEPOT, "SELECT count(*) FROM driver WHERE id = 60", 1);
     cluster.waitUntilConverged();
+  }
+
+  @Test
+  void frozenAgentDoesNotPreventAFastShutdown() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.pause(DEPOT, ProcessKind.AGENT);
+    try {
+      cluster.execute(DEPOT, "INSERT INTO driver VALUES (61)");
+      var server = cluster.getOffice(DEPOT).getServer().process();
+      server.stop("INT", TestCluster.TIMEOUT);
+      assertThat(server.readLogTail(2000)).contains("database system is shut down");
+    } finally {
+      cluster.resume(DEPOT, ProcessKind.AGENT);
+    }
+    cluster.start(DEPOT, ProcessKind.DATABASE);
+    cluster.waitUntilValue("head", "SELECT count(*) FROM driver WHERE id = 61", 1);
+  }
+
+  @Test
+  void doctorNamesAPublicationOfAllTablesAlsoInTheCLocale() throws Exception {
+    cluster.executeAsAdmin("head", "CREATE PUBLICATION skladišče FOR ALL TABLES");
+    try {
+      ProcessBuilder doctor =
+          CommandResult.createRowshipBuilder(
+              "doctor", "--json", "--directory=" + cluster.getDirectory());
+      doctor.environment().put("LC_ALL", "C");
+      assertThat(CommandResult.runProcess(doctor).parseJson().toString())
+          .contains("skladišče", "FOR TABLES IN SCHEMA");
+      cluster.execute("head", "INSERT INTO driver VALUES (62); DELETE FROM driver WHERE id = 62");
+      cluster.execute(DEPOT, "CALL rowship.acquire_token('delivery', '{\"id\": 62}')");
+      cluster.waitUntilConverged();
+    } finally {
+      cluster.executeAsAdmin("head", "DROP PUBLICATION skladišče");
+    }
   }
 
   @Test

@@ -31,7 +31,7 @@ class TokenHistoryIT {
               CREATE TABLE note (id bigint PRIMARY KEY, edit_count int, label text UNIQUE)
               """)
           .withSeed(
-              "INSERT INTO truck SELECT generate_series(1, 9); INSERT INTO note VALUES (1, 0, NULL), (2, 0, 'dock')");
+              "INSERT INTO truck SELECT generate_series(1, 12); INSERT INTO note VALUES (1, 0, NULL), (2, 0, 'dock')");
 
   private final TokenClient head = new TokenClient(cluster, "head");
   private final TokenClient hub = new TokenClient(cluster, "hub-1");
@@ -83,6 +83,29 @@ class TokenHistoryIT {
             cluster.queryLong(
                 "depot-1", "SELECT count(*) FROM rowship.conflict WHERE kind = 'unique_violation'"))
         .isZero();
+  }
+
+  @Test
+  void waitingGrantDelaysNeitherOtherGrantsNorEditsAndSurvivesARestart() throws Exception {
+    String row = "SELECT (weight, _token_holder) FROM truck WHERE id = 10";
+    hub.acquire("truck", formatKeys(10));
+    cluster.waitUntilConverged();
+    try (Connection unused = blockHubChannelAtDepot()) {
+      hub.execute("UPDATE truck SET weight = 80 WHERE id = 10");
+      Waits.waitUntilAsserted(
+          () -> {
+            depot.assertFailure(createCall("truck", formatKeys(10), "1 s"), "RS002", "timed out");
+            assertThat(cluster.queryString("head", row)).isEqualTo("(80,3)");
+          });
+      depot.acquire("truck", formatKeys(11));
+      head.execute("UPDATE truck SET weight = 5 WHERE id = 12");
+      cluster.waitUntilValue("depot-1", "SELECT weight FROM truck WHERE id = 12", 5);
+      cluster.kill("depot-1", ProcessKind.AGENT);
+      cluster.start("depot-1", ProcessKind.AGENT);
+      depot.acquire("truck", formatKeys(12));
+      assertThat(cluster.queryString("depot-1", row)).isEqualTo("(0,2)");
+    }
+    cluster.waitUntilValue("depot-1", row, "(80,3)");
   }
 
   @Test

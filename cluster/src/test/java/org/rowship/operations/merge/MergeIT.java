@@ -210,6 +210,10 @@ class MergeIT {
     editConcurrently(cluster, edits, edits);
     assertEverywhere(
         cluster, selectConflicts("item", "> 0", "state"), "resolved", "open", "resolved", "open");
+    cluster.execute("head", "UPDATE item SET note = 'later' WHERE id = 3");
+    String conflictId = cluster.queryString("head", selectConflicts("item", "= 3", "conflict_id"));
+    assertThat(cluster.runCommand("conflict", "show", conflictId).assertSuccess().stdout())
+        .containsPattern("note +x +x");
   }
 
   @Test

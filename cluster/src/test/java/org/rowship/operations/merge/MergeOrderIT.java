@@ -2,6 +2,7 @@ package org.rowship.operations.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
+import static org.rowship.testing.Waits.waitUntilAsserted;
 
 import java.sql.Connection;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ class MergeOrderIT {
         AS 'SELECT sum(amount) FROM movement WHERE account_id = winner.id'
       """)
           .withSeed(
-              "INSERT INTO account SELECT generate_series(1, 4), 0; INSERT INTO item VALUES (1)");
+              "INSERT INTO account SELECT generate_series(1, 6), 0; INSERT INTO item VALUES (1)");
 
   private static String addMovement(int accountId, int amount) {
     return "INSERT INTO movement (account_id, amount) VALUES (%1$s, %2$s); UPDATE account SET balance = balance + %2$s WHERE id = %1$s;"
@@ -83,6 +84,43 @@ class MergeOrderIT {
     cluster.healLink("hub");
     cluster.waitUntilConverged();
     assertEverywhere(cluster, "SELECT balance FROM account WHERE id = 2", "11");
+  }
+
+  @Test
+  void blockedChannelDelaysMergingOnlyAfterADatabaseStartAndIsNamed() throws Exception {
+    waitUntilAsserted(() -> cluster.runCommand("status").assertSuccess());
+    cluster.waitUntilConverged();
+    cluster.executeAsAdmin(
+        "head",
+        """
+        CREATE FUNCTION public.refuse_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''negative ID''; END';
+        CREATE TRIGGER refuse_row BEFORE INSERT ON public.item FOR EACH ROW WHEN (NEW.id < 0) EXECUTE FUNCTION public.refuse_row();
+        ALTER TABLE public.item ENABLE REPLICA TRIGGER refuse_row
+        """);
+    try {
+      cluster.execute("depot", "INSERT INTO item VALUES (-1)");
+      waitUntilAsserted(
+          () -> assertThat(cluster.runCommand("status").stdout()).contains("negative ID"));
+      editDuringRestart(5, ProcessKind.AGENT);
+      cluster.waitUntilValue("head", "SELECT balance FROM account WHERE id = 5", 11);
+      editDuringRestart(6, ProcessKind.BOTH);
+      waitUntilAsserted(
+          () ->
+              assertThat(cluster.runCommand("status").stdout())
+                  .contains("merging conflicts is suspended, because the changes of depot"));
+    } finally {
+      cluster.executeAsAdmin("head", "DROP FUNCTION public.refuse_row CASCADE");
+    }
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT balance FROM account WHERE id = 6", "11");
+  }
+
+  private static void editDuringRestart(int accountId, ProcessKind kind) throws Exception {
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.execute("head", addMovement(accountId, 1));
+    cluster.execute("port", addMovement(accountId, 10));
+    cluster.kill("head", kind);
+    cluster.start("head", kind);
   }
 
   @Test

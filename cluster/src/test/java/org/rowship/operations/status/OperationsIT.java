@@ -167,7 +167,7 @@ class OperationsIT {
         """
         CREATE FUNCTION public.deny_catch_up() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.is_caught_up := false; RETURN NEW; END';
         CREATE TRIGGER deny_catch_up BEFORE INSERT OR UPDATE ON rowship.token_resumption FOR EACH ROW EXECUTE FUNCTION public.deny_catch_up();
-        UPDATE rowship.token_resumption SET is_caught_up = false
+        UPDATE rowship.token_resumption SET is_caught_up = false; UPDATE rowship.merge_barrier SET origin = 0
         """);
     cluster.start("head", ProcessKind.AGENT);
     try {

@@ -31,7 +31,7 @@ public record SchemaChange(
     String script =
         text.replaceFirst("\\A\\uFEFF", "")
             .replaceFirst(
-                "(?is)\\A((?:\\s|--[^\\n]*+)*+)(?:BEGIN|START\\s+TRANSACTION)\\s*;(.*)\\bCOMMIT\\s*;?(?:\\s|--[^\\n]*+)*+\\z",
+                "(?is)\\A((?:\\s|--[^\\r\\n]*+)*+)(?:BEGIN|START\\s+TRANSACTION)\\s*;(.*)\\bCOMMIT\\s*;?(?:\\s|--[^\\r\\n]*+)*+\\z",
                 "$1$2");
     if (script.isBlank()) {
       throw new IllegalArgumentException(description + " has no statements");

@@ -70,6 +70,10 @@ record MergeQueue(Connection connection) {
         });
   }
 
+  static OffsetDateTime readTime(Connection connection) throws SQLException {
+    return Sql.queryOne(connection, "SELECT now()", row -> row.getObject(1, OffsetDateTime.class));
+  }
+
   /** Returns the lowest table ID above {@code tableId} that has a candidate, or 0. */
   int findNextTableId(int tableId) throws SQLException {
     return Sql.queryInt(

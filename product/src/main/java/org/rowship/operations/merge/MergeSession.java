@@ -17,13 +17,15 @@ import org.postgresql.util.ServerErrorMessage;
 import org.rowship.operations.conflict.ConflictResolver;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.task.TaskGroup;
 
 /**
- * Calls one merge function and saves its results, as the table's owner, on a connection of its own.
+ * Calls merge functions and saves their results, as the table's owner, on a connection of its own.
  */
-final class MergeSession implements AutoCloseable {
+final class MergeSession {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -34,39 +36,28 @@ final class MergeSession implements AutoCloseable {
   private static final String SAVE =
       "SELECT * FROM rowship.merge_conflicts(?::regclass, ?::text[], '{}', ?, ?::text[], ?::jsonb[])";
 
-  /** Opens a connection that the session closes. */
-  @FunctionalInterface
-  interface Connector {
-    Connection connect() throws SQLException;
-  }
-
   private record Result(long conflictId, String winningChange, String[] rows) {}
 
-  private final Connector connector;
+  private final Database database;
+  private final TaskGroup tasks;
   private final ConnectionPool pool;
-  private final MergeFunction function;
-  private final MergeFunction.Call call;
-  private final String timeZone;
+  private final Map<MergeFunction, MergeFunction.Call> callsByFunction = new HashMap<>();
   private @Nullable Connection connection;
+  private String timeZone = "";
   private int backendPid;
 
-  MergeSession(Connector connector, ConnectionPool pool, MergeFunction function)
-      throws SQLException {
-    this.connector = connector;
+  MergeSession(Database database, TaskGroup tasks, ConnectionPool pool) {
+    this.database = database;
+    this.tasks = tasks;
     this.pool = pool;
-    this.function = function;
-    call =
-        function.refusal() == null
-            ? pool.call(function::createCall)
-            : new MergeFunction.Call("", List.of());
-    timeZone = pool.call(ApplicationSettings::readDefaultTimeZone);
   }
 
   /**
    * Merges losers of distinct rows. The result has an empty text for each merged one and the cause
    * for each failed one. It omits those that must be tried again.
    */
-  Map<Long, String> mergeLosers(List<Long> conflictIds, long destroyedSequenceNumber)
+  Map<Long, String> mergeLosers(
+      MergeFunction function, List<Long> conflictIds, long destroyedSequenceNumber)
       throws SQLException {
     String refusal = function.refusal();
     if (refusal != null) {
@@ -75,14 +66,15 @@ final class MergeSession implements AutoCloseable {
     Connection current = getConnection();
     Map<Long, String> errorsById = new HashMap<>();
     try {
-      saveResults(current, callFunction(current, conflictIds, destroyedSequenceNumber), errorsById);
+      List<Result> results = callFunction(current, function, conflictIds, destroyedSequenceNumber);
+      saveResults(current, function, results, errorsById);
     } catch (SQLException e) {
       String cause = recoverFromFailure(current, e);
       errorsById.clear();
       if (conflictIds.size() > 1) {
         for (List<Long> subset :
             Lists.partition(conflictIds, 1 + conflictIds.size() / SPLIT_FACTOR)) {
-          errorsById.putAll(mergeLosers(subset, destroyedSequenceNumber));
+          errorsById.putAll(mergeLosers(function, subset, destroyedSequenceNumber));
         }
       } else if (!SqlStates.isLockFailure(e)
           && !SqlStates.hasState(e, SqlStates.SERIALIZATION_FAILURE)) {
@@ -97,7 +89,10 @@ final class MergeSession implements AutoCloseable {
    * without row locks.
    */
   private List<Result> callFunction(
-      Connection current, List<Long> conflictIds, long destroyedSequenceNumber)
+      Connection current,
+      MergeFunction function,
+      List<Long> conflictIds,
+      long destroyedSequenceNumber)
       throws SQLException {
     Sql.execute(current, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
     List<Long> completeIds =
@@ -109,7 +104,8 @@ final class MergeSession implements AutoCloseable {
         """,
             Longs.toArray(conflictIds),
             destroyedSequenceNumber);
-    switchToOwner(current, CALL_TIMEOUT);
+    MergeFunction.Call call = getCall(function);
+    switchToOwner(current, function, CALL_TIMEOUT);
     List<Result> results =
         Sql.query(
             current,
@@ -122,7 +118,11 @@ final class MergeSession implements AutoCloseable {
     return results;
   }
 
-  private void saveResults(Connection current, List<Result> results, Map<Long, String> errorsById)
+  private void saveResults(
+      Connection current,
+      MergeFunction function,
+      List<Result> results,
+      Map<Long, String> errorsById)
       throws SQLException {
     results.forEach(
         result ->
@@ -134,7 +134,7 @@ final class MergeSession implements AutoCloseable {
                   default -> "rowship_merge returned more than one row";
                 }));
     List<Result> merges = results.stream().filter(result -> result.rows().length == 1).toList();
-    switchToOwner(current, SAVE_TIMEOUT);
+    switchToOwner(current, function, SAVE_TIMEOUT);
     Sql.forEachRow(
         current,
         SAVE,
@@ -146,14 +146,24 @@ final class MergeSession implements AutoCloseable {
           }
         },
         function.tableName(),
-        call.assignedColumns().toArray(String[]::new),
+        getCall(function).assignedColumns().toArray(String[]::new),
         merges.stream().mapToLong(Result::conflictId).toArray(),
         merges.stream().map(Result::winningChange).toArray(String[]::new),
         merges.stream().map(result -> result.rows()[0]).toArray(String[]::new));
     current.commit();
   }
 
-  private void switchToOwner(Connection current, Duration timeout) throws SQLException {
+  private MergeFunction.Call getCall(MergeFunction function) throws SQLException {
+    MergeFunction.Call call = callsByFunction.get(function);
+    if (call == null) {
+      call = pool.call(function::createCall);
+      callsByFunction.put(function, call);
+    }
+    return call;
+  }
+
+  private void switchToOwner(Connection current, MergeFunction function, Duration timeout)
+      throws SQLException {
     current.setNetworkTimeout(Runnable::run, (int) timeout.plus(TERMINATION_DELAY).toMillis());
     Sql.execute(
         current,
@@ -169,13 +179,14 @@ final class MergeSession implements AutoCloseable {
    */
   private String recoverFromFailure(Connection current, SQLException failure) throws SQLException {
     if (failure.getCause() instanceof SocketTimeoutException) {
-      close();
+      disconnect();
       pool.run(other -> Sql.queryBoolean(other, "SELECT pg_terminate_backend(?)", backendPid));
       return "the merge ignored its statement timeout, so its backend was terminated";
     }
     ServerErrorMessage message =
         failure instanceof PSQLException server ? server.getServerErrorMessage() : null;
     if (message == null || current.isClosed() || SqlStates.hasState(failure, "(53|58).*")) {
+      disconnect();
       throw failure;
     }
     current.rollback();
@@ -184,15 +195,16 @@ final class MergeSession implements AutoCloseable {
 
   private Connection getConnection() throws SQLException {
     if (connection == null) {
-      connection = connector.connect();
+      timeZone = pool.call(ApplicationSettings::readDefaultTimeZone);
+      connection = database.connect(tasks);
       connection.setAutoCommit(false);
       backendPid = connection.unwrap(PGConnection.class).getBackendPID();
     }
     return connection;
   }
 
-  @Override
-  public void close() throws SQLException {
+  void disconnect() throws SQLException {
+    callsByFunction.clear();
     if (connection != null) {
       connection.close();
       connection = null;

@@ -31,18 +31,28 @@ public record MergeStatus(
       """;
 
   public static MergeStatus read(Connection connection) throws SQLException {
-    boolean suspended =
-        isSuspended(connection) && !MergeFunction.readFunctions(connection).isEmpty();
+    boolean mustWait =
+        !hasPassedBarrier(connection) && !MergeFunction.readFunctions(connection).isEmpty();
+    boolean isBehind = mustWait && !isCaughtUp(connection);
     return Sql.queryOne(
         connection,
         COUNTS,
         row ->
             new MergeStatus(
-                row.getLong(1), row.getString(2), suspended, row.getLong(3), row.getLong(4)));
+                row.getLong(1),
+                row.getString(2),
+                isBehind || (mustWait && row.getLong(3) > 0),
+                row.getLong(3),
+                row.getLong(4)));
   }
 
-  static boolean isSuspended(Connection connection) throws SQLException {
-    return !Sql.queryBoolean(
+  static boolean hasPassedBarrier(Connection connection) throws SQLException {
+    return Sql.queryBoolean(
+        connection, "SELECT origin = rowship.get_origin() FROM rowship.merge_barrier");
+  }
+
+  static boolean isCaughtUp(Connection connection) throws SQLException {
+    return Sql.queryBoolean(
         connection,
         "SELECT EXISTS (SELECT FROM rowship.token_resumption WHERE origin = rowship.get_origin() AND pending_ids = '{}' AND is_caught_up)");
   }

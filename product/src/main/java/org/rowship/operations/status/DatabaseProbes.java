@@ -18,11 +18,16 @@ public final class DatabaseProbes {
       WHERE datname = current_database() AND application_name LIKE 'rowship%' AND wait_event_type = 'Lock'
         AND query_start < now() - interval '1 s'
       """;
-  private static final String LACKS_CONNECTIONS =
+  private static final String REACHED_CONNECTION_LIMITS =
       """
-      SELECT count(*) >= current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
-        - coalesce(current_setting('reserved_connections', true)::int, 0)
-      FROM pg_stat_activity WHERE backend_type = 'client backend'
+      SELECT name FROM pg_database d, pg_roles r, LATERAL (
+        SELECT count(*), count(*) FILTER (WHERE datid = d.oid), count(*) FILTER (WHERE usesysid = r.oid)
+        FROM pg_stat_activity WHERE backend_type = 'client backend') c (server_count, database_count, role_count), LATERAL (VALUES
+          ('max_connections', server_count, current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
+            - coalesce(current_setting('reserved_connections', true)::int, 0)),
+          (format('the CONNECTION LIMIT of the database %I', datname), database_count, datconnlimit),
+          (format('the CONNECTION LIMIT of the role %I', rolname), role_count, rolconnlimit)) l (name, used_count, max_count)
+      WHERE datname = current_database() AND rolname = session_user AND max_count BETWEEN 0 AND used_count
       """;
   private static final String HAS_INVISIBLE_COMMIT =
       "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'SyncRep' AND query_start < now() - interval '1 s')";
@@ -51,9 +56,10 @@ public final class DatabaseProbes {
             causes.add(
                 "the agent or a command needs a lock %s, and waits for %s"
                     .formatted(row.getString(1), Blockers.describeProcesses(row.getArray(2)))));
-    if (Sql.queryBoolean(connection, LACKS_CONNECTIONS)) {
+    for (String limit : Sql.queryStrings(connection, REACHED_CONNECTION_LIMITS)) {
       causes.add(
-          "max_connections is used up, so migrations, snapshots and commands cannot connect; raise it, or"
+          limit
+              + " is used up, so migrations, snapshots and commands cannot connect; raise it, or"
               + " run SELECT pg_terminate_backend(pid) for idle sessions in pg_stat_activity");
     }
     if (Sql.queryBoolean(connection, HAS_INVISIBLE_COMMIT)) {

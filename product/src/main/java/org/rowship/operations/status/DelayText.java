@@ -100,6 +100,9 @@ public final class DelayText {
   }
 
   static String describeSuspension(String subject, OfficeStatus office) {
+    if (office.tokensSuspendedBy().isEmpty() && !office.blockedChannels().isEmpty()) {
+      return subject + " suspended, because " + describeBlockedChannels(office.blockedChannels());
+    }
     boolean isLong =
         office.health() != null && office.health().sessionSeconds() >= LONG_WAIT_SECONDS;
     return "%s suspended until it has caught up with %s%s"

@@ -71,6 +71,14 @@ record OfficeReport(
                   .toMillis();
     }
 
+    /** A cut link stays connected for some seconds, while the reports behind it become stale. */
+    boolean mayBeCut() {
+      return hasOverdueResponse()
+          || (idleMillis != null
+              && Math.min(idleMillis, unansweredMillis)
+                  >= OfficeHealth.UNRESPONSIVE_SECONDS * 1000);
+    }
+
     boolean hasOverdueResponse() {
       return connected && unansweredMillis >= ReportSet.MAX_RESPONSE_TIME.toMillis();
     }

@@ -72,7 +72,7 @@ final class ReportSet {
           inboundLinks.put(link.peerId(), link);
         }
         if (link.connected()) {
-          visitOffice(link.peerId(), distance + 1, isCurrent && !link.hasOverdueResponse(), maxAge);
+          visitOffice(link.peerId(), distance + 1, isCurrent && !link.mayBeCut(), maxAge);
         }
       }
     }
