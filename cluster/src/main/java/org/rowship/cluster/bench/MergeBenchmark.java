@@ -20,7 +20,9 @@ import org.rowship.platform.task.TaskGroup;
  */
 public record MergeBenchmark(LocalDeployment deployment, int conflictCount, Duration timeout) {
   /** {@code seconds} is from the heal until both offices have every merge. */
-  public record Result(int conflictCount, double seconds, ScenarioResult.Latency liveDelay) {
+  public record Result(int conflictCount, double seconds, ScenarioResult.Latency liveDelay)
+      implements BenchmarkResult {
+    @Override
     public String formatText() {
       return String.format(
           Locale.ROOT,

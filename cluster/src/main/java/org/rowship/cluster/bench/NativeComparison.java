@@ -37,7 +37,9 @@ public final class NativeComparison {
   public record Result(
       Workload workload,
       List<ScenarioResult.Usage> rowship,
-      List<ScenarioResult.Usage> nativeReplication) {
+      List<ScenarioResult.Usage> nativeReplication)
+      implements BenchmarkResult {
+    @Override
     public String formatText() {
       return "%-14s Rowship %s s, native %s s, ratio %s"
           .formatted(

@@ -18,10 +18,8 @@ import org.rowship.platform.database.Sql;
 final class ResultChecker {
   private ResultChecker() {}
 
-  /** Leaves out the table in which only the demo makes a conflict, after the scenario. */
   static long countConflicts(Connection connection) throws SQLException {
-    return Sql.queryLong(
-        connection, "SELECT count(*) FROM rowship.conflict WHERE table_name <> 'parcel'");
+    return Sql.queryLong(connection, "SELECT count(*) FROM rowship.conflict");
   }
 
   /** Returns a description of each difference from the expected result. */

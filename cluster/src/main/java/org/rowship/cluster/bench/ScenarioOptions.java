@@ -32,6 +32,7 @@ public record ScenarioOptions(
     Duration liveDuration,
     Duration timeout) {
   public static final int MIN_LIVE_ROW_COUNT = 1000;
+  private static final Duration TIMEOUT = Duration.ofMinutes(30);
   private static final int MAX_OFFICE_COUNT = 400;
   private static final int MAX_EDITS_PER_SECOND = 100_000;
 
@@ -76,6 +77,31 @@ public record ScenarioOptions(
         "--rows must be at least %s, for both backlogs and the live traffic, but is %s",
         minRowCount,
         rowCount);
+  }
+
+  /** Describes a seeded network for a benchmark that generates its own load. */
+  public static ScenarioOptions ofIdleNetwork(
+      Workload workload, int officeCount, int rowCount, int delayMs) {
+    return new ScenarioOptions(
+        workload, officeCount, rowCount, 0, 0, 0, 0, 1, delayMs, 0, TIMEOUT, TIMEOUT);
+  }
+
+  /** Describes a catch-up between two offices without live traffic. */
+  public static ScenarioOptions ofCatchUp(
+      Workload workload, int rowCount, int backlogRowCount, int transactionRowCount) {
+    return new ScenarioOptions(
+        workload,
+        2,
+        rowCount,
+        0,
+        backlogRowCount,
+        0,
+        0,
+        transactionRowCount,
+        0,
+        0,
+        TIMEOUT,
+        TIMEOUT);
   }
 
   public int computeConflictCount() {

@@ -98,7 +98,9 @@ public final class TokenBenchmark {
       Latency loaded,
       Latency uncontended,
       long incrementCount,
-      long refusedCount) {
+      long refusedCount)
+      implements BenchmarkResult {
+    @Override
     public String formatText() {
       return String.format(
           Locale.ROOT,

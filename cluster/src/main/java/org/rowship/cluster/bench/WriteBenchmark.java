@@ -59,7 +59,8 @@ public final class WriteBenchmark {
     }
   }
 
-  public record Result(List<Measurement> measurements) {
+  public record Result(List<Measurement> measurements) implements BenchmarkResult {
+    @Override
     public String formatText() {
       return measurements.stream().map(Measurement::formatText).collect(Collectors.joining("\n"));
     }

@@ -2,15 +2,14 @@ package org.rowship.cluster.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.time.Duration;
-import java.util.concurrent.Callable;
-import org.rowship.app.cli.JsonOption;
+import java.io.PrintStream;
+import org.rowship.cluster.LocalCluster;
+import org.rowship.cluster.bench.BenchmarkResult;
 import org.rowship.cluster.bench.LocalDeployment;
 import org.rowship.cluster.bench.MergeBenchmark;
 import org.rowship.cluster.bench.ScenarioOptions;
 import org.rowship.cluster.bench.Workload;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code rowship bench merge}. */
@@ -19,12 +18,7 @@ import picocli.CommandLine.Option;
     description =
         "Times a merge function on many conflicts between two offices. Fails if a row is not merged.",
     footer = "  rowship bench merge --conflicts 200000")
-public final class MergeBenchCommand implements Callable<Integer> {
-  private static final Duration TIMEOUT = Duration.ofMinutes(30);
-  private static final int SHIPMENT_COUNT = 1000;
-
-  @Mixin private TemporaryCluster temporary;
-  @Mixin private JsonOption json;
+public final class MergeBenchCommand extends BenchmarkCommand {
 
   @Option(
       names = "--conflicts",
@@ -34,29 +28,15 @@ public final class MergeBenchCommand implements Callable<Integer> {
   private int conflictCount;
 
   @Override
-  public Integer call() throws Exception {
+  ScenarioOptions createOptions(int delayMs) {
     checkArgument(conflictCount > 0, "--conflicts must be positive, but is %s", conflictCount);
-    temporary.run(
-        new ScenarioOptions(
-            Workload.LIGHT,
-            2,
-            SHIPMENT_COUNT,
-            0,
-            0,
-            0,
-            0,
-            1,
-            temporary.getDelayMs(),
-            0,
-            TIMEOUT,
-            TIMEOUT),
-        json.getProgressStream(),
-        cluster -> {
-          cluster.slowAllLinks(temporary.getDelayMs(), 0);
-          MergeBenchmark.Result result =
-              new MergeBenchmark(new LocalDeployment(cluster), conflictCount, TIMEOUT).run();
-          json.print(result, result::formatText);
-        });
-    return 0;
+    return ScenarioOptions.ofIdleNetwork(
+        Workload.LIGHT, 2, ScenarioOptions.MIN_LIVE_ROW_COUNT, delayMs);
+  }
+
+  @Override
+  BenchmarkResult runBenchmark(LocalCluster cluster, ScenarioOptions options, PrintStream log)
+      throws Exception {
+    return new MergeBenchmark(new LocalDeployment(cluster), conflictCount, options.timeout()).run();
   }
 }

@@ -3,17 +3,15 @@ package org.rowship.cluster.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.PrintStream;
-import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.rowship.app.cli.JsonOption;
+import org.rowship.cluster.LocalCluster;
+import org.rowship.cluster.bench.BenchmarkResult;
 import org.rowship.cluster.bench.LocalDeployment;
 import org.rowship.cluster.bench.NativeComparison;
 import org.rowship.cluster.bench.ScenarioOptions;
 import org.rowship.cluster.bench.Workload;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code rowship bench native}. */
@@ -24,12 +22,8 @@ import picocli.CommandLine.Option;
       "Fails if the copies differ."
     },
     footer = "  rowship bench native --workload audit --rows 1000000 --backlog-rows 500000")
-public final class NativeBenchCommand implements Callable<Integer> {
+public final class NativeBenchCommand extends BenchmarkCommand {
   private static final int TRANSACTION_ROW_COUNT = 5;
-  private static final Duration TIMEOUT = Duration.ofMinutes(30);
-
-  @Mixin private TemporaryCluster temporary;
-  @Mixin private JsonOption json;
 
   @Option(
       names = "--workload",
@@ -59,34 +53,21 @@ public final class NativeBenchCommand implements Callable<Integer> {
   private int runCount;
 
   @Override
-  public Integer call() throws Exception {
+  ScenarioOptions createOptions(int delayMs) {
     checkArgument(runCount > 0, "--runs must be positive, but is %s", runCount);
-    ScenarioOptions options =
-        new ScenarioOptions(
-            workload,
-            2,
-            rowCount,
-            0,
-            Objects.requireNonNullElse(backlogRowCount, rowCount / 2),
-            0,
-            0,
-            TRANSACTION_ROW_COUNT,
-            temporary.getDelayMs(),
-            0,
-            TIMEOUT,
-            TIMEOUT);
     checkArgument(
-        options.delayMs() == 0,
+        delayMs == 0,
         "--delay-ms must be 0, because native replication bypasses the simulated link");
-    PrintStream log = json.getProgressStream();
-    temporary.run(
-        options,
-        log,
-        cluster -> {
-          NativeComparison.Result result =
-              new NativeComparison(new LocalDeployment(cluster), options, log).run(runCount);
-          json.print(result, result::formatText);
-        });
-    return 0;
+    return ScenarioOptions.ofCatchUp(
+        workload,
+        rowCount,
+        Objects.requireNonNullElse(backlogRowCount, rowCount / 2),
+        TRANSACTION_ROW_COUNT);
+  }
+
+  @Override
+  BenchmarkResult runBenchmark(LocalCluster cluster, ScenarioOptions options, PrintStream log)
+      throws Exception {
+    return new NativeComparison(new LocalDeployment(cluster), options, log).run(runCount);
   }
 }

@@ -2,14 +2,13 @@ package org.rowship.cluster.cli;
 
 import java.io.PrintStream;
 import java.time.Duration;
-import java.util.concurrent.Callable;
-import org.rowship.app.cli.JsonOption;
+import org.rowship.cluster.LocalCluster;
+import org.rowship.cluster.bench.BenchmarkResult;
 import org.rowship.cluster.bench.FreightNetwork;
 import org.rowship.cluster.bench.ScenarioOptions;
 import org.rowship.cluster.bench.TokenBenchmark;
 import org.rowship.cluster.bench.Workload;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code rowship token bench}. */
@@ -20,11 +19,7 @@ import picocli.CommandLine.Option;
       "Fails if an increment of a protected counter is repeated or lost."
     },
     footer = "  rowship token bench --offices 7 --delay-ms 10 --json")
-public final class TokenBenchCommand implements Callable<Integer> {
-  private static final int SHIPMENT_COUNT = 1000;
-
-  @Mixin private TemporaryCluster temporary;
-  @Mixin private JsonOption json;
+public final class TokenBenchCommand extends BenchmarkCommand {
 
   @Option(
       names = "--offices",
@@ -70,33 +65,19 @@ public final class TokenBenchCommand implements Callable<Integer> {
   private Duration duration;
 
   @Override
-  public Integer call() throws Exception {
-    TokenBenchmark.Options options =
-        new TokenBenchmark.Options(keyCount, clientCount, keysPerCall, skew, duration);
-    ScenarioOptions size =
-        new ScenarioOptions(
-            Workload.LIGHT,
-            officeCount,
-            SHIPMENT_COUNT,
-            0,
-            0,
-            0,
-            0,
-            1,
-            temporary.getDelayMs(),
-            0,
-            duration,
-            duration);
-    PrintStream log = json.getProgressStream();
-    temporary.run(
-        size,
-        log,
-        cluster -> {
-          cluster.slowAllLinks(size.delayMs(), 0);
-          TokenBenchmark.Result result =
-              new TokenBenchmark(cluster, new FreightNetwork(size), options).run();
-          json.print(result, result::formatText);
-        });
-    return 0;
+  ScenarioOptions createOptions(int delayMs) {
+    var unused = createLoad(); // Invalid options fail before the cluster starts.
+    return ScenarioOptions.ofIdleNetwork(
+        Workload.LIGHT, officeCount, ScenarioOptions.MIN_LIVE_ROW_COUNT, delayMs);
+  }
+
+  @Override
+  BenchmarkResult runBenchmark(LocalCluster cluster, ScenarioOptions options, PrintStream log)
+      throws Exception {
+    return new TokenBenchmark(cluster, new FreightNetwork(options), createLoad()).run();
+  }
+
+  private TokenBenchmark.Options createLoad() {
+    return new TokenBenchmark.Options(keyCount, clientCount, keysPerCall, skew, duration);
   }
 }

@@ -2,15 +2,14 @@ package org.rowship.cluster.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.time.Duration;
-import java.util.concurrent.Callable;
-import org.rowship.app.cli.JsonOption;
+import java.io.PrintStream;
+import org.rowship.cluster.LocalCluster;
+import org.rowship.cluster.bench.BenchmarkResult;
 import org.rowship.cluster.bench.LocalDeployment;
 import org.rowship.cluster.bench.ScenarioOptions;
 import org.rowship.cluster.bench.Workload;
 import org.rowship.cluster.bench.WriteBenchmark;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code rowship bench writes}. */
@@ -19,11 +18,7 @@ import picocli.CommandLine.Option;
     description =
         "Times an application's writes to a replicated table and to a plain one. Fails if the copies differ.",
     footer = "  rowship bench writes --workload partitions --rows 200000")
-public final class WriteBenchCommand implements Callable<Integer> {
-  private static final Duration TIMEOUT = Duration.ofMinutes(30);
-
-  @Mixin private TemporaryCluster temporary;
-  @Mixin private JsonOption json;
+public final class WriteBenchCommand extends BenchmarkCommand {
 
   @Option(
       names = "--workload",
@@ -48,22 +43,16 @@ public final class WriteBenchCommand implements Callable<Integer> {
   private int transactionCount;
 
   @Override
-  public Integer call() throws Exception {
+  ScenarioOptions createOptions(int delayMs) {
     checkArgument(workload.supportsScenario(), "--workload %s is not supported here", workload);
     checkArgument(
         transactionCount > 0, "--transactions must be positive, but is %s", transactionCount);
-    ScenarioOptions options =
-        new ScenarioOptions(
-            workload, 2, rowCount, 0, 0, 0, 0, 1, temporary.getDelayMs(), 0, TIMEOUT, TIMEOUT);
-    temporary.run(
-        options,
-        json.getProgressStream(),
-        cluster -> {
-          cluster.slowAllLinks(temporary.getDelayMs(), 0);
-          WriteBenchmark.Result result =
-              new WriteBenchmark(new LocalDeployment(cluster), options, transactionCount).run();
-          json.print(result, result::formatText);
-        });
-    return 0;
+    return ScenarioOptions.ofIdleNetwork(workload, 2, rowCount, delayMs);
+  }
+
+  @Override
+  BenchmarkResult runBenchmark(LocalCluster cluster, ScenarioOptions options, PrintStream log)
+      throws Exception {
+    return new WriteBenchmark(new LocalDeployment(cluster), options, transactionCount).run();
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.concurrent.Callable;
 import org.rowship.coordination.adoption.AdoptionPublisher;
 import org.rowship.coordination.adoption.AdoptionSummary;
 import org.rowship.platform.database.Database;
@@ -21,11 +20,9 @@ import picocli.CommandLine.Mixin;
       "Equal rows need nothing, extra rows replicate, and differing rows become conflicts that the network's rows win."
     },
     footer = "  rowship office adopt --dry-run")
-final class AdoptCommand implements Callable<Integer> {
+final class AdoptCommand extends ReportCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
   @Mixin private DryRunOption dryRun;
 
   @Override

@@ -4,13 +4,11 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.operations.conflict.Conflict;
 import org.rowship.operations.conflict.ConflictReader;
 import org.rowship.platform.text.TextTable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code rowship conflict list} command. */
@@ -18,9 +16,7 @@ import picocli.CommandLine.Option;
     name = "list",
     description = "Lists conflicts in the order of their IDs.",
     footer = "  rowship conflict list --table shipment --limit 20")
-final class ConflictListCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class ConflictListCommand extends ReportCommand {
 
   @Option(
       names = "--state",

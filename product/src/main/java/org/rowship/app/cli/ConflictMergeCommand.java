@@ -5,11 +5,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.operations.conflict.ConflictResolver;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -20,9 +18,7 @@ import picocli.CommandLine.Parameters;
         "Resolves a conflict by choosing a side for each column in which its rows differ.",
     footer =
         "  rowship conflict merge 4611686018427387904 --winner paid_at --loser stage --loser note")
-final class ConflictMergeCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class ConflictMergeCommand extends ReportCommand {
 
   @Parameters(paramLabel = "ID", description = "The conflict's ID.")
   private long conflictId;

@@ -7,14 +7,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.operations.conflict.Conflict;
 import org.rowship.operations.conflict.ConflictResolver;
 import org.rowship.operations.conflict.ConflictResolver.Result;
 import org.rowship.platform.text.TextTable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -26,9 +24,7 @@ import picocli.CommandLine.Parameters;
       "  rowship conflict resolve 4611686018427387904 --keep loser",
       "  rowship conflict resolve --all --table shipment --keep winner"
     })
-final class ConflictResolveCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class ConflictResolveCommand extends ReportCommand {
 
   @Parameters(paramLabel = "ID", arity = "0..*", description = "The conflicts' IDs.")
   private List<Long> conflictIds = new ArrayList<>();

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.operations.conflict.SetAsideService;
 import org.rowship.operations.status.OfficeStatus;
@@ -26,15 +25,13 @@ import picocli.CommandLine.Mixin;
     description =
         "Moves the rows that block replication or a migration to the conflict log, at every office.",
     footer = {"  rowship conflict set-aside --dry-run", "  rowship conflict set-aside"})
-final class ConflictSetAsideCommand implements Callable<Integer> {
+final class ConflictSetAsideCommand extends ReportCommand {
   /** One office's replacements usually unblock the others, which then need none of their own. */
   private static final Duration REPLICATION_DELAY = Duration.ofSeconds(3);
 
   /** A backlog can have several rejected changes of one row. */
   private static final int MAX_REPETITION_COUNT = 10;
 
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
   @Mixin private DryRunOption dryRun;
 
   private record Step(String office, SetAsideService.Result result) {}

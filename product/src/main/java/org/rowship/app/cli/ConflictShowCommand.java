@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,6 @@ import org.rowship.operations.conflict.Conflict;
 import org.rowship.operations.conflict.ConflictReader;
 import org.rowship.platform.text.TextTable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The {@code rowship conflict show} command. */
@@ -24,11 +22,8 @@ import picocli.CommandLine.Parameters;
     description =
         "Compares a conflict's winner and loser by column. Only --json has long values in full.",
     footer = "  rowship conflict show 4611686018427387904")
-final class ConflictShowCommand implements Callable<Integer> {
+final class ConflictShowCommand extends ReportCommand {
   private static final int MAX_VALUE_LENGTH = 60;
-
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
 
   @Parameters(paramLabel = "ID", description = "The conflict's ID.")
   private long conflictId;

@@ -2,21 +2,17 @@ package org.rowship.app.cli;
 
 import java.io.IOException;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.rowship.app.console.ConsoleSite;
 import org.rowship.platform.admin.Credentials;
 import org.rowship.platform.config.OfficeDirectory;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 
 /** The {@code rowship console} command. */
 @Command(
     name = "console",
     description = "Prints an address that logs a browser in to the office's web console.",
     footer = "  rowship console --directory /var/lib/rowship")
-final class ConsoleCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class ConsoleCommand extends ReportCommand {
 
   @Override
   public Integer call() throws IOException {

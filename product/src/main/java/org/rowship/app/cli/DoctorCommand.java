@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.rowship.operations.doctor.Doctor;
 import org.rowship.storage.catalog.ObstacleFinder;
 import picocli.CommandLine.Command;
@@ -18,9 +17,7 @@ import picocli.CommandLine.Mixin;
       "It prints the fix for each failed check, and exits with 1 if one is an error."
     },
     footer = "  rowship doctor --directory /var/lib/rowship")
-final class DoctorCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class DoctorCommand extends ReportCommand {
   @Mixin private FixScriptOption fixScript;
 
   @Override

@@ -1,11 +1,15 @@
 package org.rowship.app.cli;
 
+import com.google.common.base.Joiner;
+import com.google.common.base.Throwables;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.postgresql.util.ServerErrorMessage;
+import org.rowship.platform.database.SqlStates;
 import picocli.CommandLine;
 import picocli.CommandLine.IExecutionExceptionHandler;
 import picocli.CommandLine.IParameterExceptionHandler;
@@ -55,7 +59,7 @@ final class ErrorHandler implements IExecutionExceptionHandler, IParameterExcept
         && !(error instanceof IllegalArgumentException || error instanceof IllegalStateException);
   }
 
-  private static String describeError(Throwable error) {
+  static String describeError(Throwable error) {
     String message = error.getMessage();
     if (message == null) {
       return error.toString();
@@ -65,6 +69,18 @@ final class ErrorHandler implements IExecutionExceptionHandler, IParameterExcept
       return message + ": permission denied";
     } else if (error instanceof FileAlreadyExistsException) {
       return message + ": already exists";
+    }
+    for (Throwable cause : Throwables.getCausalChain(error)) {
+      ServerErrorMessage server = SqlStates.getServerError(cause);
+      if (server != null) {
+        // The driver's message also has the PL/pgSQL stack and the statements.
+        message =
+            message.replace(
+                String.valueOf(cause.getMessage()),
+                Joiner.on("; ")
+                    .skipNulls()
+                    .join(server.getMessage(), server.getDetail(), server.getHint()));
+      }
     }
     return message.strip().replaceAll("\\s*\\R\\s*", "; ");
   }

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.enrolment.Invitation;
@@ -22,7 +21,6 @@ import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.PrivateFiles;
 import org.rowship.platform.task.Deadline;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -38,11 +36,8 @@ import picocli.CommandLine.Parameters;
       "  rowship office invite depot-34 --id 41 --parent hub-2",
       "  rowship office invite --config network.yaml --output invitations"
     })
-final class InviteCommand implements Callable<Integer> {
+final class InviteCommand extends ReportCommand {
   private static final Duration AGENT_START_TIMEOUT = Duration.ofSeconds(10);
-
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
 
   @Parameters(paramLabel = "OFFICE", arity = "0..1", description = "The office to invite.")
   private @Nullable String officeName;

@@ -3,7 +3,6 @@ package org.rowship.app.cli;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.Callable;
 import org.rowship.coordination.membership.MembershipEditor;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,9 +17,7 @@ import picocli.CommandLine.Parameters;
       "The office finds its new parent also if the old one is down."
     },
     footer = "  rowship office move depot-1 --parent hub-2")
-final class MoveCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class MoveCommand extends ReportCommand {
   @Mixin private DryRunOption dryRun;
 
   @Parameters(paramLabel = "OFFICE", description = "The office to move, with all below it.")

@@ -3,7 +3,6 @@ package org.rowship.app.cli;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.Callable;
 import org.rowship.coordination.recovery.Halt;
 import org.rowship.coordination.recovery.HaltRecovery;
 import org.rowship.platform.text.Units;
@@ -19,9 +18,7 @@ import picocli.CommandLine.Mixin;
       "A clone then resumes. An office that was rolled back, or has received changes from one, sets its undelivered edits aside, takes a new copy of the rows, and publishes the edits with 'rowship office adopt'."
     },
     footer = "  rowship office recover --dry-run")
-final class RecoverCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class RecoverCommand extends ReportCommand {
   @Mixin private DryRunOption dryRun;
 
   @Override

@@ -3,7 +3,6 @@ package org.rowship.app.cli;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.Callable;
 import org.rowship.coordination.membership.MembershipEditor;
 import org.rowship.platform.text.Units;
 import picocli.CommandLine.Command;
@@ -19,9 +18,7 @@ import picocli.CommandLine.Parameters;
       "If the office returns, it gets no rows, and its late edits lose every conflict."
     },
     footer = "  rowship office retire depot-1 --dry-run")
-final class RetireCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class RetireCommand extends ReportCommand {
   @Mixin private DryRunOption dryRun;
 
   @Parameters(

@@ -5,12 +5,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.migration.MigrationStore;
 import org.rowship.platform.text.TextTable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 
 /** {@code rowship schema list}. */
 @Command(
@@ -18,9 +16,7 @@ import picocli.CommandLine.Mixin;
     description =
         "Lists the migrations that this office has received. The JSON includes their scripts.",
     footer = "  rowship schema list")
-final class SchemaListCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class SchemaListCommand extends ReportCommand {
 
   record Report(List<MigrationStore.Entry> migrations, @Nullable String failure) {
     String formatText() {

@@ -3,7 +3,6 @@ package org.rowship.app.cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.rowship.operations.status.NetworkStatus;
 import org.rowship.operations.status.StatusRequest;
 import org.rowship.operations.status.StatusService;
@@ -13,7 +12,6 @@ import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.config.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Ansi;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code rowship status} command. */
@@ -30,13 +28,10 @@ import picocli.CommandLine.Option;
       "3:unknown: the command or the office directory is not valid"
     },
     footer = "  rowship status --watch")
-final class StatusCommand implements Callable<Integer> {
+final class StatusCommand extends ReportCommand {
   static final int UNKNOWN_EXIT_CODE = 3;
   private static final long WATCH_INTERVAL_MILLIS = 1000;
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
-
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
 
   @Option(names = "--watch", description = "Repeat each second. With --json, print one line each.")
   private boolean watch;

@@ -4,21 +4,17 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.text.TextTable;
 import org.rowship.storage.catalog.TableEntry;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 
 /** {@code rowship table list}. */
 @Command(
     name = "list",
     description = "Shows the replicated tables, and which of their rows need an edit token.",
     footer = "  rowship table list")
-final class TableListCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class TableListCommand extends ReportCommand {
 
   record Report(List<TableConfig> tables) {
     String formatText() {

@@ -9,14 +9,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenKeys;
 import org.rowship.coordination.token.TokenStatus;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.TableInstaller;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -32,11 +30,8 @@ import picocli.CommandLine.Parameters;
       "  rowship token acquire rate --hold 10m",
       "  rowship token acquire rate --condition \"zone = 'north'\" --hold 10m"
     })
-final class TokenAcquireCommand implements Callable<Integer> {
+final class TokenAcquireCommand extends ReportCommand {
   private static final int SESSION_CHECK_MILLIS = 200;
-
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
 
   @Parameters(index = "0", paramLabel = "TABLE", description = "The table, as in SQL.")
   private String table;

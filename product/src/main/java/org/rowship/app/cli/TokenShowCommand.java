@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenKeys;
 import org.rowship.coordination.token.TokenQueues;
@@ -17,7 +16,6 @@ import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.storage.catalog.TableInstaller;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The {@code rowship token show} command. */
@@ -28,9 +26,7 @@ import picocli.CommandLine.Parameters;
       "Without arguments, it shows the token manager's queues and this office's waiting sessions."
     },
     footer = {"  rowship token show rate 7", "  rowship token show"})
-final class TokenShowCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class TokenShowCommand extends ReportCommand {
 
   @Parameters(
       index = "0",

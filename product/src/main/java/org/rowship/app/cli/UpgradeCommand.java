@@ -2,7 +2,6 @@ package org.rowship.app.cli;
 
 import java.sql.Connection;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.app.agent.OfficeUpgrade;
 import org.rowship.coordination.upgrade.SuperuserUpgrade;
@@ -10,7 +9,6 @@ import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Database;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code rowship upgrade}. */
@@ -21,9 +19,7 @@ import picocli.CommandLine.Option;
       "The agent does the rest when it starts, and can keep running. Repeating the command is safe."
     },
     footer = "  rowship upgrade --database postgresql://postgres:PASSWORD@localhost/freight")
-final class UpgradeCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class UpgradeCommand extends ReportCommand {
 
   @Option(
       names = "--database",

@@ -1,7 +1,6 @@
 package org.rowship.app.cli;
 
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.operations.verify.Verifier;
 import org.rowship.operations.verify.VerifyReport;
@@ -17,9 +16,7 @@ import picocli.CommandLine.Option;
       "It names the rows that differ, and exits with 1 if there is one or an office was not compared."
     },
     footer = {"  rowship verify", "  rowship verify --repair --dry-run"})
-final class VerifyCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class VerifyCommand extends ReportCommand {
   @Mixin private ConvergenceTimeoutOption timeout;
 
   @Option(

@@ -5,13 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.TokenSql;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -23,9 +21,7 @@ import picocli.CommandLine.Parameters;
       "Never use it after a restore: two offices could then write one protected row."
     },
     footer = "  rowship office vouch depot-1")
-final class VouchCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class VouchCommand extends ReportCommand {
 
   @Parameters(
       arity = "0..1",

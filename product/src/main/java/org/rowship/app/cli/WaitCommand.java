@@ -1,7 +1,6 @@
 package org.rowship.app.cli;
 
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import org.rowship.operations.convergence.Convergence;
 import org.rowship.platform.admin.AdminClient;
 import picocli.CommandLine.Command;
@@ -15,9 +14,7 @@ import picocli.CommandLine.Mixin;
       "Meanwhile it names the offices that are behind. On timeout, it exits with 1."
     },
     footer = "  rowship wait --timeout 5m")
-final class WaitCommand implements Callable<Integer> {
-  @Mixin private OfficeOptions office;
-  @Mixin private JsonOption json;
+final class WaitCommand extends ReportCommand {
   @Mixin private ConvergenceTimeoutOption timeout;
 
   @Override

@@ -7,10 +7,10 @@ import java.sql.Savepoint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableReader;
@@ -130,10 +130,7 @@ final class TableCopy {
   /** Returns the ID of the replicated table that {@code failure} names as violating, if any. */
   private static List<Integer> findViolatingTable(Connection connection, SQLException failure)
       throws SQLException {
-    ServerErrorMessage error =
-        Throwables.getRootCause(failure) instanceof PSQLException cause
-            ? cause.getServerErrorMessage()
-            : null;
+    ServerErrorMessage error = SqlStates.getServerError(Throwables.getRootCause(failure));
     if (error == null || !ViolatingRows.isViolation(failure) || error.getTable() == null) {
       return List.of();
     }

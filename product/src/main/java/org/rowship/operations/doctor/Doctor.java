@@ -37,7 +37,7 @@ public final class Doctor {
       TextTable table = new TextTable("RESULT", "CHECK", "ACTUAL");
       checks.forEach(check -> table.addRow(check.level().toString(), check.name(), check.actual()));
       return checks.stream()
-          .filter(check -> check.level() != Check.Level.OK)
+          .filter(check -> check.level() != Check.Level.OK && !Check.AS_STATED.equals(check.fix()))
           .map(check -> TextTable.escapeControls(check.level() + ": " + check.formatFailure()))
           .collect(Collectors.joining("\n", table + "\n", ""));
     }
@@ -121,7 +121,7 @@ public final class Doctor {
               false,
               "running",
               String.valueOf(e.getMessage()),
-              "start it with 'rowship run', or read its log; links are checked only while it runs"));
+              "correct that cause, or read the agent's log; links are checked only while it runs with its database"));
     }
     List<Check> checks =
         new ArrayList<>(List.of(Check.recommend("agent", true, "running", "running", "")));

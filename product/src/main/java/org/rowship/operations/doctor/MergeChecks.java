@@ -34,11 +34,9 @@ final class MergeChecks {
       List<String> triggerNames =
           Sql.queryStrings(connection, UNGUARDED_TRIGGERS, function.tableName());
       checks.add(
-          Check.recommend(
+          Check.recommendNone(
               "triggers that a merge of " + function.tableName() + " fires",
-              triggerNames.isEmpty(),
-              "none",
-              triggerNames.isEmpty() ? "none" : String.join(", ", triggerNames),
+              triggerNames,
               "add WHEN (NOT rowship.is_merging()) to each that sets a timestamp or has a side effect"));
     }
     return checks;

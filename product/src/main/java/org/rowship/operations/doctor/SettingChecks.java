@@ -76,11 +76,9 @@ public final class SettingChecks {
         Sql.queryStrings(
             connection,
             "SELECT quote_ident(pubname) FROM pg_publication WHERE puballtables ORDER BY 1");
-    return Check.recommend(
+    return Check.recommendNone(
         "publications of all tables",
-        names.isEmpty(),
-        "none",
-        names.isEmpty() ? "none" : String.join(", ", names),
+        names,
         "such a publication includes the schema rowship, which its subscribers lack; create it FOR TABLES IN SCHEMA with your own schemas");
   }
 

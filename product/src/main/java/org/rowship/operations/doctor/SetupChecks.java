@@ -93,11 +93,11 @@ final class SetupChecks {
               "none",
               obstacle.message(),
               obstacle.fix() == null
-                  ? "as stated"
+                  ? Check.AS_STATED
                   : "write the fixes with --fix-script FILE, and run 'rowship schema apply FILE' at the head office"));
     }
     for (String warning : report.warnings()) {
-      checks.add(Check.recommend("application", false, "no finding", warning, "as stated"));
+      checks.add(Check.recommend("application", false, "no finding", warning, Check.AS_STATED));
     }
     return checks;
   }

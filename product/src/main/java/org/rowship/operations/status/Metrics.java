@@ -29,7 +29,7 @@ final class Metrics {
   private final Map<String, CounterSnapshot.Builder> counters = new LinkedHashMap<>();
 
   Metrics(boolean ready) {
-    addGauge("ready", "1 if the agent has a working database.", Labels.EMPTY, ready ? 1 : 0);
+    addGauge("ready", "1 if the agent has a working database.", Labels.EMPTY, ready);
   }
 
   void addStatus(NetworkStatus status) {
@@ -57,7 +57,7 @@ final class Metrics {
         "office_database_up",
         "0 if the office's database is down or does not respond.",
         Labels.of("office", officeName),
-        isUp ? 1 : 0);
+        isUp);
   }
 
   void addPeer(PeerStatus peer, Topology topology) {
@@ -85,7 +85,7 @@ final class Metrics {
         "office_reachable",
         "1 if the office is reachable from this one.",
         labels,
-        office.reachable() ? 1 : 0);
+        office.reachable());
     addGauge(
         "office_report_age_seconds",
         "Age of the office's last report.",
@@ -118,7 +118,7 @@ final class Metrics {
             "link_connected",
             "1 if the link to the parent is connected.",
             labels,
-            link.state() == LinkState.CONNECTED ? 1 : 0);
+            link.state() == LinkState.CONNECTED);
       }
       addGauge(
           "link_last_contact_seconds",
@@ -135,7 +135,7 @@ final class Metrics {
         "office_tokens_suspended",
         "1 if the office's tokens are suspended.",
         labels,
-        office.tokensSuspendedBy().isEmpty() ? 0 : 1);
+        !office.tokensSuspendedBy().isEmpty());
     addGauge(
         "office_blocked_seconds",
         "Longest time for which a channel has been blocked.",
@@ -177,8 +177,7 @@ final class Metrics {
           "Conflicts that wait for the merger.",
           labels,
           merge.unexaminedCount());
-      addGauge(
-          "merge_suspended", "1 while merging is suspended.", labels, merge.suspended() ? 1 : 0);
+      addGauge("merge_suspended", "1 while merging is suspended.", labels, merge.suspended());
     }
   }
 
@@ -200,12 +199,12 @@ final class Metrics {
         "state_transfer_in_place",
         "1 if it is merged in place, which blocks writers.",
         labels,
-        transfer.phase() == null || transfer.inPlaceReason() != null ? 1 : 0);
+        transfer.phase() == null || transfer.inPlaceReason() != null);
     addGauge(
         "state_transfer_waiting",
         "1 while a transaction delays the table exchange.",
         labels,
-        transfer.waitingFor() == null ? 0 : 1);
+        transfer.waitingFor() != null);
     addGauge(
         "state_transfer_size_bytes",
         "Expected size.",
@@ -255,6 +254,10 @@ final class Metrics {
         "Size of the changes not yet acknowledged.",
         labels,
         direction.backlogBytes());
+  }
+
+  private void addGauge(String name, String help, Labels labels, boolean value) {
+    addGauge(name, help, labels, value ? 1 : 0);
   }
 
   private void addGauge(String name, String help, Labels labels, @Nullable Number value) {

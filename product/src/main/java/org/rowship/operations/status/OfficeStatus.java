@@ -123,7 +123,8 @@ public record OfficeStatus(
   /**
    * A snapshot transfer to this office.
    *
-   * @param totalBytes 0 before the first part. The totals are estimates until the state is built
+   * @param totalBytes 0 before the first chunk. The totals are estimates until the snapshot is
+   *     built
    * @param secondsLeft until the snapshot is merged
    * @param phase null if the office has format version 1
    * @param inPlaceReason why the tables are not exchanged

@@ -3,6 +3,8 @@ package org.rowship.platform.database;
 import com.google.common.base.Throwables;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** Classifies failures by their SQLSTATE. */
 public final class SqlStates {
@@ -61,6 +63,11 @@ public final class SqlStates {
    */
   public static boolean isRowRejection(@Nullable Throwable failure) {
     return hasState(failure, "(?!23505|23P01)(22|23|27|2F|38|39|44|54|P0).*");
+  }
+
+  /** Returns null unless the server has sent {@code failure}. */
+  public static @Nullable ServerErrorMessage getServerError(Throwable failure) {
+    return failure instanceof PSQLException server ? server.getServerErrorMessage() : null;
   }
 
   /** {@code statePattern} is a SQLSTATE or a regular expression. */

@@ -1,5 +1,6 @@
 package org.rowship.operations.status;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class FakeReplication implements Replication {
   public volatile Supplier<MigrationProgress> versionSupplier = () -> new MigrationProgress(0, 0);
   public volatile CompletableFuture<Void> flush = CompletableFuture.completedFuture(null);
   public volatile Instant lastContact = Instant.now();
+  public volatile Duration backlogAge = Duration.ofSeconds(100);
   public volatile boolean hasRows = true;
   public volatile List<Integer> unmergedNeighborIds = List.of();
   public volatile List<ChannelStatus> blockedChannels = List.of();
@@ -113,7 +115,7 @@ public final class FakeReplication implements Replication {
         .toList();
   }
 
-  /** Each backlog has 40 bytes a row and is 100 seconds old. */
+  /** Each backlog has 40 bytes a row. */
   @Override
   public List<PeerStatus> getPeerStatuses() {
     List<PeerStatus> peers = new ArrayList<>();
@@ -129,7 +131,7 @@ public final class FakeReplication implements Replication {
               "timeout",
               rows,
               rows * 40,
-              now.minusSeconds(100),
+              now.minus(backlogAge),
               0,
               0,
               0,

@@ -85,18 +85,18 @@ class TreeAnalyzerTest {
     offices.get(HUB_2).unmergedNeighborIds = List.of(1);
     analyzeOffices();
     network.setReachable(HUB_2, false);
+    assertThat(listProblems(HUB_2)).singleElement().asString().startsWith("warning:");
     advanceSeconds(4000);
+    offices.get(1).backlogAge = Duration.ofSeconds(4100);
 
     OfficeStatus hub = analyzeOffice(HUB_2);
     assertThat(hub.link().state()).isEqualTo(LinkState.DISCONNECTED);
     assertThat(hub.link().toParent().backlogRows()).isNull();
     assertThat(hub.link().fromParent().backlogRows()).isEqualTo(30);
     assertThat(hub.applyBacklogRows()).isNull();
-    assertThat(hub.lagSeconds()).isBetween(100.0, 110.0);
+    assertThat(hub.lagSeconds()).isBetween(4100.0, 4110.0);
     assertThat(hub.secondsToConverge()).isNull();
-    assertThat(
-            ProblemFinder.findProblems(
-                hub, new StatusRequest(false, Duration.ofSeconds(1), Duration.ofSeconds(99))))
+    assertThat(ProblemFinder.findProblems(hub, StatusRequest.ONCE))
         .singleElement()
         .matches(problem -> problem.severity() == Severity.CRITICAL);
 
