@@ -87,15 +87,15 @@ def check_freshness(history: History) -> Iterator[Violation]:
                     yield Violation("fresh_read", f"{describe_snapshot(snapshot)} lacks transaction {last.sequence} of stream {stream_id}")
 
 
-def find_rebuild_intervals(history: History) -> Iterator[tuple[str, float, float]]:
-    """Yields each wiped office, with the times of the wipe and of its first commit afterwards."""
-    for wipe in (fault for fault in history.record.faults if fault.kind == "wipe"):
-        commit_times = [
-            first.finished_at
-            for first, *_ in history.streams.values()
-            if first.office == wipe.office and first.outcome == "committed" and first.commit_sent_at > wipe.ended_at
-        ]
-        yield wipe.office, wipe.started_at, min(commit_times, default=math.inf)
+def list_rebuild_intervals(history: History, office: str) -> list[tuple[float, float]]:
+    """Each lasts from a wipe, or a restore of a backup from such an interval, until the office's next commit."""
+    first_commits = [first for first, *_ in history.streams.values() if first.office == office and first.outcome == "committed"]
+    intervals: list[tuple[float, float]] = []
+    for fault in sorted(history.disk_losses[office], key=lambda fault: fault.started_at):
+        if fault.kind == "wipe" or any(start < fault.backup_time < end for start, end in intervals):
+            commit_times = [commit.finished_at for commit in first_commits if commit.commit_sent_at > fault.ended_at]
+            intervals.append((fault.started_at, min(commit_times, default=math.inf)))
+    return intervals
 
 
 def needs_upgrade(history: History, operation: QueryError | TokenRequest) -> bool:
@@ -110,7 +110,7 @@ def needs_upgrade(history: History, operation: QueryError | TokenRequest) -> boo
 def check_errors(history: History) -> Iterator[Violation]:
     """No client is a deadlock victim or gets an internal error."""
     record = history.record
-    rebuilds = list(find_rebuild_intervals(history))
+    rebuilds = {office: list_rebuild_intervals(history, office) for office in record.settlement.digests}
     errors = [QueryError(t.office, t.commit_sent_at, t.finished_at, t.error, t.message) for t in record.transactions if t.error]
     for operation in [*errors, *record.token_requests, *record.query_errors]:
         if not operation.error or operation.error in EXPECTED_ERRORS or needs_upgrade(history, operation):
@@ -118,7 +118,7 @@ def check_errors(history: History) -> Iterator[Violation]:
         if operation.error == "0A000" and history.was_wiped(operation.office, operation.finished_at):
             continue
         if operation.error not in REBUILD_ERRORS or not any(
-            office == operation.office and start < operation.finished_at and operation.sent_at < end for office, start, end in rebuilds
+            start < operation.finished_at and operation.sent_at < end for start, end in rebuilds[operation.office]
         ):
             yield Violation(
                 "no_client_error",

@@ -70,6 +70,8 @@ class ReadsTest(RecordTestCase):
         self.assert_violated()
         self.record.query_errors = [QueryError("a", 14, 15, "55000", "")]
         self.assert_violated("no_client_error")
+        self.record.faults.append(FaultEvent("a", "restore", 13.5, 13.6, backup_time=12))
+        self.assert_violated()
 
     def test_accepts_only_new_routines_as_missing_before_upgrade(self) -> None:
         self.record.faults = [FaultEvent("a", "upgrade", 10, 11)]
