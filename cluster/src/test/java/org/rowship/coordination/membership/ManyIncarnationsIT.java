@@ -27,17 +27,21 @@ class ManyIncarnationsIT {
 
   @BeforeAll
   static void addIncarnations() throws Exception {
-    // A background comparison sends whole version vectors, which would count as the reconnection's
-    // bytes.
-    for (String office : cluster.getOfficeNames()) {
-      cluster.executeAsAdmin(office, "UPDATE rowship.anti_entropy SET run_interval = NULL");
-    }
+
     ClosedIncarnations.addIncarnations(cluster, INCARNATION_COUNT);
   }
 
   @Test
   void reconnectionAndEditsNeitherSendNorRewriteThem() throws Exception {
     waitUntilMarksAreStored();
+    // The first comparison of an incarnation sends whole version vectors. A reconnection needs
+    // none.
+    for (String office : cluster.getOfficeNames()) {
+      cluster.waitUntilValue(
+          office,
+          "SELECT count(*) FROM rowship.comparison WHERE origin = rowship.get_origin() AND NOT EXISTS (TABLE rowship.comparison_request)",
+          "1");
+    }
     String largeRowsQuery =
         "SELECT (SELECT string_agg(DISTINCT xmin::text, ',') FROM rowship.knowledge WHERE length(encoded) > 100000)"
             + " || (SELECT string_agg(md5(base), ',' ORDER BY reader_id) FROM rowship.mark)";

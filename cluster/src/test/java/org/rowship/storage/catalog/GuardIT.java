@@ -281,29 +281,41 @@ final class GuardIT {
     cluster.execute(
         "head",
         """
-        CREATE TABLE witness (is_superuser bool);
+        CREATE TABLE role_log (is_superuser bool);
         CREATE FUNCTION record_role() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           RESET ROLE; RESET SESSION AUTHORIZATION;
-          INSERT INTO public.witness SELECT rolsuper FROM pg_roles WHERE rolname IN (current_user, session_user);
+          INSERT INTO public.role_log SELECT rolsuper FROM pg_roles WHERE rolname IN (current_user, session_user);
           RETURN NULL; END $$;
-        CREATE TRIGGER witness AFTER INSERT ON item FOR EACH ROW EXECUTE FUNCTION record_role();
-        ALTER TABLE item ENABLE REPLICA TRIGGER witness
+        CREATE TRIGGER role_log AFTER INSERT ON item FOR EACH ROW EXECUTE FUNCTION record_role();
+        ALTER TABLE item ENABLE REPLICA TRIGGER role_log
         """);
-    cluster.execute("depot", "INSERT INTO item (name) VALUES ('witnessed')");
-    cluster.waitUntilValue("head", "SELECT bool_or(is_superuser) FROM witness", "f");
-    cluster.execute("head", "DROP TRIGGER witness ON item");
+    cluster.execute("depot", "INSERT INTO item (name) VALUES ('recorded')");
+    cluster.waitUntilValue("head", "SELECT bool_or(is_superuser) FROM role_log", "f");
+    cluster.execute("head", "DROP TRIGGER role_log ON item");
+  }
+
+  /**
+   * Each line has the roles that may call the function, and whether it then runs as a superuser.
+   */
+  @Test
+  void exposesOnlyKnownSuperuserFunctions() throws SQLException {
     assertThat(
             cluster.queryStrings(
                 "head",
-                "SELECT proname FROM pg_proc JOIN pg_roles r ON r.oid = proowner WHERE pronamespace = 'rowship'::regnamespace AND rolsuper"))
+                """
+                SELECT concat_ws(' ', proname, (SELECT string_agg(CASE WHEN grantee = 0 THEN 'public' ELSE split_part(grantee::regrole::text, '_', 2) END, ',')
+                    FROM aclexplode(coalesce(proacl, acldefault('f', proowner))) WHERE grantee <> proowner),
+                  CASE WHEN prosecdef AND 'search_path=pg_catalog, pg_temp' = ANY (proconfig) THEN 'definer' WHEN prosecdef THEN 'UNSAFE' END)
+                FROM pg_proc JOIN pg_roles r ON r.oid = proowner WHERE starts_with(pronamespace::regnamespace::text, 'rowship') AND rolsuper
+                """))
         .containsExactlyInAnyOrder(
-            "get_server_time_zone",
-            "restore_publication",
-            "lock_published_tables",
-            "describe_indexes",
-            "exchange_files",
+            "get_server_time_zone public definer",
+            "restore_publication agent definer",
+            "lock_published_tables definer",
+            "exchange_files agent definer",
+            "describe_indexes agent",
+            "get_shadow_name agent",
             "find_exchange_problem",
-            "get_shadow_name",
             "promote_predicate_locks",
             "swap_storage");
   }
