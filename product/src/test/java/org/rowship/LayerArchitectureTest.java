@@ -3,13 +3,18 @@ package org.rowship;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +47,43 @@ class LayerArchitectureTest {
   @Test
   void packagesFormNoCycle() {
     slices().matching("org.rowship.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** Capture, shipping and apply meet only in the log. */
+  @Test
+  void pathOfAChangeNeverClimbsBack() {
+    slices()
+        .matching("org.rowship.replication.(capture|ship|apply)..")
+        .should()
+        .notDependOnEachOther()
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheTaskPackageStartsThreads() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("org.rowship.platform.task")
+        .should()
+        .callMethod(Thread.class, "start")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Executors.class, ThreadPoolExecutor.class)
+        .check(CLASSES);
+  }
+
+  @Test
+  void eachPackageStatesItsJob() {
+    assertThat(
+            CLASSES.stream()
+                .map(
+                    type ->
+                        Path.of(
+                            "src/main/java",
+                            type.getPackageName().replace('.', '/'),
+                            "package-info.java"))
+                .distinct())
+        .allMatch(Files::exists);
   }
 
   private static void checkOrder(List<String> layers) {

@@ -34,7 +34,7 @@ class StreamedCaptureIT {
       """;
 
   @AfterEach
-  void checkCopiesAndParts() throws Exception {
+  void checkCopiesAndChunks() throws Exception {
     cluster.waitUntilConverged();
     cluster.assertCopiesEqual();
     waitUntilOpenPayloadCount(0);

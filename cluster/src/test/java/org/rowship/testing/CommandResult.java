@@ -52,4 +52,11 @@ public record CommandResult(int exitCode, String stdout, String stderr) {
   public JsonNode parseJson() throws IOException {
     return Json.MAPPER.readTree(stdout);
   }
+
+  public static Process startAgent(Path directory, Path logFile) throws IOException {
+    return createRowshipBuilder("run", "--directory", directory.toString())
+        .redirectErrorStream(true)
+        .redirectOutput(logFile.toFile())
+        .start();
+  }
 }

@@ -73,11 +73,7 @@ final class TestDatabase implements AutoCloseable {
   }
 
   void startAgent() throws IOException {
-    agent =
-        CommandResult.createRowshipBuilder("run", "--directory", directory.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("agent.log").toFile())
-            .start();
+    agent = CommandResult.startAgent(directory, directory.resolve("agent.log"));
   }
 
   @Override

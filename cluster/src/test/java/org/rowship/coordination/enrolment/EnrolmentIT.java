@@ -98,11 +98,7 @@ class EnrolmentIT {
         }
       }
 
-      Process agent =
-          CommandResult.createRowshipBuilder("run", "--directory", officePath.toString())
-              .redirectErrorStream(true)
-              .redirectOutput(directory.resolve("agent.log").toFile())
-              .start();
+      Process agent = CommandResult.startAgent(officePath, directory.resolve("agent.log"));
       try {
         waitUntilAsserted(
             () ->

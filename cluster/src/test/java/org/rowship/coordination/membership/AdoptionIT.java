@@ -78,11 +78,7 @@ class AdoptionIT {
                   .assertSuccess()
                   .stdout())
           .contains("when it starts");
-      Process agent =
-          CommandResult.createRowshipBuilder("run", "--directory", directory.toString())
-              .redirectErrorStream(true)
-              .redirectOutput(directory.resolve("agent.log").toFile())
-              .start();
+      Process agent = CommandResult.startAgent(directory, directory.resolve("agent.log"));
       try {
         cluster.waitUntilValue("head", "SELECT count(*) FROM rate", 1);
         cluster.waitUntilValue(

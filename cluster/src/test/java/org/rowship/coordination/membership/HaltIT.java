@@ -20,11 +20,7 @@ class HaltIT {
 
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(
-              "head: {id: 1}\ndepot-1: {id: 3, parent: head}",
-              LiveTraffic.TABLES,
-              LiveTraffic.SCHEMA)
-          .withSeed("INSERT INTO item SELECT i, 'seed' FROM generate_series(1, 1000) i");
+      LiveTraffic.createCluster("head: {id: 1}\ndepot-1: {id: 3, parent: head}", 1000);
 
   /** With 20 more edits, the depot has drawn every counter that the head office knows. */
   @ParameterizedTest

@@ -100,4 +100,11 @@ public final class LiveTraffic implements AutoCloseable {
       failure = e;
     }
   }
+
+  /** Returns a cluster with these tables and {@code itemCount} items named 'seed'. */
+  public static TestCluster createCluster(String offices, int itemCount) {
+    return new TestCluster(offices, TABLES, SCHEMA)
+        .withSeed(
+            "INSERT INTO item SELECT i, 'seed' FROM generate_series(1, %s) i".formatted(itemCount));
+  }
 }

@@ -19,11 +19,7 @@ class ManyIncarnationsIT {
 
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(
-              "head: {id: 1}\ndepot-1: {id: 3, parent: head}",
-              LiveTraffic.TABLES,
-              LiveTraffic.SCHEMA)
-          .withSeed("INSERT INTO item SELECT i, 'seed' FROM generate_series(1, 1000) i");
+      LiveTraffic.createCluster("head: {id: 1}\ndepot-1: {id: 3, parent: head}", 1000);
 
   @BeforeAll
   static void addIncarnations() throws Exception {

@@ -14,9 +14,7 @@ import org.rowship.testing.TestCluster;
 /** An office comes back with an old disk, and nobody tells the product. */
 class RestoreIT {
   @RegisterExtension
-  static final TestCluster cluster =
-      new TestCluster(TestCluster.CHAIN, LiveTraffic.TABLES, LiveTraffic.SCHEMA)
-          .withSeed("INSERT INTO item SELECT i, 'seed' FROM generate_series(1, 1000) i");
+  static final TestCluster cluster = LiveTraffic.createCluster(TestCluster.CHAIN, 1000);
 
   @Test
   void restoresFileCopyOfHub() throws Exception {

@@ -14,9 +14,7 @@ class RetentionIT {
       "((SELECT coalesce(sum(length(bytes)), 0) FROM rowship.part) + (SELECT sum(length(encoded)) FROM rowship.segment)) >> 20";
 
   @RegisterExtension
-  static final TestCluster cluster =
-      new TestCluster(TestCluster.CHAIN, LiveTraffic.TABLES, LiveTraffic.SCHEMA)
-          .withSeed("INSERT INTO item SELECT i, 'seed' FROM generate_series(1, 200) i");
+  static final TestCluster cluster = LiveTraffic.createCluster(TestCluster.CHAIN, 200);
 
   @Test
   void deletesLogOfAbsentDepotBeyondBudget() throws Exception {

@@ -15,11 +15,7 @@ class UncheckedRollbackIT {
 
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(
-              "head: {id: 1}\ndepot-1: {id: 3, parent: head}",
-              LiveTraffic.TABLES,
-              LiveTraffic.SCHEMA)
-          .withSeed("INSERT INTO item SELECT i, 'seed' FROM generate_series(1, 10) i")
+      LiveTraffic.createCluster("head: {id: 1}\ndepot-1: {id: 3, parent: head}", 10)
           .withExpectedDamage();
 
   /** The migration leaves rows in Rowship's own tables, which a recovery must discard too. */

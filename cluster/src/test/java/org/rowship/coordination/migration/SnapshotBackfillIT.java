@@ -46,7 +46,7 @@ final class SnapshotBackfillIT {
   /** The depot gets its state from the hub, which has its rows from a state too. */
   @Test
   @Order(1)
-  void mergesTheStateBeforeTheMigrationsAndKeepsLocalEdits() throws Exception {
+  void mergesTheSnapshotBeforeTheMigrationsAndKeepsLocalEdits() throws Exception {
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.execute("depot-1", "UPDATE parcel SET note = 'offline' WHERE id = 1");
     applyMigration("ALTER TABLE parcel ADD zone text");
@@ -92,7 +92,7 @@ final class SnapshotBackfillIT {
   /** The hub's rows allow the constraint, but a change that it has yet to replay does not. */
   @Test
   @Order(3)
-  void stateFromAChildDoesNotEndTheWaitForEarlierChanges() throws Exception {
+  void snapshotFromAChildDoesNotEndTheWaitForEarlierChanges() throws Exception {
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.execute("depot-1", "INSERT INTO parcel (id, kg, zone) VALUES (102, 1, 'east')");
     raiseLogStart("depot-1");

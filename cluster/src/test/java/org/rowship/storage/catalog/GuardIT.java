@@ -313,8 +313,9 @@ final class GuardIT {
             "restore_publication agent definer",
             "lock_published_tables definer",
             "exchange_files agent definer",
-            "describe_indexes agent",
-            "get_shadow_name agent",
+            "cancel_deadlocked_blockers agent definer",
+            "describe_indexes public,agent",
+            "get_shadow_name public,agent",
             "find_exchange_problem",
             "promote_predicate_locks",
             "swap_storage");

@@ -34,7 +34,7 @@ final class DestroyedBases {
     VersionVector logged = replication.getLoggedVersionVector();
     VersionVector awaited =
         context.gate().getAwaitedBases(replication.getAppliedVersionVector()).subtract(logged);
-    VersionVector missing = awaited.subtract(awaited.subtract(previouslyAwaited));
+    VersionVector missing = awaited.intersect(previouslyAwaited);
     previouslyAwaited = awaited;
     VersionVector surviving = VersionVector.EMPTY;
     try {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +11,10 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
-import org.rowship.core.change.Stamp;
 import org.rowship.core.token.Token;
 import org.rowship.core.token.Transfer;
-import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
-import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TokenSql;
@@ -74,8 +70,6 @@ final class TokenTable {
           base_origin, base_counter, %6$s, key, row_values FROM written LEFT JOIN evicted USING (key))
       SELECT n FROM written
       """;
-
-  private static final Stamp NO_STAMP = new Stamp(ChangeId.NONE, 0, 0, 0, 0);
 
   private final Connection connection;
   private final SchemaVersion schemaVersion;
@@ -202,21 +196,19 @@ final class TokenTable {
   }
 
   private ChangeRelation createKeyRelation(List<RowKey> keys) {
-    return new ChangeRelation(toChanges(keys)).withKeyColumns(schemaVersion.keyColumns());
+    return ChangeRelation.ofKeys(schemaVersion, toChanges(keys));
   }
 
   private List<Change> toChanges(List<RowKey> keys) {
-    return keys.stream()
-        .map(key -> new Change(key, schemaVersion.id(), null, NO_STAMP, ChangeId.NONE))
-        .toList();
+    return keys.stream().map(key -> Change.ofKey(key, schemaVersion.id())).toList();
   }
 
   /** Returns the relation {@code u}, and {@code k} with its keys in the table's names and types. */
   private String getKeySource(ChangeRelation relation) {
-    List<String> columns = new ArrayList<>();
-    for (Column column : schemaVersion.keyColumns()) {
-      columns.add(column.fromWire("u.k" + columns.size()) + " AS " + column.getQuotedName());
-    }
-    return relation.toSql() + ", LATERAL (SELECT " + String.join(", ", columns) + ") k";
+
+    return relation.toSql()
+        + ", LATERAL (SELECT "
+        + ChangeRelation.selectTypedKey(schemaVersion)
+        + ") k";
   }
 }

@@ -34,6 +34,12 @@ public record Change(
   /** The part of {@link #getByteCount()} that stands for the stamp. */
   public static final int STAMP_BYTES = 16;
 
+  /** Returns a change that only names a row, for a lookup. */
+  public static Change ofKey(RowKey key, int schemaVersionId) {
+    return new Change(
+        key, schemaVersionId, null, new Stamp(ChangeId.NONE, 0, 0, 0, 0), ChangeId.NONE);
+  }
+
   public ChangeId id() {
     return stamp.id();
   }

@@ -35,4 +35,8 @@ public final class DependencyVectorCodec {
     }
     return new DependencyVector(ImmutableSortedMap.copyOf(counts));
   }
+
+  public static DependencyVector decode(byte[] encoded) {
+    return decode(new Decoder(encoded));
+  }
 }

@@ -15,7 +15,7 @@ public record ChunkedPayload(long id, int chunkCount, long byteCount) {
   public static ChunkedPayload decode(Decoder input) {
     return new ChunkedPayload(
         input.readUnsigned(),
-        input.readInt("a part count", Integer.MAX_VALUE),
+        input.readInt("a chunk count", Integer.MAX_VALUE),
         input.readLong("a payload size", Long.MAX_VALUE));
   }
 }

@@ -22,6 +22,7 @@ import org.rowship.platform.config.Json;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.task.Deadline;
 import org.rowship.platform.task.Signal;
 import org.rowship.platform.text.TextTable;
 import org.rowship.replication.progress.Replication;
@@ -56,7 +57,7 @@ public final class AntiEntropy {
   private final Signal signal = new Signal();
   private final Map<Integer, Run> runs = new HashMap<>();
   private List<Integer> knownNeighborIds = List.of();
-  private volatile long waiterDeadlineNanos = System.nanoTime();
+  private volatile Deadline waiterDeadline = Deadline.now();
   private volatile @Nullable AntiEntropyStatus status;
 
   /** An incomplete comparison. It outlasts an outage of the link. */
@@ -101,9 +102,10 @@ public final class AntiEntropy {
   public boolean expediteUrgentWork() throws SQLException {
     boolean isPending =
         connections.call(
-            connection -> new ComparisonStore(connection).hasUrgentWork(getNeighborIds()));
+            connection ->
+                new ComparisonStore(connection).hasUrgentWork(replication.getNeighborIds()));
     if (isPending) {
-      waiterDeadlineNanos = System.nanoTime() + WAITER_TIMEOUT.toNanos();
+      waiterDeadline = Deadline.after(WAITER_TIMEOUT);
       signal.notifyWaiter();
     }
     return isPending;
@@ -132,13 +134,13 @@ public final class AntiEntropy {
 
   private List<ComparisonStore.Neighbor> readNeighbors(ComparisonStore store) throws SQLException {
     Topology topology = replication.getTopology();
-    List<Integer> neighborIds = getNeighborIds();
+    List<Integer> neighborIds = replication.getNeighborIds();
     if (replication.hasRows() && !neighborIds.equals(knownNeighborIds)) {
       store.reassignRequests(neighborIds);
       knownNeighborIds = neighborIds;
     }
     List<ComparisonStore.Neighbor> neighbors =
-        store.readNeighbors(neighborIds, topology.getParentId(replication.getOfficeId()));
+        store.readNeighbors(neighborIds, replication.getParentId());
     runs.keySet()
         .retainAll(
             neighbors.stream()
@@ -171,7 +173,7 @@ public final class AntiEntropy {
   }
 
   private boolean isExpedited(Run run) {
-    return run.neighbor.isUrgent() && System.nanoTime() - waiterDeadlineNanos < 0;
+    return run.neighbor.isUrgent() && !waiterDeadline.isExpired();
   }
 
   private boolean isReady(Run run) {
@@ -254,9 +256,5 @@ public final class AntiEntropy {
           .forEach(
               difference -> LOG.warn("anti-entropy: {}", TextTable.escapeControls(difference)));
     }
-  }
-
-  private List<Integer> getNeighborIds() {
-    return replication.getNeighborIds();
   }
 }

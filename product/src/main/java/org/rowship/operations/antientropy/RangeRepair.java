@@ -9,7 +9,6 @@ import java.util.Objects;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.verify.RowCopy;
-import org.rowship.operations.comparison.ComparisonProtocol;
 import org.rowship.operations.comparison.RowDifference;
 import org.rowship.operations.comparison.SnapshotSet;
 import org.rowship.platform.routing.RpcException;
@@ -61,13 +60,7 @@ final class RangeRepair {
   }
 
   String describeDifferences() throws IOException, InterruptedException {
-    List<String> keys =
-        snapshots
-            .call(
-                first,
-                ComparisonProtocol.FORMAT_KEYS,
-                target -> new ComparisonProtocol.Keys(target, namedKeys))
-            .texts();
+    List<String> keys = snapshots.formatKeys(first, namedKeys);
     return "rows of %s differ between %s and %s, such as %s; %s"
         .formatted(tableName, first.name(), second.name(), String.join(", ", keys), remedy);
   }
@@ -88,19 +81,7 @@ final class RangeRepair {
       return;
     }
     try {
-      int rowCount =
-          snapshots
-              .call(
-                  receiver,
-                  ComparisonProtocol.MERGE,
-                  target ->
-                      new ComparisonProtocol.Repair(
-                          target,
-                          target.withOffice(source.id()),
-                          expected,
-                          snapshots.getUnprovenChanges()))
-              .texts()
-              .size();
+      int rowCount = snapshots.repairRows(source, receiver, expected, /* merges= */ true).size();
       if (rowCount > 0) {
         hasRepairedRows = true;
         LOG.warn(

@@ -15,6 +15,11 @@ import org.rowship.storage.catalog.SchemaDescription;
  * The requests of a comparison, which {@code verify} and anti-entropy send. A key is its row image
  * in Base64. Keys are hashed into buckets, and consecutive buckets form a group. An office of
  * format 1 has no {@link Extension}, and gets only the requests up to {@link #REPAIR}.
+ *
+ * <p>Each office opens an MVCC snapshot, states its version vector, and sums 64-bit hashes of its
+ * rows into buckets. Rows with a change that some snapshot lacks are in transit, and are compared
+ * individually instead. Bucket sums, and then keys, are sent only where the sums of their groups
+ * differ.
  */
 public final class ComparisonProtocol {
   static final int GROUP_COUNT = 256;

@@ -59,6 +59,19 @@ public final class ComparisonService {
           snapshots.renewLease(target);
           return new Json.Empty();
         });
+    serveReads();
+    for (var endpoint : List.of(ComparisonProtocol.REPAIR, ComparisonProtocol.MERGE)) {
+      serveEndpoint(
+          endpoint,
+          (senderId, request) ->
+              repairs.repairRows(
+                  snapshots.renewLease(request.target()).getScannedSchemaVersion(), request));
+    }
+    tasks.startPeriodic(
+        "verify-expiry", EXPIRY_INTERVAL, tasks.isolateFailures(snapshots::closeExpiredSnapshots));
+  }
+
+  private void serveReads() {
     serveSnapshot(ComparisonProtocol.DESCRIBE, (snapshot, target) -> snapshot.describeSchema());
     serveSnapshot(ComparisonProtocol.SCAN, OfficeSnapshot::scanTable);
     serveSnapshot(
@@ -87,15 +100,6 @@ public final class ComparisonService {
             new ComparisonProtocol.Texts(
                 snapshot.getQueries().formatKeys(snapshot.getConnection(), request.keys())));
     serveSnapshot(ComparisonProtocol.READ_HEADS, RepairService::readHeads);
-    for (var endpoint : List.of(ComparisonProtocol.REPAIR, ComparisonProtocol.MERGE)) {
-      serveEndpoint(
-          endpoint,
-          (senderId, request) ->
-              repairs.repairRows(
-                  snapshots.renewLease(request.target()).getScannedSchemaVersion(), request));
-    }
-    tasks.startPeriodic(
-        "verify-expiry", EXPIRY_INTERVAL, tasks.isolateFailures(snapshots::closeExpiredSnapshots));
   }
 
   private <Q extends ComparisonProtocol.Request, R> void serveEndpoint(

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.verify.HeadDigest;
-import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Column;
@@ -22,7 +21,6 @@ import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.StampColumns;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ChangeRelation;
-import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.StoredChanges;
 
 /**
@@ -191,16 +189,12 @@ final class HeadQueries {
   }
 
   List<String> formatKeys(Connection connection, List<String> keys) throws SQLException {
-    ChangeRelation relation =
-        new ChangeRelation(toChanges(keys)).withKeyColumns(schemaVersion.keyColumns());
-    List<String> columns = new ArrayList<>();
-    for (Column column : schemaVersion.keyColumns()) {
-      columns.add(column.fromWire("u.k" + columns.size()) + " AS " + column.getQuotedName());
-    }
+    ChangeRelation relation = ChangeRelation.ofKeys(schemaVersion, toChanges(keys));
+
     return Sql.queryStrings(
         connection,
         "SELECT (SELECT to_jsonb(k.*) FROM (SELECT %s) k)::text FROM %s ORDER BY u.n"
-            .formatted(String.join(", ", columns), relation.toSql()),
+            .formatted(ChangeRelation.selectTypedKey(schemaVersion), relation.toSql()),
         relation.getParameters());
   }
 
@@ -208,7 +202,7 @@ final class HeadQueries {
   List<Change> toChanges(List<String> keys) {
     return keys.stream()
         .map(key -> new RowKey(schemaVersion.tableId(), Base64.getDecoder().decode(key)))
-        .map(key -> ConflictStore.createMissingBase(key, schemaVersion.id(), ChangeId.NONE, 0))
+        .map(key -> Change.ofKey(key, schemaVersion.id()))
         .toList();
   }
 

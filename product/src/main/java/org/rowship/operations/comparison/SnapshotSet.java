@@ -19,11 +19,13 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.rowship.core.topology.Office;
+import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.comparison.ComparisonProtocol.Request;
 import org.rowship.operations.comparison.ComparisonProtocol.Snapshot;
 import org.rowship.operations.comparison.ComparisonProtocol.Target;
 import org.rowship.platform.routing.Endpoint;
+import org.rowship.platform.task.Deadline;
 import org.rowship.platform.task.ThreadPools;
 
 /** One snapshot at each office. An office that fails a request leaves the set with a problem. */
@@ -37,8 +39,7 @@ public final class SnapshotSet implements AutoCloseable {
   private final ComparisonProtocol.Mode mode;
   private final Duration requestTimeout;
   private final long snapshotId = ThreadLocalRandom.current().nextLong();
-  private final ExecutorService executor =
-      ThreadPools.createBounded("comparison", Integer.MAX_VALUE);
+  private final ExecutorService executor = ThreadPools.createUnbounded("comparison");
   private final List<Problem> problems = new ArrayList<>();
   private final List<Office> offices;
   private volatile List<Office> openedOffices = List.of();
@@ -103,7 +104,7 @@ public final class SnapshotSet implements AutoCloseable {
    * that an office can never apply would pass as being in transit.
    */
   public void openCurrentSnapshots(Duration timeout) throws InterruptedException {
-    long startNanos = System.nanoTime();
+    Deadline deadline = Deadline.after(timeout);
     openSnapshots(timeout);
     VersionVector saved = getUnion();
     for (long intervalMillis = 100;
@@ -113,7 +114,7 @@ public final class SnapshotSet implements AutoCloseable {
           offices.stream().filter(office -> !getVersionVector(office).containsAll(saved)).toList();
       if (behind.isEmpty()) {
         return;
-      } else if (System.nanoTime() - startNanos > timeout.toNanos()) {
+      } else if (deadline.isExpired()) {
         for (Office office : behind) {
           removeOffice(
               office,
@@ -168,7 +169,7 @@ public final class SnapshotSet implements AutoCloseable {
         && getChangesInTransit().isEmpty();
   }
 
-  public VersionVector getUnprovenChanges() {
+  private VersionVector getUnprovenChanges() {
     return getExtensions()
         .map(ComparisonProtocol.Extension::unproven)
         .reduce(VersionVector.EMPTY, VersionVector::union);
@@ -192,6 +193,35 @@ public final class SnapshotSet implements AutoCloseable {
     return union.build();
   }
 
+  /** Returns keys of the scanned table as JSON text. */
+  public List<String> formatKeys(Office office, List<String> keys)
+      throws IOException, InterruptedException {
+    return call(
+            office,
+            ComparisonProtocol.FORMAT_KEYS,
+            target -> new ComparisonProtocol.Keys(target, keys),
+            requestTimeout)
+        .texts();
+  }
+
+  /**
+   * Copies the heads of the {@code expected} keys from {@code source}, and returns the keys that
+   * have changed. With {@code merges}, the receiver also keeps its own heads.
+   */
+  public List<String> repairRows(
+      Office source, Office receiver, Map<String, List<HeadDigest>> expected, boolean merges)
+      throws IOException, InterruptedException {
+    VersionVector unproven = merges ? getUnprovenChanges() : null;
+    return call(
+            receiver,
+            merges ? ComparisonProtocol.MERGE : ComparisonProtocol.REPAIR,
+            target ->
+                new ComparisonProtocol.Repair(
+                    target, target.withOffice(source.id()), expected, unproven),
+            requestTimeout)
+        .texts();
+  }
+
   public void removeOffice(Office office, String cause) {
     offices.remove(office);
     problems.add(new Problem(office.name(), cause));
@@ -205,12 +235,6 @@ public final class SnapshotSet implements AutoCloseable {
   <R> Map<Office, R> callOffices(Collection<Office> receivers, Endpoint<Target, R> endpoint)
       throws InterruptedException {
     return callEach(receivers, endpoint, target -> target, requestTimeout);
-  }
-
-  public <Q extends Request, R> R call(
-      Office office, Endpoint<Q, R> endpoint, Function<Target, Q> request)
-      throws IOException, InterruptedException {
-    return call(office, endpoint, request, requestTimeout);
   }
 
   private <Q extends Request, R> R call(

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.verify.RowCopy;
-import org.rowship.operations.comparison.ComparisonProtocol;
 import org.rowship.operations.comparison.RowDifference;
 import org.rowship.operations.comparison.SnapshotSet;
 
@@ -69,7 +68,8 @@ final class Repairer {
       for (String key :
           isDryRun
               ? List.copyOf(repair.getValue().keySet())
-              : callRepair(route, repair.getValue())) {
+              : snapshots.repairRows(
+                  route.source(), route.receiver(), repair.getValue(), /* merges= */ false)) {
         outcomes.merge(key, outcome, (first, second) -> first + "; " + second);
         repairedCopyCount++;
       }
@@ -79,17 +79,5 @@ final class Repairer {
             outcomes.putIfAbsent(
                 difference.key(), "not repaired: the row is being edited; run the repair again"));
     return outcomes;
-  }
-
-  private List<String> callRepair(Route route, Map<String, List<HeadDigest>> expected)
-      throws IOException, InterruptedException {
-    return snapshots
-        .call(
-            route.receiver(),
-            ComparisonProtocol.REPAIR,
-            target ->
-                new ComparisonProtocol.Repair(
-                    target, target.withOffice(route.source().id()), expected, null))
-        .texts();
   }
 }

@@ -222,13 +222,7 @@ public final class Verifier {
       return;
     }
     Office office = differences.get(0).variants().get(0).offices().get(0);
-    List<String> texts =
-        snapshots
-            .call(
-                office,
-                ComparisonProtocol.FORMAT_KEYS,
-                target -> new ComparisonProtocol.Keys(target, keys))
-            .texts();
+    List<String> texts = snapshots.formatKeys(office, keys);
     for (int index = 0; index < texts.size(); index++) {
       namedDifferences.add(
           new VerifyReport.Difference(

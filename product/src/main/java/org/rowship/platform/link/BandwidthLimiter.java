@@ -29,9 +29,9 @@ final class BandwidthLimiter extends ChannelOutboundHandlerAdapter {
   BandwidthLimiter(Channel channel, long bytesPerSecond) {
     this.queue = new CoalescingBufferQueue(channel);
     this.bytesPerSecond = bytesPerSecond;
-    long logStartBytes = Math.min(MIN_SLICE_BYTES, bytesPerSecond);
+    long minSliceBytes = Math.min(MIN_SLICE_BYTES, bytesPerSecond);
     this.sliceBytes =
-        (int) Math.min(1 << 20, Math.max(logStartBytes, bytesPerSecond / SLICES_PER_SECOND));
+        (int) Math.min(1 << 20, Math.max(minSliceBytes, bytesPerSecond / SLICES_PER_SECOND));
   }
 
   @Override

@@ -31,7 +31,7 @@ public final class LinkManager implements AutoCloseable {
   static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(true, 1, 1, 8192, 7, 0, 0, false);
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(LinkManager.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LinkManager.class);
   private static final long CHECK_INTERVAL_MILLIS = 250;
 
   private final LinkConfig config;
@@ -138,7 +138,7 @@ public final class LinkManager implements AutoCloseable {
       dialer.dialIfNeeded();
     } catch (RuntimeException e) {
       // An exception that escaped would cancel the periodic check, and with it all redialing.
-      LOGGER.error("Link check failed", e);
+      LOG.error("Link check failed", e);
     }
   }
 

@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /** Logs each distinct message at most {@code maxCount} times in each {@code interval}. */
 final class ThrottledLog {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LinkManager.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LinkManager.class);
 
   private final int maxCount;
   private final Cache<String, AtomicLong> countsByMessage;
@@ -30,7 +30,7 @@ final class ThrottledLog {
             .computeIfAbsent(message, unused -> new AtomicLong())
             .incrementAndGet()
         <= maxCount) {
-      LOGGER.info("{}", message);
+      LOG.info("{}", message);
     }
   }
 }

@@ -29,10 +29,7 @@ record Colliders(List<Collider> list) {
       return result;
     }
     SchemaVersion schemaVersion = table.schemaVersion();
-    ChangeRelation relation =
-        new ChangeRelation(changes)
-            .withKeyColumns(schemaVersion.keyColumns())
-            .withValueColumns(schemaVersion.valueColumns());
+    ChangeRelation relation = ChangeRelation.ofRows(schemaVersion, changes);
     Sql.forEachRow(
         connection,
         "SELECT x.*, u.n FROM %s, %s, LATERAL (%s) x ORDER BY 3"

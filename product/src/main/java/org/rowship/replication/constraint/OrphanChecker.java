@@ -93,8 +93,7 @@ final class OrphanChecker {
     if (table.foreignKeys().isEmpty()) {
       return result;
     }
-    ChangeRelation relation =
-        new ChangeRelation(keys).withKeyColumns(table.schemaVersion().keyColumns());
+    ChangeRelation relation = ChangeRelation.ofKeys(table.schemaVersion(), keys);
     Sql.forEachRow(
         connection,
         "SELECT %s, %s FROM %s, %s, LATERAL (SELECT *, tableoid FROM %s t WHERE %s OFFSET 0) t WHERE %s"
@@ -117,15 +116,8 @@ final class OrphanChecker {
   private String matchAnyKey(boolean locksParent) {
     List<String> alternatives = new ArrayList<>();
     for (ForeignKey key : table.foreignKeys()) {
-      String columns =
-          key.references().stream()
-              .map(reference -> "t." + reference.childColumn())
-              .collect(Collectors.joining(", "));
-      String match =
-          key.references().stream()
-              .map(reference -> reference.getComparison("p." + reference.parentColumn()))
-              .collect(Collectors.joining(" AND "));
-      String parents = key.parentName() + " p WHERE " + match;
+      String columns = key.joinChildColumns("t.%s", ", ");
+      String parents = key.getParentClause();
       String hasParent =
           locksParent && key.isParentLockable()
               ? "CASE WHEN %s THEN true ELSE %s END"

@@ -10,9 +10,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
-import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.DependencyVectorCodec;
-import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.platform.database.BinaryArray;
 import org.rowship.platform.database.Sql;
@@ -22,7 +20,6 @@ import org.rowship.replication.constraint.TableConstraints.Reference;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.ChangeRelation;
-import org.rowship.storage.store.ConflictStore;
 
 /**
  * The queue {@code rowship.pending_check}. The replica role checks no foreign key and no deferrable
@@ -72,8 +69,7 @@ final class PendingChecks {
           key.references().stream().map(Reference::parentColumn).allMatch(keyNames::contains);
       String stored = " JOIN " + schemaVersion.tableName() + " t ON " + parent.matchKey();
       if (!deletes.isEmpty()) {
-        ChangeRelation relation =
-            new ChangeRelation(deletes).withKeyColumns(schemaVersion.keyColumns());
+        ChangeRelation relation = ChangeRelation.ofKeys(schemaVersion, deletes);
         addReferences(
             key,
             referencesKey ? "c" : "t",
@@ -82,10 +78,7 @@ final class PendingChecks {
             dependencyVector);
       }
       if (!updates.isEmpty() && !referencesKey) {
-        ChangeRelation relation =
-            new ChangeRelation(updates)
-                .withKeyColumns(schemaVersion.keyColumns())
-                .withValueColumns(schemaVersion.valueColumns());
+        ChangeRelation relation = ChangeRelation.ofRows(schemaVersion, updates);
         addReferences(
             key,
             "t",
@@ -165,7 +158,7 @@ final class PendingChecks {
                 row.getLong(1),
                 row.getInt(2),
                 row.getString(3),
-                DependencyVectorCodec.decode(new Decoder(row.getBytes(4)))),
+                DependencyVectorCodec.decode(row.getBytes(4))),
         lastId,
         isRemoval,
         PAGE_CHECK_COUNT,
@@ -178,11 +171,7 @@ final class PendingChecks {
         connection,
         "SELECT DISTINCT unnest(keys) FROM rowship.pending_check WHERE check_id = ANY (?)",
         row ->
-            ConflictStore.createMissingBase(
-                new RowKey(schemaVersion.tableId(), row.getBytes(1)),
-                schemaVersion.id(),
-                ChangeId.NONE,
-                0),
+            Change.ofKey(new RowKey(schemaVersion.tableId(), row.getBytes(1)), schemaVersion.id()),
         (Object) checkIds);
   }
 
@@ -227,15 +216,9 @@ final class PendingChecks {
   private static String getOrphanCandidateCondition(ForeignKey key) {
     return key.hasPeriod()
         ? "true"
-        : "%s AND NOT EXISTS (SELECT FROM %s p WHERE %s)"
+        : "%s AND NOT EXISTS (SELECT FROM %s)"
             .formatted(
-                key.references().stream()
-                    .map(reference -> "t." + reference.childColumn() + " IS DISTINCT FROM NULL")
-                    .collect(Collectors.joining(" AND ")),
-                key.parentName(),
-                key.references().stream()
-                    .map(reference -> reference.getComparison("p." + reference.parentColumn()))
-                    .collect(Collectors.joining(" AND ")));
+                key.joinChildColumns("t.%s IS DISTINCT FROM NULL", " AND "), key.getParentClause());
   }
 
   /** Returns what the origins of all queued changes had applied. */
@@ -243,7 +226,7 @@ final class PendingChecks {
     return Sql.query(
             connection,
             "SELECT DISTINCT frontier FROM rowship.pending_check",
-            row -> DependencyVectorCodec.decode(new Decoder(row.getBytes(1))))
+            row -> DependencyVectorCodec.decode(row.getBytes(1)))
         .stream()
         .reduce(DependencyVector.EMPTY, DependencyVector::union);
   }

@@ -47,7 +47,23 @@ record TableConstraints(
       String parentName,
       boolean isParentLockable,
       boolean hasPeriod,
-      List<Reference> references) {}
+      List<Reference> references) {
+    /** Joins {@code format} with each quoted child column. */
+    String joinChildColumns(String format, String separator) {
+      return references.stream()
+          .map(reference -> format.formatted(reference.childColumn()))
+          .collect(Collectors.joining(separator));
+    }
+
+    /**
+     * Returns the FROM clause, with a condition, for the parents {@code p} of the row {@code t}.
+     */
+    String getParentClause() {
+      return references.stream()
+          .map(reference -> reference.getComparison("p." + reference.parentColumn()))
+          .collect(Collectors.joining(" AND ", parentName + " p WHERE ", ""));
+    }
+  }
 
   /** The column names are quoted. */
   record Reference(

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.rowship.core.change.Change;
-import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.DependencyVectorCodec;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
@@ -106,7 +105,7 @@ final class ViolationStore {
                   new Entry(
                       StoredChanges.readChange(row),
                       row.getBoolean(2),
-                      DependencyVectorCodec.decode(new Decoder(row.getBytes(3))),
+                      DependencyVectorCodec.decode(row.getBytes(3)),
                       row.getBoolean(4)),
               (Object) lastKey);
       if (page.isEmpty()) {

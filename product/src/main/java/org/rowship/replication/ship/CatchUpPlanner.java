@@ -72,7 +72,7 @@ final class CatchUpPlanner {
   /** A shared snapshot can be older than the decision. What it lacks is replayed after it. */
   void limitWithheld(VersionVector covered) {
     if (!covered.containsAll(withheld)) {
-      withheld = withheld.subtract(withheld.subtract(covered));
+      withheld = withheld.intersect(covered);
       shipper.withhold(withheld);
     }
   }

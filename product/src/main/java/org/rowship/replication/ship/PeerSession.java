@@ -288,7 +288,7 @@ public final class PeerSession implements LinkListener {
       // A peer that was restored meanwhile can no longer deliver all that it first stated.
       VersionVector stated = shipper.getMark().versionVector();
       VersionVector first = peer.firstVersionVector;
-      peer.firstVersionVector = first == null ? stated : first.subtract(first.subtract(stated));
+      peer.firstVersionVector = first == null ? stated : first.intersect(stated);
     }
     isPeerCaughtUp = isStated;
   }

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -168,7 +169,7 @@ public final class Peers implements LinkAcceptor {
       int[] channels =
           local.log().getChannelEnds().keySet().stream().mapToInt(Integer::intValue).toArray();
       long[] positions =
-          java.util.Arrays.stream(channels)
+          Arrays.stream(channels)
               .mapToLong(channel -> mark.getPosition(channel).position())
               .toArray();
       List<Instant> times =

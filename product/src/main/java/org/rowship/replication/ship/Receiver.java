@@ -17,8 +17,8 @@ final class Receiver {
   private final Map<Long, Integer> chunkCounts;
   private @Nullable SnapshotHeader startedSnapshot;
 
-  /** The state whose chunks are arriving. */
-  private @Nullable SnapshotHeader state;
+  /** The snapshot whose chunks are arriving. */
+  private @Nullable SnapshotHeader arrivingSnapshot;
 
   private volatile boolean isClosed;
 
@@ -42,23 +42,23 @@ final class Receiver {
         segments.add(data.segment());
       } else if (message instanceof Message.SnapshotStart start) {
         startedSnapshot = start.header();
-        state = startedSnapshot;
+        arrivingSnapshot = startedSnapshot;
       } else if (message instanceof Message.SnapshotGrowth growth) {
         long payloadId = growth.header().chunkedPayload().id();
         if (startedSnapshot == null || startedSnapshot.chunkedPayload().id() != payloadId) {
           throw new LinkException("the snapshot in payload " + payloadId + " has not started");
         }
-        state = growth.header().withSharedFields(startedSnapshot);
+        arrivingSnapshot = growth.header().withSharedFields(startedSnapshot);
       }
     }
     CompletableFuture<Void> logged = local.writer().append(peerId, chunks, segments);
-    SnapshotHeader header = state;
+    SnapshotHeader header = arrivingSnapshot;
     if (header == null) {
       return logged;
     }
     int chunkCount = chunkCounts.getOrDefault(header.chunkedPayload().id(), 0);
     if (header.isComplete() && chunkCount >= header.chunkedPayload().chunkCount()) {
-      state = null;
+      arrivingSnapshot = null;
       chunkCounts.remove(header.chunkedPayload().id());
     }
     return logged.thenRun(

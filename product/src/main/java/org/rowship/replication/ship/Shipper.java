@@ -49,9 +49,11 @@ final class Shipper {
 
   private @Nullable VersionVector checkedLogStart;
   private Set<Integer> pausedChannels = Set.of();
-  private @Nullable SnapshotHeader state;
+  private @Nullable SnapshotHeader snapshot;
 
-  /** The chunked payload of the last state that was announced, unless that state is complete. */
+  /**
+   * The chunked payload of the last snapshot that was announced, unless that snapshot is complete.
+   */
   private @Nullable Long incompletePayloadId;
 
   private int lastTurn;
@@ -106,7 +108,7 @@ final class Shipper {
             ? new Message.SnapshotGrowth(header.withoutSharedFields())
             : new Message.SnapshotStart(header));
     incompletePayloadId = header.isComplete() ? null : header.chunkedPayload().id();
-    state = header;
+    snapshot = header;
   }
 
   /** Returns the mark that holds once the peer has acknowledged all that is written. */
@@ -148,7 +150,7 @@ final class Shipper {
       }
     }
     frames.flush();
-    while (frames.getWindow().hasRoomForBacklog() && (state != null || !backlogs.isEmpty())) {
+    while (frames.getWindow().hasRoomForBacklog() && (snapshot != null || !backlogs.isEmpty())) {
       takeTurn(backlogs);
       if (checkDeadline()) {
         break;
@@ -173,11 +175,11 @@ final class Shipper {
       if (peekUnsent(next) == null) {
         backlogs.remove(next);
       }
-    } else if (state != null && !sendNextChunk(state.chunkedPayload())) {
-      if (state.isComplete()) {
-        sentChunkCounts.remove(state.chunkedPayload().id());
+    } else if (snapshot != null && !sendNextChunk(snapshot.chunkedPayload())) {
+      if (snapshot.isComplete()) {
+        sentChunkCounts.remove(snapshot.chunkedPayload().id());
       }
-      state = null;
+      snapshot = null;
     }
   }
 
@@ -187,8 +189,8 @@ final class Shipper {
   }
 
   /**
-   * Skips what the peer has, and returns the next segment unless its channel waits for a state. A
-   * state can cover days of segments, so skipping also ends at the deadline.
+   * Skips what the peer has, and returns the next segment unless its channel waits for a snapshot.
+   * A snapshot can cover days of segments, so skipping also ends at the deadline.
    */
   private @Nullable Segment peekUnsent(ChannelCursor cursor) throws SQLException {
     for (LogEntry entry = cursor.peek();

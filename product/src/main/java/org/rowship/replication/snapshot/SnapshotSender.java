@@ -240,7 +240,7 @@ public final class SnapshotSender {
     VersionVector since = applied;
     for (int neighborId : context.getNeighborIds()) {
       VersionVector known = context.marks().get(neighborId).versionVector();
-      VersionVector common = since.subtract(since.subtract(known));
+      VersionVector common = since.intersect(known);
       if (rowCount >= MIN_WIDENED_ROW_COUNT
           && !common.isEmpty()
           && !common.equals(since)

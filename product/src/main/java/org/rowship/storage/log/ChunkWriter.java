@@ -11,7 +11,7 @@ import java.util.concurrent.ExecutionException;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.shipping.Message.Chunk;
 
-/** Stores a sequence of blocks, each after its length, as the parts of a new chunked payload. */
+/** Stores a sequence of blocks, each after its length, as the chunks of a new chunked payload. */
 public final class ChunkWriter {
   private static final int MAX_QUEUED_CHUNK_COUNT = 32;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -46,7 +46,7 @@ public final class ChunkWriter {
   }
 
   /**
-   * Returns the first parts of the unfinished chunked payload, as far as they are known to be in
+   * Returns the first chunks of the unfinished chunked payload, as far as they are known to be in
    * the log.
    */
   public ChunkedPayload getLoggedPrefix() {

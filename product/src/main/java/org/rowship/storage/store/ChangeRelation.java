@@ -12,6 +12,7 @@ import org.rowship.core.codec.MalformedDataException;
 import org.rowship.platform.database.BinaryArray;
 import org.rowship.platform.database.WireType;
 import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.SchemaVersion;
 
 /**
  * Passes a list of changes to a statement as the relation {@code u}, with one array parameter for
@@ -41,6 +42,25 @@ public final class ChangeRelation {
     for (int index = 0; index < changes.size(); index++) {
       indexes.addNumber(index);
     }
+  }
+
+  /** Starts with {@link #withKeyColumns}. */
+  public static ChangeRelation ofKeys(SchemaVersion table, List<Change> changes) {
+    return new ChangeRelation(changes).withKeyColumns(table.keyColumns());
+  }
+
+  /** Starts with the key columns and {@link #withValueColumns}. */
+  public static ChangeRelation ofRows(SchemaVersion table, List<Change> changes) {
+    return ofKeys(table, changes).withValueColumns(table.valueColumns());
+  }
+
+  /** Returns the select list that gives the key columns the table's names and types. */
+  public static String selectTypedKey(SchemaVersion table) {
+    List<String> items = new ArrayList<>();
+    for (Column column : table.keyColumns()) {
+      items.add(column.fromWire("u.k" + items.size()) + " AS " + column.getQuotedName());
+    }
+    return String.join(", ", items);
   }
 
   /** Adds a last row, in which {@code n} is -1 and all other columns are null. */

@@ -56,8 +56,7 @@ final class FillerRows {
       keyValues.add(column.fromWire("u.k" + keyNames.size()));
       keyNames.add(column.getQuotedName());
     }
-    ChangeRelation relation =
-        new ChangeRelation(changes).withKeyColumns(schemaVersion.keyColumns());
+    ChangeRelation relation = ChangeRelation.ofKeys(schemaVersion, changes);
     Sql.update(
         connection,
         "INSERT INTO %1$s (%2$s, _origin, _origin_counter%3$s) OVERRIDING SYSTEM VALUE SELECT %4$s, 0, 0%5$s FROM %6$s ON CONFLICT (%2$s) DO NOTHING"

@@ -64,8 +64,7 @@ public final class RowPartitioner {
     if (changes.size() <= 1) {
       return sizes;
     }
-    ChangeRelation relation =
-        new ChangeRelation(changes).withKeyColumns(schemaVersion.keyColumns()).withRowKey();
+    ChangeRelation relation = ChangeRelation.ofKeys(schemaVersion, changes).withRowKey();
     Sql.forEachRow(
         connection,
         """

@@ -31,7 +31,7 @@ class RowHeadsTest {
   }
 
   @Test
-  void mergedStateHasTheHeadsOfTheUnion() {
+  void mergedSnapshotHasTheHeadsOfTheUnion() {
     for (int round = 0; round < 3000; round++) {
       List<Change> history = createHistory(3);
       List<Change> local = pickSubset(history);
