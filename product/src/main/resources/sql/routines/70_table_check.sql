@@ -6,16 +6,20 @@ AS $$
   SELECT relation UNION SELECT relid FROM pg_partition_tree(relation);
 $$;
 
+-- Returns the types that t is made of, and zeros.
+CREATE OR REPLACE FUNCTION rowship.get_part_types(type_oid oid) RETURNS SETOF oid LANGUAGE sql STABLE STRICT ROWS 2 AS $$
+  SELECT unnest(ARRAY[typbasetype, typelem]) FROM pg_type WHERE oid = type_oid
+  UNION ALL SELECT atttypid FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE t.oid = type_oid
+  UNION ALL SELECT rngsubtype FROM pg_range WHERE type_oid IN (rngtypid, rngmultitypid);
+$$;
+
 -- Returns the user-defined types that the table's columns use, also inside other types.
 CREATE OR REPLACE FUNCTION rowship.get_used_types(relation regclass) RETURNS SETOF oid LANGUAGE sql STABLE ROWS 2
 AS $$
   WITH RECURSIVE used (type_oid) AS (
     SELECT atttypid FROM pg_attribute WHERE attrelid = relation AND atttypid >= 16384
     UNION
-    SELECT part.type_oid FROM used JOIN pg_type t ON t.oid = used.type_oid, LATERAL (
-      VALUES (t.typbasetype), (t.typelem)
-      UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid
-      UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) part (type_oid)
+    SELECT part.type_oid FROM used, rowship.get_part_types(used.type_oid) part (type_oid)
     WHERE part.type_oid >= 16384)
   SELECT type_oid FROM used;
 $$;

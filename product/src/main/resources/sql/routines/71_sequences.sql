@@ -10,6 +10,11 @@ $$;
 CREATE OR REPLACE FUNCTION rowship.has_office_range(s pg_sequence) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN s.seqmin > 0 AND s.seqmin % (1::int8 << 51) = 0 AND s.seqmax = s.seqmin | ((1::int8 << 44) - 1);
 
+CREATE OR REPLACE FUNCTION rowship.draws_from(p pg_proc, sequence_name name) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT body ~ 'nextval' AND strpos(replace(body, '"', ''), lower(sequence_name) || '''') > 0
+  FROM lower(coalesce(pg_get_function_sqlbody(p.oid), p.prosrc)) body;
+$$;
+
 -- Returns the sequences that may feed a unique column of the tables. A sequence that no column names is matched
 -- with the columns that have no default. is_assignable means that it gets this office's range.
 CREATE OR REPLACE FUNCTION rowship.get_key_sequences(tables regclass[])
@@ -26,12 +31,18 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   candidate AS MATERIALIZED (
     SELECT c.oid, relname, seqincrement > 0 AND NOT seqcycle AND pg_has_role(relowner, 'USAGE')
       AND (seqmax IN (32767, 2147483647, 9223372036854775807) OR rowship.has_office_range(s)) AS is_unbounded
-    FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE rowship.is_application_object('pg_class', c.oid, relnamespace)),
+    FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE rowship.is_application_object('pg_class', c.oid, relnamespace)
+      AND (obj_description(c.oid, 'pg_class') ~ 'rowship: local') IS NOT TRUE),
   link (oid, attrelid, attnum) AS MATERIALIZED (
     SELECT objid, refobjid, refobjsubid FROM candidate JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = oid AND deptype = 'a'
     UNION
     SELECT refobjid, adrelid, adnum FROM candidate s JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = s.oid
       JOIN pg_attrdef d ON classid = 'pg_attrdef'::regclass AND d.oid = objid
+    UNION
+    -- The function of a default can draw from the sequence.
+    SELECT s.oid, adrelid, adnum FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+      JOIN pg_proc p ON refclassid = 'pg_proc'::regclass AND p.oid = refobjid AND pronamespace <> 'rowship'::regnamespace
+      JOIN candidate s ON rowship.draws_from(p, s.relname)
     UNION
     -- A default that names its sequence as text has no dependency.
     SELECT s.oid, adrelid, adnum FROM pg_attrdef JOIN candidate s
@@ -41,13 +52,19 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT s.oid, attrelid, attname, type, is_unbounded, starts_with(s.relname, u.relname || '_') OR EXISTS (
       SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
       WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND strpos(prosrc, s.relname) > 0 AND strpos(lower(prosrc), 'new.' || attname) > 0) AS is_named
-    FROM candidate s, unique_column u WHERE is_supplied AND type <> 'uuid'::regtype AND s.oid NOT IN (SELECT oid FROM link))
+    FROM candidate s, unique_column u WHERE is_supplied AND (SELECT typcategory IN ('N', 'S') FROM pg_type t WHERE t.oid = type)
+      AND s.oid NOT IN (SELECT oid FROM link))
   SELECT oid, attrelid, attname, is_unbounded AND type = ANY ('{int2,int4,int8}'::regtype[])
   FROM candidate JOIN link USING (oid) JOIN unique_column USING (attrelid, attnum)
   UNION ALL
   SELECT oid, attrelid, attname, is_unbounded AND CASE WHEN is_named THEN type = ANY ('{int2,int4,int8}'::regtype[])
     ELSE type = 'int8'::regtype AND NOT bool_or(type = ANY ('{int2,int4}'::regtype[])) OVER (PARTITION BY oid) END
-  FROM unlinked WHERE is_named OR oid NOT IN (SELECT oid FROM unlinked WHERE is_named);
+  FROM unlinked WHERE is_named OR oid NOT IN (SELECT oid FROM unlinked WHERE is_named
+    -- An AFTER trigger that names none of the tables numbers local rows.
+    UNION SELECT s.oid FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid AND pronamespace <> 'rowship'::regnamespace
+      JOIN candidate s ON rowship.draws_from(p, s.relname)
+    WHERE NOT tgisinternal AND tgtype & 2 = 0
+      AND NOT EXISTS (SELECT FROM unique_column u WHERE lower(u.relname) = ANY (regexp_split_to_array(lower(prosrc), '\W+'))));
 $$;
 
 -- Gives this office's range to the key sequences of the tables and to those that have any office's range. They are

@@ -50,13 +50,12 @@ RETURNS TABLE (message text, fix text, relation regclass, column_name name) LANG
     FROM rowship.get_global_key_columns(tables) JOIN pg_attribute ON attrelid = relation AND attname = column_name
     WHERE (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype)
     UNION ALL
-    SELECT attrelid, attname, format('has the column %I of type %s, but an OID names another large object at each office', attname, atttypid::regtype),
+    SELECT attrelid, attname, format('has the column %I of type %s, but an OID names another large object at each office (use bigint for plain numbers)', attname, atttypid::regtype),
       CASE WHEN typcategory <> 'A' THEN concat(
         (SELECT string_agg(format('DROP TRIGGER IF EXISTS %I ON %s; ', tgname, tgrelid::regclass), '') FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
           WHERE tgrelid = attrelid AND proname = 'lo_manage'),
         format('ALTER TABLE %s ALTER %I DROP DEFAULT, ALTER %2$I TYPE bytea USING lo_get(%2$I)', attrelid::regclass, attname)) END
-    FROM rowship.get_oid_columns(tables) JOIN pg_type t ON t.oid = atttypid
-    WHERE EXISTS (TABLE pg_largeobject_metadata) OR EXISTS (SELECT FROM pg_extension WHERE extname = 'lo'))
+    FROM rowship.get_oid_columns(tables) JOIN pg_type t ON t.oid = atttypid)
   SELECT format('table %s %s; %s', relation, cause, coalesce(blocker, 'run ' || statement, 'store the contents as bytea')),
     CASE WHEN blocker IS NULL THEN statement || ';' END, relation, column_name
   FROM obstacle LEFT JOIN LATERAL (
@@ -113,7 +112,19 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   UNION ALL
   SELECT DISTINCT format('table %s is written by the subscription %I, whose changes are not captured and stay at this office; '
     'subscribe to a local table and copy its rows with ordinary SQL', relation, subname), NULL
-  FROM member JOIN pg_subscription_rel ON srrelid = part JOIN pg_subscription s ON s.oid = srsubid
+  FROM member JOIN pg_subscription_rel ON srrelid = part JOIN pg_subscription s ON s.oid = srsubid;
+$$;
+
+-- Returns the sequences that would give the same unique value at two offices.
+CREATE OR REPLACE FUNCTION rowship.find_sequence_obstacles(tables regclass[]) RETURNS TABLE (message text, fix text)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT format('the sequence %1$s may feed %2$s, and gives the same values at each office; use rowship.next_key(), '
+      'or an unbounded sequence that is OWNED BY a bigint column; if equal values are harmless, run COMMENT ON SEQUENCE %1$s IS ''rowship: local''',
+    sequence, string_agg(format('%s.%I', relation, column_name), ', ' ORDER BY relation::text, column_name)), NULL
+  FROM rowship.get_key_sequences(tables) JOIN pg_sequence s ON seqrelid = sequence
+    JOIN pg_attribute ON attrelid = relation AND attname = column_name LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+  WHERE NOT rowship.has_office_range(s) AND (pg_get_expr(adbin, adrelid) ~ '\mnextval\(') IS NOT TRUE
+  GROUP BY sequence HAVING NOT bool_or(is_assignable AND relation NOT IN (SELECT relation FROM rowship.replicated_table))
   UNION ALL
   SELECT DISTINCT format('table %s computes the unique column %I from a sequence, so offices would use the same values; use rowship.next_key() in its default',
       adrelid::regclass, attname),
@@ -162,15 +173,12 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   WITH key_column AS (SELECT * FROM rowship.get_global_key_columns(tables))
   SELECT rowship.find_function_warnings(tables)
   UNION
-  SELECT format('the column %s.%I must not name large objects, which are not replicated', attrelid::regclass, attname) FROM rowship.get_oid_columns(tables)
-  UNION
-  SELECT format(CASE WHEN bool_or(is_assignable) AND NOT bool_and(relation IN (SELECT relation FROM rowship.replicated_table))
-      THEN 'the sequence %s may feed %s, so each office gets its own range of 64-bit values'
-      ELSE 'the sequence %s may feed %s, and gives the same values at each office; give each its own MINVALUE and MAXVALUE' END,
+  SELECT format('the sequence %s may feed %s, so each office gets its own range of 64-bit values; '
+      'if it feeds another column, state that with ALTER SEQUENCE ... OWNED BY',
     sequence, string_agg(format('%s.%I', relation, column_name), ', ' ORDER BY relation::text, column_name))
-    || '; if it feeds another column, state that with ALTER SEQUENCE ... OWNED BY'
-  FROM rowship.get_key_sequences(tables) JOIN pg_sequence ON seqrelid = sequence JOIN pg_attribute ON attrelid = relation AND attname = column_name
-  WHERE seqmax IN (32767, 2147483647, 9223372036854775807) AND NOT atthasdef OR NOT is_assignable AND seqmin <= 1 GROUP BY sequence
+  FROM rowship.get_key_sequences(tables) JOIN pg_sequence s ON seqrelid = sequence
+  WHERE is_assignable AND NOT rowship.has_office_range(s) AND relation NOT IN (SELECT relation FROM rowship.replicated_table)
+    AND column_name NOT IN (SELECT attname FROM rowship.get_unique_serial_columns(relation)) GROUP BY sequence
   UNION
   SELECT format('the foreign key %I on %s references the local table %s, whose rows other offices lack; replicate it too',
     conname, conrelid::regclass, confrelid::regclass)

@@ -1,5 +1,7 @@
 package org.rowship.app.setup;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.app.setup.TestDatabase.APPLICATION_ROLE;
@@ -24,6 +26,9 @@ import org.rowship.testing.TestCluster;
 /** Runs {@code init} and {@code join} on further databases of one server. */
 final class SetupIT {
   private static final String ITEM = "CREATE TABLE item (id bigserial PRIMARY KEY, name text);";
+
+  private static final String NUMBER =
+      "CREATE SEQUENCE number; CREATE FUNCTION draw_number() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('number')$$;";
 
   private static final String PRIVILEGES =
       """
@@ -218,6 +223,39 @@ final class SetupIT {
             "INSERT{\"name\": \"a\"}", "UPDATE{\"name\": \"b\"}", "DELETE{\"name\": \"b\"}");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          1 | id bigint PRIMARY KEY, scan oid | OWNED BY NONE | large object
+          2 | id int PRIMARY KEY | OWNED BY NONE | sequence public.number
+          3 | id text PRIMARY KEY | OWNED BY item.id | sequence public.number
+          4 | id bigint PRIMARY KEY | MINVALUE 1000 MAXVALUE 9999 START 1000 RESTART | sequence public.number
+          5 | id text PRIMARY KEY DEFAULT draw_number() | OWNED BY NONE | sequence public.number
+          """)
+  void refusesValuesThatWouldRepeatAtAnotherOffice(int index, String columns, String sequenceOptions, String expectedError) throws Exception {
+    try (var head = new TestDatabase(cluster, "repeated_" + index).create()) {
+      head.execute((columns.contains("draw_number") ? NUMBER : "CREATE SEQUENCE number;") + "CREATE TABLE item (%s); ALTER SEQUENCE number %s".formatted(columns, sequenceOptions));
+      head.runSetup("init", "--config", writeNetwork("item")).assertFailure(expectedError);
+    }
+  }
+
+  @Test
+  void assignsARangeToTheSequenceOfADefaultsFunctionAndNoneToALocalOne() throws Exception {
+    try (var head = new TestDatabase(cluster, "numbered").create()) {
+      head.execute(
+          NUMBER
+              + """
+              CREATE TABLE item (id bigint PRIMARY KEY DEFAULT draw_number(), code int UNIQUE);
+              CREATE SEQUENCE ticket; COMMENT ON SEQUENCE ticket IS 'rowship: local'
+              """);
+      head.runSetup("init", "--config", writeNetwork("item")).assertSuccess();
+      assertThat(head.queryStrings("SELECT (draw_number() >> 51, nextval('ticket'))")).containsExactly("(1,1)");
+    }
+  }
+
   @Test
   void refusesASubscribedTable() throws Exception {
     try (var publisher = new TestDatabase(cluster, "publisher").create();
@@ -233,7 +271,7 @@ final class SetupIT {
 
   @Test
   void refusesAMigrationThatAddsAnUnsafeColumn() throws Exception {
-    cluster.execute("head", "SELECT lo_create(0)");
+    
     cluster.applyMigration("ALTER TABLE item ADD scan oid").assertFailure("large object");
     cluster
         .applyMigration("ALTER TABLE item ADD parent_id int REFERENCES item")

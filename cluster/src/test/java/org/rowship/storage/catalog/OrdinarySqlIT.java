@@ -74,7 +74,6 @@ final class OrdinarySqlIT {
       tsquery | a & !b <2> c:* | ž
       pg_lsn | 16/B374D848 | 0/0
       pg_snapshot | 10:20:12,14 | 1:1:
-      oid | 4294967295 | 0
       tid | (1,2) | (0,0)
       xid8 | 18446744073709551615 | 3
       regclass | public.line | pg_class

@@ -19,7 +19,7 @@ final class ExistingTables {
 
   static void enableTables(Connection connection, List<TableConfig> tables, ChangeId seed)
       throws SQLException {
-    ObstacleFinder.findObstacles(connection, tables).requireNoObstacles();
+    
     for (String name : InternalTables.NAMES) {
       TableInstaller.enableTable(connection, new TableConfig(name, false, null), seed);
     }

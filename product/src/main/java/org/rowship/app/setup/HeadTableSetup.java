@@ -1,5 +1,6 @@
 package org.rowship.app.setup;
 
+import org.rowship.storage.catalog.ObstacleFinder;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -21,7 +22,8 @@ public record HeadTableSetup(NetworkConfig network) implements Installer.TableSe
 
   @Override
   public void enableTables(Connection connection, ChangeId seed) throws SQLException {
-    ExistingTables.enableTables(connection, network.tables(), seed);
+    ObstacleFinder.findObstacles(connection, network.tables()).requireNoObstacles();
+ ExistingTables.enableTables(connection, network.tables(), seed);
     Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = true");
     TokenSql.resumeTokens(connection);
     for (Office office : network.topology().offices()) {

@@ -70,8 +70,8 @@ public record JoinTableSetup(
 
   @Override
   public void enableTables(Connection connection, ChangeId seed) throws SQLException {
-    if (template == null) {
-      ExistingTables.enableTables(connection, existingTables, seed);
+    ObstacleFinder.findJoinObstacles(connection, existingTables).requireNoObstacles();
+ if (template == null) { ExistingTables.enableTables(connection, existingTables, seed);
     } else {
       enableCurrentTables(connection, template, seed);
     }
@@ -93,8 +93,6 @@ public record JoinTableSetup(
     if (dump != null && existingTables.isEmpty()) {
       DumpRestorer.restoreSchema(connection, dump, notices);
       requireCurrentSchema(connection, current);
-    } else {
-      ObstacleFinder.findObstacles(connection, existingTables).requireNoObstacles();
     }
     SerialColumns.assignRanges(connection, current.listUserTables());
     for (TableEntry table : current.tables()) {

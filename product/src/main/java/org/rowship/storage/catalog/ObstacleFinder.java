@@ -34,7 +34,14 @@ public final class ObstacleFinder {
       throws SQLException {
     ObstacleFinder finder = new ObstacleFinder(connection);
     finder.resolveNames(addedTables);
-    return finder.createReport();
+    return finder.createReport(true);
+  }
+
+  /** Omits the unsafe columns and sequences that an upgraded network already has at each office. */
+  public static ObstacleReport findJoinObstacles(Connection connection, List<TableConfig> tables) throws SQLException {
+    ObstacleFinder finder = new ObstacleFinder(connection);
+    finder.resolveNames(tables);
+    return finder.createReport(false);
   }
 
   /**
@@ -69,7 +76,7 @@ public final class ObstacleFinder {
     }
   }
 
-  private ObstacleReport createReport() throws SQLException {
+  private ObstacleReport createReport(boolean areTablesNew) throws SQLException {
     Object tables = tableNames.toArray(String[]::new);
     addObstacles(
         "SELECT format('table %s %s', t, problem), fix FROM unnest(?::regclass[]) t, rowship.find_table_problems(t)",
@@ -82,8 +89,11 @@ public final class ObstacleFinder {
             tables,
             tables);
     Lists.reverse(dependents).forEach(dependent -> scriptParts.add(dependent.dropStatement()));
-    addObstacles("SELECT * FROM rowship.find_column_obstacles(?::regclass[]) ORDER BY 1", tables);
+    addObstacles("SELECT o.* FROM (SELECT ?::regclass[]) t (tables), rowship.find_column_obstacles(tables) o WHERE %s OR relation <> ALL (tables) ORDER BY 1".formatted(areTablesNew), tables);
     dependents.forEach(dependent -> scriptParts.add("\n" + dependent.createScript()));
+    if (areTablesNew) {
+      addObstacles("SELECT * FROM rowship.find_sequence_obstacles(?::regclass[]) ORDER BY 1", tables);
+    }
     // Renames come last, because the other fixes use the old names.
     addObstacles(
         "SELECT * FROM rowship.find_table_obstacles(?::regclass[]) ORDER BY fix ~ ' RENAME ', 1",

@@ -1,5 +1,6 @@
 package org.rowship.storage.store;
 
+import org.rowship.storage.catalog.IntervalGuard;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HexFormat;
@@ -16,10 +17,9 @@ import org.rowship.storage.catalog.SchemaVersion;
  * {@code interval} has gained values since PostgreSQL 15, and a value in text fails by itself.
  */
 public final class ValueSupport {
-  private static final int FIRST_VERSION_WITH_INFINITE_INTERVALS = 17;
+  
   private static final String DATETIME_FIELD_OVERFLOW = "22008";
-  private static final Set<String> INFINITE_INTERVALS =
-      Set.of("7fffffffffffffff7fffffff7fffffff", "80000000000000008000000080000000");
+  
 
   private ValueSupport() {}
 
@@ -28,7 +28,7 @@ public final class ValueSupport {
       throws SQLException {
     if (table.getColumns().stream().noneMatch(column -> column.wireType() == WireType.INTERVAL)
         || connection.getMetaData().getDatabaseMajorVersion()
-            >= FIRST_VERSION_WITH_INFINITE_INTERVALS) {
+            >= IntervalGuard.FIRST_VERSION_WITH_INFINITY) {
       return;
     }
     for (Change change : changes) {
@@ -46,14 +46,14 @@ public final class ValueSupport {
     for (Column column : columns) {
       int nextOffset = RowImage.getNextOffset(image, offset);
       if (column.wireType() == WireType.INTERVAL
-          && INFINITE_INTERVALS.contains(
+          && IntervalGuard.INFINITIES_HEX.contains(
               HexFormat.of().formatHex(image, offset + RowImage.COLUMN_HEADER_BYTES, nextOffset))) {
         throw new SQLException(
             "column %s of %s has an infinite interval, which needs PostgreSQL %s at this office"
                 .formatted(
                     column.getQuotedName(),
                     table.tableName(),
-                    FIRST_VERSION_WITH_INFINITE_INTERVALS),
+                    IntervalGuard.FIRST_VERSION_WITH_INFINITY),
             DATETIME_FIELD_OVERFLOW);
       }
       offset = nextOffset;
