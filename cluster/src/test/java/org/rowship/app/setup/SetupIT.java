@@ -1,7 +1,5 @@
 package org.rowship.app.setup;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.app.setup.TestDatabase.APPLICATION_ROLE;
@@ -18,6 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rowship.cluster.PortRange;
 import org.rowship.cluster.process.Commands;
 import org.rowship.testing.CommandResult;
@@ -235,9 +235,13 @@ final class SetupIT {
           4 | id bigint PRIMARY KEY | MINVALUE 1000 MAXVALUE 9999 START 1000 RESTART | sequence public.number
           5 | id text PRIMARY KEY DEFAULT draw_number() | OWNED BY NONE | sequence public.number
           """)
-  void refusesValuesThatWouldRepeatAtAnotherOffice(int index, String columns, String sequenceOptions, String expectedError) throws Exception {
+  void refusesValuesThatWouldRepeatAtAnotherOffice(
+      int index, String columns, String sequenceOptions, String expectedError) throws Exception {
     try (var head = new TestDatabase(cluster, "repeated_" + index).create()) {
-      head.execute((columns.contains("draw_number") ? NUMBER : "CREATE SEQUENCE number;") + "CREATE TABLE item (%s); ALTER SEQUENCE number %s".formatted(columns, sequenceOptions));
+      head.execute(
+          (columns.contains("draw_number") ? NUMBER : "CREATE SEQUENCE number;")
+              + "CREATE TABLE item (%s); ALTER SEQUENCE number %s"
+                  .formatted(columns, sequenceOptions));
       head.runSetup("init", "--config", writeNetwork("item")).assertFailure(expectedError);
     }
   }
@@ -252,7 +256,8 @@ final class SetupIT {
               CREATE SEQUENCE ticket; COMMENT ON SEQUENCE ticket IS 'rowship: local'
               """);
       head.runSetup("init", "--config", writeNetwork("item")).assertSuccess();
-      assertThat(head.queryStrings("SELECT (draw_number() >> 51, nextval('ticket'))")).containsExactly("(1,1)");
+      assertThat(head.queryStrings("SELECT (draw_number() >> 51, nextval('ticket'))"))
+          .containsExactly("(1,1)");
     }
   }
 
@@ -271,7 +276,7 @@ final class SetupIT {
 
   @Test
   void refusesAMigrationThatAddsAnUnsafeColumn() throws Exception {
-    
+
     cluster.applyMigration("ALTER TABLE item ADD scan oid").assertFailure("large object");
     cluster
         .applyMigration("ALTER TABLE item ADD parent_id int REFERENCES item")

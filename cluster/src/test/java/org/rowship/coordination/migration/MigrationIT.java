@@ -117,6 +117,19 @@ final class MigrationIT {
         "ALTER TABLE swap DROP c; ALTER TABLE swap RENAME a TO x; ALTER TABLE swap RENAME b TO a; ALTER TABLE swap RENAME x TO b; ALTER TABLE swap ADD c text");
     cluster.healLink("depot-1");
     waitUntilEqual("swap");
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(
+              cluster.queryStrings(
+                  office,
+                  "SELECT losing_row - 'id' FROM rowship.conflict WHERE table_name ~ 'swap'"))
+          .hasSize(2)
+          .containsOnly("{\"a\": \"b\", \"b\": \"loser\", \"c\": null}");
+      assertThat(
+              cluster.queryStrings(
+                  office,
+                  "SELECT row_key ->> 'id' FROM rowship.discarded_value WHERE row_values ->> 'c' = 'dropped'"))
+          .containsOnly("1", "2");
+    }
     cluster.execute(
         "head",
         "SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict WHERE state = 'open' AND table_name ~ 'swap'");
@@ -192,9 +205,12 @@ final class MigrationIT {
   void removesATableOnlyWhenItsSavedChangesAreEverywhere() throws Exception {
     issueScript("CREATE TABLE memo (id int PRIMARY KEY); CREATE TABLE draft (id int PRIMARY KEY)");
     cluster.runCommand("table", "add", "memo", "draft").assertSuccess();
+    cluster.execute("head", "INSERT INTO draft VALUES (4)");
     waitUntilEqual("memo");
     cluster.kill("depot-1", ProcessKind.AGENT);
-    cluster.execute("depot-1", "INSERT INTO memo VALUES (1); INSERT INTO draft VALUES (2)");
+    cluster.execute(
+        "depot-1",
+        "INSERT INTO memo VALUES (1); INSERT INTO draft VALUES (2); DELETE FROM draft WHERE id = 4");
     cluster.runCommand("table", "remove", "memo", "--timeout", "1s").assertFailure("depot-1");
     cluster.execute("head", "INSERT INTO draft VALUES (3)");
     cluster.runCommand("table", "remove", "draft", "--allow-offline").assertSuccess();
@@ -207,8 +223,8 @@ final class MigrationIT {
       assertThat(
               cluster.queryStrings(
                   office,
-                  "SELECT row_values FROM rowship.discarded_value WHERE table_name = 'public.draft'"))
-          .containsExactly("{\"id\": 2}");
+                  "SELECT concat(row_key ->> 'id', ' ', row_values) FROM rowship.discarded_value WHERE table_name = 'public.draft'"))
+          .containsExactlyInAnyOrder("2 {\"id\": 2}", "4 null");
     }
   }
 
@@ -466,7 +482,7 @@ final class MigrationIT {
 
   private static void saveConflict(int id) throws IOException, SQLException {
     cluster.cutLink("depot-1");
-    cluster.execute("depot-1", "UPDATE swap SET a = 'loser' WHERE id = " + id);
+    cluster.execute("depot-1", "UPDATE swap SET a = 'loser', c = 'dropped' WHERE id = " + id);
     cluster.execute("head", "UPDATE swap SET a = 'winner' WHERE id = " + id);
   }
 

@@ -8,7 +8,6 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.InternalTables;
-import org.rowship.storage.catalog.ObstacleFinder;
 import org.rowship.storage.catalog.SchemaDescription;
 import org.rowship.storage.catalog.SerialColumns;
 import org.rowship.storage.catalog.TableInstaller;
@@ -19,7 +18,7 @@ final class ExistingTables {
 
   static void enableTables(Connection connection, List<TableConfig> tables, ChangeId seed)
       throws SQLException {
-    
+
     for (String name : InternalTables.NAMES) {
       TableInstaller.enableTable(connection, new TableConfig(name, false, null), seed);
     }

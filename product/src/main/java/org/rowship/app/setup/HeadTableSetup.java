@@ -1,6 +1,5 @@
 package org.rowship.app.setup;
 
-import org.rowship.storage.catalog.ObstacleFinder;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.ObstacleFinder;
 import org.rowship.storage.catalog.TokenSql;
 import org.rowship.storage.log.VersionVectorStore;
 
@@ -23,7 +23,7 @@ public record HeadTableSetup(NetworkConfig network) implements Installer.TableSe
   @Override
   public void enableTables(Connection connection, ChangeId seed) throws SQLException {
     ObstacleFinder.findObstacles(connection, network.tables()).requireNoObstacles();
- ExistingTables.enableTables(connection, network.tables(), seed);
+    ExistingTables.enableTables(connection, network.tables(), seed);
     Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = true");
     TokenSql.resumeTokens(connection);
     for (Office office : network.topology().offices()) {

@@ -71,7 +71,8 @@ public record JoinTableSetup(
   @Override
   public void enableTables(Connection connection, ChangeId seed) throws SQLException {
     ObstacleFinder.findJoinObstacles(connection, existingTables).requireNoObstacles();
- if (template == null) { ExistingTables.enableTables(connection, existingTables, seed);
+    if (template == null) {
+      ExistingTables.enableTables(connection, existingTables, seed);
     } else {
       enableCurrentTables(connection, template, seed);
     }

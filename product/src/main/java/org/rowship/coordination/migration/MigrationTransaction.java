@@ -117,8 +117,10 @@ final class MigrationTransaction {
         table = renewSchemaVersion(table, migrationId);
         SchemaVersionStep step = planner.planStep(table.schemaVersion());
         DroppedValues.saveValues(connection, catalog, step, version);
+        DiscardedValues.saveLoserColumns(
+            connection, version, table.schemaVersion(), step.droppedColumns());
         SchemaVersionHistory.recordStep(connection, step);
-        StoredSchemaVersions.convertStoredState(connection, step, table.schemaVersion(), version);
+        StoredSchemaVersions.convertStoredState(connection, step, table.schemaVersion());
         steps.add(step);
       }
       SerialColumns.adaptColumns(connection, table.name());

@@ -1,10 +1,11 @@
 package org.rowship.storage.catalog;
 
-import java.util.stream.Collectors;
 import java.sql.Connection;
-import java.util.List;
-import org.rowship.platform.database.Sql;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.rowship.platform.database.Sql;
+
 /**
  * PostgreSQL 17 gave the bytes of the largest and the smallest interval to the infinities. Earlier
  * servers refuse those two values, so that they mean the same at every office.
@@ -30,14 +31,21 @@ public final class IntervalGuard {
   /** Returns PL/pgSQL that checks the row {@code NEW}. It is empty for most tables. */
   static String getTriggerCheck(Connection connection, Table table) throws SQLException {
     return findColumns(connection, table).stream()
-        .map(column -> "IF %s THEN RAISE datetime_field_overflow USING MESSAGE = %s; END IF;"
-            .formatted(getCondition("NEW", column), Sql.quoteLiteral(describeRefusal(table, column))))
+        .map(
+            column ->
+                "IF %s THEN RAISE datetime_field_overflow USING MESSAGE = %s; END IF;"
+                    .formatted(
+                        getCondition("NEW", column),
+                        Sql.quoteLiteral(describeRefusal(table, column))))
         .collect(Collectors.joining("\n"));
   }
 
   static void checkExistingRows(Connection connection, Table table) throws SQLException {
     for (String column : findColumns(connection, table)) {
-      if (Sql.queryBoolean(connection, "SELECT EXISTS (SELECT FROM %s t WHERE %s)".formatted(table.name(), getCondition("t", column)))) {
+      if (Sql.queryBoolean(
+          connection,
+          "SELECT EXISTS (SELECT FROM %s t WHERE %s)"
+              .formatted(table.name(), getCondition("t", column)))) {
         throw new IllegalArgumentException(describeRefusal(table, column));
       }
     }
@@ -52,10 +60,13 @@ public final class IntervalGuard {
   /** A trigger outlasts {@code pg_upgrade}, so it checks the version again. */
   private static String getCondition(String row, String column) {
     return INFINITIES_HEX.stream()
-        .map(hex -> "pg_catalog.position(pg_catalog.record_send(ROW(%s.%s)), pg_catalog.decode('00000010%s', 'hex'))::pg_catalog.bool"
-            .formatted(row, Sql.quoteIdentifier(column), hex))
-        .collect(Collectors.joining(" OR ", "(", ")"))
-        + " AND pg_catalog.int4lt(pg_catalog.current_setting('server_version_num')::pg_catalog.int4, %s0000)".formatted(FIRST_VERSION_WITH_INFINITY);
+            .map(
+                hex ->
+                    "pg_catalog.position(pg_catalog.record_send(ROW(%s.%s)), pg_catalog.decode('00000010%s', 'hex'))::pg_catalog.bool"
+                        .formatted(row, Sql.quoteIdentifier(column), hex))
+            .collect(Collectors.joining(" OR ", "(", ")"))
+        + " AND pg_catalog.int4lt(pg_catalog.current_setting('server_version_num')::pg_catalog.int4, %s0000)"
+            .formatted(FIRST_VERSION_WITH_INFINITY);
   }
 
   private static String describeRefusal(Table table, String column) {

@@ -38,7 +38,8 @@ public final class ObstacleFinder {
   }
 
   /** Omits the unsafe columns and sequences that an upgraded network already has at each office. */
-  public static ObstacleReport findJoinObstacles(Connection connection, List<TableConfig> tables) throws SQLException {
+  public static ObstacleReport findJoinObstacles(Connection connection, List<TableConfig> tables)
+      throws SQLException {
     ObstacleFinder finder = new ObstacleFinder(connection);
     finder.resolveNames(tables);
     return finder.createReport(false);
@@ -89,10 +90,14 @@ public final class ObstacleFinder {
             tables,
             tables);
     Lists.reverse(dependents).forEach(dependent -> scriptParts.add(dependent.dropStatement()));
-    addObstacles("SELECT o.* FROM (SELECT ?::regclass[]) t (tables), rowship.find_column_obstacles(tables) o WHERE %s OR relation <> ALL (tables) ORDER BY 1".formatted(areTablesNew), tables);
+    addObstacles(
+        "SELECT o.* FROM (SELECT ?::regclass[]) t (tables), rowship.find_column_obstacles(tables) o WHERE %s OR relation <> ALL (tables) ORDER BY 1"
+            .formatted(areTablesNew),
+        tables);
     dependents.forEach(dependent -> scriptParts.add("\n" + dependent.createScript()));
     if (areTablesNew) {
-      addObstacles("SELECT * FROM rowship.find_sequence_obstacles(?::regclass[]) ORDER BY 1", tables);
+      addObstacles(
+          "SELECT * FROM rowship.find_sequence_obstacles(?::regclass[]) ORDER BY 1", tables);
     }
     // Renames come last, because the other fixes use the old names.
     addObstacles(

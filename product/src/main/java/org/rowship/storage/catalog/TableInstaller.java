@@ -122,6 +122,7 @@ public final class TableInstaller {
     Table table = TableReader.readTable(connection, tableId);
     TokenSql.protectSeededRows(connection, table);
     checkRowSizes(connection, table);
+    IntervalGuard.checkExistingRows(connection, table);
     StampColumns.checkRoom(connection, name);
     checkValidated(connection, name);
     try (var unused = DefaultPrivileges.suspend(connection)) {

@@ -19,7 +19,6 @@ import org.rowship.core.conflict.Loser;
 import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
-import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
 
 /**
@@ -222,28 +221,13 @@ public final class ConflictStore {
             .withBytes("row_values", Change::values)
             .withKeyColumns(schemaVersion.keyColumns())
             .withValueColumns(schemaVersion.valueColumns());
-    List<String> keys = new ArrayList<>();
-    List<String> jsonValues = new ArrayList<>();
-    List<String> exactValues = new ArrayList<>();
-    int keyCount = schemaVersion.keyColumns().size();
-    for (Column column : schemaVersion.getColumns()) {
-      int index = jsonValues.size();
-      String value = index < keyCount ? "u.k" + index : "u.v" + (index - keyCount);
-      String alias = " AS " + column.getQuotedName();
-      if (index < keyCount) {
-        keys.add(column.wireToJsonInput(value) + alias);
-      }
-      jsonValues.add(column.wireToJsonInput(value) + alias);
-      if (!column.isExactInJson()) {
-        exactValues.add(column.toText(value) + alias);
-      }
-    }
+
     Sql.update(
         connection,
         """
-        INSERT INTO %1$s (%2$s, table_id, key, row_values, %3$s, shape_id, row_key, losing_row, exact_values)
-        SELECT %2$s, table_id, key, row_values, %4$s, %5$s, (SELECT to_jsonb(k.*) FROM (SELECT %6$s) k), %7$s, %8$s
-        FROM %9$s ON CONFLICT DO NOTHING
+        INSERT INTO %1$s (%2$s, table_id, key, row_values, %3$s, shape_id, %6$s)
+        SELECT %2$s, table_id, key, row_values, %4$s, %5$s, %7$s
+        FROM %8$s ON CONFLICT DO NOTHING
         """
             .formatted(
                 logName,
@@ -251,19 +235,10 @@ public final class ConflictStore {
                 String.join(", ", otherColumns.keySet()),
                 String.join(", ", otherColumns.values()),
                 schemaVersion.id(),
-                String.join(", ", keys),
-                toJsonObject(jsonValues),
-                toJsonObject(exactValues),
+                RowJson.COLUMNS,
+                new RowJson(schemaVersion).toSelectList(),
                 relation.toSql()),
         relation.getParameters());
-  }
-
-  /** Returns SQL that is null for a delete, and if {@code selectItems} is empty. */
-  private static String toJsonObject(List<String> selectItems) {
-    return selectItems.isEmpty()
-        ? "NULL"
-        : "CASE WHEN row_values IS NOT NULL THEN (SELECT row_to_json(j.*) FROM (SELECT %s) j) END"
-            .formatted(String.join(", ", selectItems));
   }
 
   private static ChangeRelation withConflictIds(List<Change> losers) {

@@ -1,15 +1,14 @@
 package org.rowship.storage.store;
 
-import org.rowship.storage.catalog.IntervalGuard;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowImage;
 import org.rowship.platform.database.WireType;
 import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.IntervalGuard;
 import org.rowship.storage.catalog.SchemaVersion;
 
 /**
@@ -17,9 +16,8 @@ import org.rowship.storage.catalog.SchemaVersion;
  * {@code interval} has gained values since PostgreSQL 15, and a value in text fails by itself.
  */
 public final class ValueSupport {
-  
+
   private static final String DATETIME_FIELD_OVERFLOW = "22008";
-  
 
   private ValueSupport() {}
 
