@@ -23,22 +23,25 @@ DEFINITIONS = {
     "with_check": f"({COLUMNS}, CHECK (price > 0))",
     "with_unique": f"({COLUMNS}, UNIQUE (customer_id, id))",
     "with_domain": f"({COLUMNS.replace('status text', 'status label')})",
+    "protected": f"({COLUMNS})",
     "partitioned": f"({COLUMNS}) PARTITION BY RANGE (id); CREATE TABLE only_partition PARTITION OF partitioned DEFAULT",
 }
 INSERT = "INSERT INTO {table} SELECT {key}, {key}, 'PF0123456789AB', 1, 2, 'booked', 3.5, 4.5, 'dock', now()"
 UPDATE = "UPDATE {table} SET status = 'in_transit', note = 'scan', updated_at = now() WHERE id"
 DELETE = "DELETE FROM {table} WHERE id"
+RESUME_TOKENS = "INSERT INTO rowship.token_resumption VALUES (rowship.get_origin(), ARRAY[]::int[])"
 # Callgrind writes a profile at each call of pg_sleep.
 BOUNDARY = "SELECT pg_sleep(0)"
 AS_POSTGRES = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"]
 
 
 def build_script(table: str) -> str:
-    statements = ["SET SESSION AUTHORIZATION app", f"PREPARE i (int8) AS {INSERT.replace('{key}', '$1')}",
+    statements = [RESUME_TOKENS, "SET SESSION AUTHORIZATION app", f"PREPARE i (int8) AS {INSERT.replace('{key}', '$1')}",
                   f"PREPARE u (int8) AS {UPDATE} = $1", f"PREPARE d (int8) AS {DELETE} = $1"]
     statements += [f"EXECUTE {name} ({-index})" for name in "iud" for index in range(1, 13)] + [BOUNDARY]
     for name in "iud":
         statements += [f"EXECUTE {name} ({index})" for index in range(SINGLE_COUNT)] + [BOUNDARY]
+    statements += [f"EXECUTE {name} ({-100 - index})" for index in range(SINGLE_COUNT) for name in "iud"] + [BOUNDARY]
     insert = f"{INSERT} FROM generate_series({SINGLE_COUNT + 1}, {SINGLE_COUNT + BULK_COUNT}) n"
     for statement in insert, f"{UPDATE} > {SINGLE_COUNT}", f"{DELETE} > {SINGLE_COUNT}", insert:
         statements += [statement, BOUNDARY]
@@ -54,7 +57,8 @@ def run_backend(command: list[str], script: str) -> None:
 def create_office(executable: str, directory: Path) -> None:
     directory.mkdir()
     directory.chmod(0o777)
-    (directory / "config").write_text("offices:\n  head: {id: 1}\ntables:\n" + "".join(f"  {table}: {{}}\n" for table in list(DEFINITIONS)[1:]))
+    (directory / "config").write_text("offices:\n  head: {id: 1}\ntables:\n" + "".join(
+        f"  {table}: {{token: {table == 'protected'}}}\n".lower() for table in list(DEFINITIONS)[1:]))
     (directory / "schema").write_text("CREATE DOMAIN label AS text;" + "".join(
         f"CREATE TABLE {table} {definition}; CREATE INDEX ON {table} (customer_id);" for table, definition in DEFINITIONS.items()))
     for arguments in ["up", f"--config={directory}/config", f"--schema={directory}/schema"], ["down"]:
@@ -68,7 +72,7 @@ def measure_table(directory: Path, setup_script: str, table: str) -> str:
         run_backend(postgres, setup_script)
         run_backend(["valgrind", "--tool=callgrind", "--dump-before=pg_sleep", f"--callgrind-out-file={directory / table}", *postgres],
                     build_script(table))
-    row_counts = [SINGLE_COUNT] * 3 + [BULK_COUNT] * 4
+    row_counts = [SINGLE_COUNT] * 3 + [3 * SINGLE_COUNT] + [BULK_COUNT] * 4
     totals = [int(re.findall(r"^totals: (\d+)", (directory / f"{table}.{index + 2}").read_text(), re.M)[0]) for index in range(len(row_counts))]
     return f"{table:12}" + "".join(f"{total / count / 1000:8.1f}" for total, count in zip(totals, row_counts))
 
@@ -83,7 +87,7 @@ def main() -> None:
     if not arguments.directory.exists():
         create_office(arguments.executable, arguments.directory)
     setup_script = arguments.setup.read_text() if arguments.setup else ""
-    print("Single insert, update, delete; bulk insert, update, delete, re-insert")
+    print("Single insert, update, delete, mixed; bulk insert, update, delete, re-insert")
     with ThreadPoolExecutor() as executor:
         print(*executor.map(lambda table: measure_table(arguments.directory, setup_script, table), arguments.tables), sep="\n")
 

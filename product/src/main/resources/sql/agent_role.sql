@@ -13,6 +13,8 @@ BEGIN
     WHERE relnamespace = 'rowship'::regnamespace AND relkind IN ('r', 'p', 'v', 'S') AND NOT EXISTS (
       SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND relkind = 'S' AND deptype IN ('a', 'i'))
     UNION ALL
+    SELECT format('ALTER TYPE %s OWNER TO %I', reltype::regtype, ${agent_name}) FROM pg_class WHERE relnamespace = 'rowship'::regnamespace AND relkind = 'c'
+    UNION ALL
     SELECT format('ALTER ROUTINE %s OWNER TO %I', oid::regprocedure,
       CASE WHEN prorettype = 'event_trigger'::regtype THEN ${guard_name} ELSE ${agent_name} END)
     FROM pg_proc WHERE pronamespace = 'rowship'::regnamespace

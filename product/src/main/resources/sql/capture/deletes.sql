@@ -1,15 +1,37 @@
 -- Captures deleted rows. A key already has a tombstone if the insert of the deleted row is not captured yet.
+<<deletes>>
 DECLARE
-  unstored ${tombstones}[];
-  deleted ${tombstones};
-  earlier ${tombstones};
+  -- If this is false, no deleted key has a new row or a tombstone.
+  may_have_written boolean := rowship.may_have_written(${relation}, ${is_partitioned});
+  drawn_counter bigint;
+  new_version bigint;
+  deleted_at timestamptz;
+  epoch int;
+  holder int;
+  deleted_key bytea;
 BEGIN
-  ${append_deletes}
-  FOREACH deleted IN ARRAY coalesce(unstored, '{}') LOOP
-    DELETE FROM ${tombstones} d WHERE d.compact_key = deleted.compact_key RETURNING * INTO STRICT earlier;
-    deleted.version := greatest(deleted.version, earlier.version + 1);
-    deleted.token_epoch := greatest(deleted.token_epoch, rowship.get_next_epoch(earlier.token_epoch, earlier.token_holder, deleted.token_holder));
-    INSERT INTO ${tombstones} SELECT deleted.*;
-    ${append_link}
-  END LOOP;
+  SELECT n.origin, n.counter, n.version + 1, clock_timestamp(), n.token_epoch, n.token_holder, n.compact_key, ${is_bulk}
+  INTO base_origin, base_counter, new_version, deleted_at, epoch, holder, deleted_key, is_bulk FROM ${rows} n;
+  EXIT deletes WHEN NOT FOUND;
+  ${token_guard}
+  IF NOT is_bulk THEN
+    ${claim_single}
+    ${draw_counter}
+    ${append_single}
+    IF NOT may_have_written THEN
+      INSERT INTO ${tombstones} VALUES ${tombstone};
+      EXIT deletes;
+    END IF;
+    INSERT INTO ${tombstones} VALUES ${tombstone} ON CONFLICT DO NOTHING;
+    IF NOT FOUND THEN
+      ${replace_single}
+    END IF;
+  ELSIF NOT may_have_written THEN
+    ${append_bulk}
+    EXIT deletes;
+  ELSE
+    ${append_bulk_with_links}
+  END IF;
+  ${append_marker}
+  ${restamp}
 END;

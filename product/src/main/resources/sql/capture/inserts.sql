@@ -1,51 +1,74 @@
 -- Captures inserted rows. The row insert has waited for any delete of its key, so only now is the tombstone certain.
 <<inserts>>
 DECLARE
+  are_keys_locked boolean;
+  is_reinsert boolean;
+  is_serializable boolean;
   placeholder_tids tid[];
   tombstone_tids tid[];
-  tombstone_origin bigint;
-  tombstone_counter bigint;
 BEGIN
   -- The inner condition is evaluated once for each plan, and needs a current snapshot.
   IF current_setting('transaction_isolation') = 'read committed' THEN
     IF NOT rowship.needs_placeholders(${relation}, true) THEN
-      ${append_new_keys}
+      ${append_single_new_key}
       EXIT inserts WHEN FOUND;
+      are_keys_locked := true;
     END IF;
   END IF;
-  -- This locks each key's entry. It takes no predicate lock, and raises 40001 for a tombstone that the snapshot lacks.
-  -- The statement for one row starts much faster.
-  INSERT INTO ${tombstones} AS d (compact_key) SELECT n.compact_key FROM ${rows} n WHERE n.version = 1 AND ${is_single_row}
-  ON CONFLICT DO NOTHING RETURNING ARRAY[d.ctid] INTO placeholder_tids;
-  IF NOT FOUND THEN
-    -- So does the one for a row that was stamped as its tombstone's successor. It would take a predicate lock.
-    IF NOT ${has_tokens} AND current_setting('transaction_isolation') <> 'serializable' THEN
-      DELETE FROM ${tombstones} d USING ${rows} n
-      WHERE ${is_single_row} AND d.compact_key = ANY (ARRAY[n.compact_key]) AND ${outranks_tombstone}
-      RETURNING d.origin, d.counter INTO tombstone_origin, tombstone_counter;
+  SELECT n.version > 1, ${is_bulk} INTO is_reinsert, is_bulk FROM ${rows} n;
+  EXIT inserts WHEN NOT FOUND;
+  IF are_keys_locked IS NULL THEN
+    ${append_marker}
+    IF NOT (is_reinsert OR is_bulk) THEN
+      INSERT INTO ${tombstones} AS d (compact_key) SELECT n.compact_key FROM ${rows} n
+      ON CONFLICT DO NOTHING RETURNING ARRAY[d.ctid] INTO placeholder_tids;
+    ELSIF NOT is_reinsert AND EXISTS (SELECT FROM ${rows} n OFFSET 1000) THEN
+      -- For so many rows, a subtransaction costs less than ON CONFLICT.
+      BEGIN
+        WITH locked AS (INSERT INTO ${tombstones} AS d (compact_key) SELECT n.compact_key FROM ${rows} n RETURNING d.ctid AS tid)
+        SELECT array_agg(l.tid) INTO placeholder_tids FROM locked l;
+      EXCEPTION WHEN unique_violation THEN
+      END;
+    END IF;
+  END IF;
+  IF placeholder_tids IS NULL THEN
+    -- Reading a tombstone by its key would take a predicate lock.
+    is_serializable := current_setting('transaction_isolation') = 'serializable';
+    IF is_reinsert AND NOT (is_bulk OR is_serializable OR ${has_tokens}) THEN
+      DELETE FROM ${tombstones} d USING ${rows} n WHERE d.compact_key = ANY (ARRAY[n.compact_key]) AND ${outranks_tombstone}
+      RETURNING d.origin, d.counter INTO base_origin, base_counter;
       IF FOUND THEN
         PERFORM rowship.extend_lookup_limit();
-        ${append_with_base}
+        ${append_single_with_base}
         EXIT inserts;
       END IF;
     END IF;
-    WITH locked AS (
-      INSERT INTO ${tombstones} AS d (compact_key) SELECT DISTINCT ON (1) n.compact_key FROM ${rows} n
-      ON CONFLICT (compact_key) DO UPDATE SET version = d.version RETURNING d.ctid AS tid, d.origin)
-    SELECT array_agg(l.tid) FILTER (WHERE l.origin = 0), array_agg(l.tid) FILTER (WHERE l.origin <> 0)
-    INTO placeholder_tids, tombstone_tids FROM locked l;
+    IF are_keys_locked IS NULL THEN
+      -- This locks each key's entry, and raises 40001 for a tombstone that the snapshot lacks.
+      WITH locked AS (
+        INSERT INTO ${tombstones} AS d (compact_key) SELECT DISTINCT ON (1) n.compact_key FROM ${rows} n
+        ON CONFLICT (compact_key) DO UPDATE SET version = d.version WHERE is_serializable RETURNING d.ctid AS tid, d.origin)
+      SELECT array_agg(l.tid) FILTER (WHERE l.origin = 0), array_agg(l.tid) FILTER (WHERE l.origin <> 0)
+      INTO placeholder_tids, tombstone_tids FROM locked l;
+    END IF;
+    IF NOT is_serializable THEN
+      SELECT array_agg(d.tid) INTO tombstone_tids FROM ${rows} n,
+        LATERAL (SELECT d.ctid AS tid FROM ${tombstones} d WHERE d.compact_key = n.compact_key AND d.origin <> 0 FOR UPDATE) d;
+    END IF;
   END IF;
   DELETE FROM ${tombstones} d WHERE d.ctid = ANY (placeholder_tids);
-  ${token_insert_guard}
-  IF tombstone_tids IS NULL THEN
-    ${append_without_bases}
-    EXIT inserts;
-  END IF;
-  PERFORM rowship.extend_lookup_limit();
-  ${append_with_bases}
-  DELETE FROM ${tombstones} t WHERE t.ctid = ANY (ARRAY(SELECT CASE WHEN ${outranks_tombstone} THEN d.tid END FROM ${pairs}));
-  GET DIAGNOSTICS row_count = ROW_COUNT;
-  IF row_count < cardinality(tombstone_tids) THEN
-    ${restamp}
+  ${token_guard}
+  IF tombstone_tids IS NOT NULL THEN
+    PERFORM rowship.extend_lookup_limit();
+    ${append_with_bases}
+    DELETE FROM ${tombstones} t WHERE t.ctid = ANY (ARRAY(SELECT CASE WHEN ${outranks_tombstone} THEN d.tid END FROM ${pairs}));
+    GET DIAGNOSTICS row_count = ROW_COUNT;
+    IF row_count < cardinality(tombstone_tids) THEN
+      ${restamp}
+    END IF;
+  ELSIF is_bulk THEN
+    ${append_bulk}
+  ELSE
+    ${append_single}
   END IF;
 END;

@@ -6,9 +6,9 @@
 CREATE OR REPLACE TRIGGER "${prefix}!rowship" AFTER UPDATE OF _token_epoch ON ${table} FOR EACH ROW
   WHEN (CASE WHEN pg_trigger_depth() > 0 AND current_setting('rowship.is_restamping', true) = 'on'
     THEN set_config('session_replication_role', 'origin', true) IS NULL END)
-  EXECUTE FUNCTION rowship.capture_${suffix}();
+  EXECUTE FUNCTION rowship.stamp_${table_id}();
 ALTER TABLE ${table} ENABLE REPLICA TRIGGER "${prefix}!rowship";
 CREATE OR REPLACE TRIGGER "${prefix}~rowship" AFTER UPDATE OF _token_epoch ON ${table} FOR EACH ROW
   WHEN (CASE WHEN pg_trigger_depth() > 0 AND current_setting('rowship.is_restamping', true) = 'on'
     THEN set_config('session_replication_role', 'replica', true) IS NULL END)
-  EXECUTE FUNCTION rowship.capture_${suffix}();
+  EXECUTE FUNCTION rowship.stamp_${table_id}();

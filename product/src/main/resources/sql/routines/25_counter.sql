@@ -2,7 +2,7 @@
 -- A transaction draws from change_counter only within a window, which starts at its first draw. Later it reserves
 -- whole blocks. The setting rowship.counter_window has the window's start, or 'block'. An application can set or reset it,
 -- so each draw verifies it: a wrong value only wastes counters. See journal/counter-gaps.md.
--- The stamp triggers call these functions with the application's search_path, so every name is qualified.
+-- The stamp triggers call these functions with the application's search_path.
 
 -- The session's pending statistics show what its transaction may have done, and an application cannot reset them.
 CREATE OR REPLACE FUNCTION rowship.has_statistics() RETURNS boolean LANGUAGE sql IMMUTABLE
@@ -40,13 +40,14 @@ END $$;
 
 -- Returns whether the transaction has reserved a block, or with includes_window, drawn any counter.
 -- Returns true also if DISCARD SEQUENCES has removed the answer.
-CREATE OR REPLACE FUNCTION rowship.may_own_counters(includes_window boolean) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION rowship.may_own_counters(includes_window boolean) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN pg_catalog.txid_current() OPERATOR(pg_catalog.=) CASE WHEN includes_window
-    THEN pg_catalog.abs(pg_catalog.currval('rowship.counter_owner')) ELSE pg_catalog.currval('rowship.counter_owner') END;
+  RETURN txid_current() OPERATOR(=) CASE WHEN includes_window
+    THEN abs(currval('rowship.counter_owner')) ELSE currval('rowship.counter_owner') END;
 EXCEPTION WHEN object_not_in_prerequisite_state THEN
   -- The installing transaction has statistics of counter_block because it created it.
-  RETURN includes_window OR pg_catalog.pg_sequence_last_value('rowship.counter_block') IS NOT NULL;
+  RETURN includes_window OR pg_sequence_last_value('rowship.counter_block') IS NOT NULL;
 END $$;
 
 -- Returns what lastval() would return on a plain table, or else a value that is no key.
@@ -61,6 +62,7 @@ EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN
   RETURN last_value;
 END $$;
 
+-- The planner inlines the next functions.
 CREATE OR REPLACE FUNCTION rowship.get_window_start() RETURNS bigint LANGUAGE sql
 RETURN greatest(0, coalesce(nullif(current_setting('rowship.counter_window', true), ''),
   set_config('rowship.counter_window', coalesce(pg_sequence_last_value('rowship.change_counter'), 0)::text, true))::bigint);
@@ -73,28 +75,9 @@ RETURN counter > window_start AND counter <= window_start + ${block_size}
     OR NOT rowship.may_own_counters(false))
   AND setval('rowship.counter_owner', -txid_current()) IS NOT NULL;
 
-CREATE OR REPLACE FUNCTION rowship.draw_window_counter() RETURNS bigint LANGUAGE plpgsql AS $$
-DECLARE
-  window_start bigint := rowship.get_window_start();
-  counter bigint;
-  saved_lastval bigint;
-BEGIN
-  -- For any other role, lastval() raises an error after a draw.
-  IF pg_catalog.has_sequence_privilege(session_user, 'rowship.change_counter'::pg_catalog.regclass, 'SELECT') THEN
-    saved_lastval := rowship.read_lastval();
-  END IF;
-  counter := CASE WHEN pg_catalog.pg_advisory_xact_lock_shared(${counter_lock_prefix} OPERATOR(pg_catalog.+) window_start) IS NOT NULL
-    THEN pg_catalog.nextval('rowship.change_counter') END;
-  IF NOT rowship.accept_window_counter(counter, window_start) THEN
-    counter := rowship.reserve_first_block();
-  END IF;
-  IF saved_lastval IS NOT NULL THEN
-    PERFORM pg_catalog.nextval('rowship.restored_lastval'), pg_catalog.setval('rowship.restored_lastval', saved_lastval);
-  END IF;
-  RETURN counter;
-END $$;
+CREATE OR REPLACE FUNCTION rowship.draw_window_counter(window_start bigint) RETURNS bigint LANGUAGE sql
+RETURN CASE WHEN pg_advisory_xact_lock_shared(${counter_lock_prefix} + window_start) IS NOT NULL THEN nextval('rowship.change_counter') END;
 
--- The planner inlines the next functions.
 CREATE OR REPLACE FUNCTION rowship.has_counter_block() RETURNS boolean LANGUAGE sql
 RETURN current_setting('rowship.counter_window', true) = 'block';
 
@@ -103,8 +86,13 @@ CREATE OR REPLACE FUNCTION rowship.draw_block_counter() RETURNS bigint LANGUAGE 
 RETURN CASE WHEN nextval('rowship.block_offset') = ${min_block_offset} OR currval('rowship.counter_owner') <> txid_current()
   THEN rowship.reserve_block() ELSE currval('rowship.counter_block') END + (currval('rowship.block_offset') - ${min_block_offset});
 
-CREATE OR REPLACE FUNCTION rowship.draw_counter() RETURNS bigint LANGUAGE sql
-RETURN CASE WHEN rowship.has_counter_block() THEN rowship.draw_block_counter() ELSE rowship.draw_window_counter() END;
+CREATE OR REPLACE FUNCTION rowship.draw_counter() RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  drawn_counter bigint;
+BEGIN
+  ${draw_counter}
+  RETURN drawn_counter;
+END $$;
 
 REVOKE ALL ON FUNCTION rowship.has_statistics, rowship.draw_ordered_counter, rowship.reserve_block, rowship.reserve_first_block,
   rowship.may_own_counters, rowship.get_window_start, rowship.accept_window_counter,

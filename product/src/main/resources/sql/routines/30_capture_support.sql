@@ -51,6 +51,62 @@ BEGIN
   RETURN image;
 END $$;
 
+-- Appends the changes of a cursor to the outbox in chunks that fit a page, closes it, and returns their count.
+CREATE OR REPLACE FUNCTION rowship.append_chunks(changes refcursor, relation regclass) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  outbox_index bigint := pg_sequence_last_value('rowship.outbox_index');
+  change rowship.outbox_change;
+  first_change rowship.outbox_change;
+  more_changes rowship.outbox_change[];
+  chunk_bytes bigint;
+  change_count bigint := 0;
+BEGIN
+  FETCH changes INTO change;
+  WHILE change.table_id IS NOT NULL LOOP
+    first_change := change;
+    first_change.row_values := rowship.check_image(change.row_values, ${max_image_bytes}, 'row', relation);
+    more_changes := NULL;
+    chunk_bytes := pg_column_size(change);
+    LOOP
+      FETCH changes INTO change;
+      chunk_bytes := (chunk_bytes + pg_column_size(change)) | 7;
+      -- A change that is too large or has a null starts a chunk, where it is refused. All fields are null after the last.
+      EXIT WHEN chunk_bytes > 8000
+        OR num_nulls(change.version, change.edited_at, change.token_epoch, change.token_holder, change.base_origin, change.base_counter) > 0;
+      more_changes := more_changes || change;
+    END LOOP;
+    ${append_chunk}
+    change_count := change_count + 1 + coalesce(cardinality(more_changes), 0);
+  END LOOP;
+  CLOSE changes;
+  RETURN change_count;
+END $$;
+
+-- A WAL sender whose memory fills up within an upsert evicts one subtransaction, and before PostgreSQL 17 it scans all
+-- for that. If they have equal sizes, this repeats for each. An occasional marker makes one larger, so it streams them all.
+CREATE OR REPLACE FUNCTION rowship.is_marker_due() RETURNS boolean LANGUAGE sql
+RETURN date_part('microseconds', clock_timestamp())::int % 61 = 0;
+
+-- Stores a row of a tombstone table as the successor of its key's present tombstone, and returns the latter.
+CREATE OR REPLACE FUNCTION rowship.replace_tombstone(tombstone anyelement) RETURNS anyelement LANGUAGE plpgsql AS $$
+DECLARE
+  later record := tombstone;
+  earlier record;
+BEGIN
+  EXECUTE format('DELETE FROM %s WHERE compact_key = $1 RETURNING *', pg_typeof(tombstone)) INTO STRICT earlier USING later.compact_key;
+  later.version := greatest(later.version, earlier.version + 1);
+  later.token_epoch := greatest(later.token_epoch, rowship.get_next_epoch(earlier.token_epoch, earlier.token_holder, later.token_holder));
+  EXECUTE format('INSERT INTO %s SELECT ($1).*', pg_typeof(tombstone)) USING later;
+  RETURN earlier;
+END $$;
+
+-- Discards the stamp that an UPDATE has assigned, so that the stamp trigger can compare whole rows.
+CREATE OR REPLACE FUNCTION rowship.restore_stamp() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  ${restore_stamp}
+  RETURN NEW;
+END $$;
+
 -- Returns whether the stamp trigger is enabled, and is the last BEFORE trigger of each row's insert or update.
 -- A trigger's plan evaluates it once, like rowship.has_replica_triggers.
 CREATE OR REPLACE FUNCTION rowship.is_stamp_final(VARIADIC relations regclass[]) RETURNS boolean
@@ -77,9 +133,10 @@ RETURN CASE WHEN counter < ${first_block_counter}
 CREATE OR REPLACE FUNCTION rowship.extend_lookup_limit() RETURNS bigint LANGUAGE sql
 RETURN setval('rowship.lookup_limit', pg_sequence_last_value('rowship.change_counter') + 10000);
 
--- Returns false only if the transaction has stamped no row of the relation.
-CREATE OR REPLACE FUNCTION rowship.may_have_written(relation oid) RETURNS boolean LANGUAGE sql
-RETURN (NOT rowship.has_statistics() OR pg_stat_get_xact_tuples_inserted(relation) + pg_stat_get_xact_tuples_updated(relation) > 0)
+-- Returns false only if the transaction has stamped no row of the relation. A partitioned table has no statistics.
+CREATE OR REPLACE FUNCTION rowship.may_have_written(relation oid, is_partitioned boolean) RETURNS boolean LANGUAGE sql
+RETURN (NOT rowship.has_statistics() OR CASE WHEN is_partitioned THEN pg_stat_get_xact_blocks_fetched('rowship.counter_owner'::regclass)
+    ELSE pg_stat_get_xact_tuples_inserted(relation) + pg_stat_get_xact_tuples_updated(relation) END > 0)
   AND rowship.may_own_counters(true);
 
 -- Returns the token epoch of an insert over a tombstone. A first token outranks a concurrent unprotected insert of its key.
@@ -87,5 +144,5 @@ CREATE OR REPLACE FUNCTION rowship.get_next_epoch(base_epoch int, base_holder in
 RETURN base_epoch + (base_holder = 0 AND holder <> 0)::int;
 
 REVOKE ALL ON FUNCTION rowship.redefine_has_rows, rowship.check_first_copy, rowship.capture_evicted_delete,
-  rowship.check_image, rowship.is_stamp_final, rowship.is_lookup_useful, rowship.extend_lookup_limit,
-  rowship.may_have_written, rowship.get_next_epoch FROM PUBLIC;
+  rowship.check_image, rowship.append_chunks, rowship.is_marker_due, rowship.replace_tombstone, rowship.is_stamp_final,
+  rowship.is_lookup_useful, rowship.extend_lookup_limit, rowship.may_have_written, rowship.get_next_epoch FROM PUBLIC;

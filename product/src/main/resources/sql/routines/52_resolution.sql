@@ -195,10 +195,10 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.lock_stamped_row(relation regclass, key jsonb, is_locking boolean) RETURNS jsonb
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  stamped_row jsonb;
+  is_readable boolean := NOT is_locking;
 BEGIN
-  EXECUTE format('SELECT rowship.convert_row_to_jsonb(t.*) FROM %s t WHERE %s %s',
-    relation, rowship.get_key_condition(relation, key), CASE WHEN is_locking THEN 'FOR UPDATE' END)
-  INTO stamped_row;
-  RETURN stamped_row;
+  IF is_locking THEN
+    EXECUTE format('SELECT true FROM %s t WHERE %s FOR UPDATE', relation, rowship.get_key_condition(relation, key)) INTO is_readable;
+  END IF;
+  RETURN CASE WHEN is_readable THEN rowship.get_stamped_row(relation, key) END;
 END $$;

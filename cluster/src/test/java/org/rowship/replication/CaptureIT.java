@@ -19,8 +19,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterBlocks;
-import org.rowship.core.version.CounterSet;
-import org.rowship.core.version.GapRule;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.log.VersionVectorStore;
@@ -130,10 +128,11 @@ class CaptureIT {
       unrelated.rollback();
     }
     cluster.waitUntilValue("head", selectAmount(50), 2);
+    // One range of single counters and one of blocks, each from its first counter.
     Waits.waitUntilAsserted(
         () ->
-            assertThat(GapRule.findClosableGaps(readVersionVector().getCounters(origin), true))
-                .isEqualTo(CounterSet.EMPTY));
+            assertThat(readVersionVector().getCounters(origin).toString())
+                .matches("\\{\\[1,\\d+\\),\\[" + (1L << 48) + ",\\d+\\)}"));
   }
 
   @Test

@@ -74,6 +74,28 @@ class OutboxRecoveryIT {
   }
 
   @Test
+  void dumpKeepsEveryChangeOfAChunk() throws Exception {
+    cluster.kill(ORIGIN, ProcessKind.AGENT);
+    cluster.execute(
+        ORIGIN,
+        """
+        BEGIN; INSERT INTO item SELECT -n, n, repeat('x', n % 300 * n % 9000)::bytea FROM generate_series(1, 1500) n; COMMIT;
+        BEGIN; UPDATE item SET payload = NULL WHERE id < -100; COMMIT;
+        DELETE FROM item WHERE id < -1400""");
+    BACKUPS.restoreDump(BACKUPS.createDump());
+    cluster.start(ORIGIN, ProcessKind.AGENT);
+    String summary =
+        "SELECT concat_ws(' ', count(*), sum(_version), sum(hash_record((id, payload, _origin_counter)))) FROM item WHERE id < 0";
+    assertThat(cluster.queryString(ORIGIN, summary)).startsWith("1400 2700 ");
+    cluster.waitUntilValue("head", summary, cluster.queryString(ORIGIN, summary));
+    assertThat(
+            cluster.queryStrings(
+                "head",
+                "SELECT key FROM rowship.conflict_entry UNION ALL SELECT key FROM rowship.missing_base"))
+        .isEmpty();
+  }
+
+  @Test
   void renamedDumpThatWaitsForALockLosesNoChange() throws Exception {
     String insert = "INSERT INTO item VALUES (%d, 0, convert_to(repeat('x', 1100000), 'UTF8'))";
     cluster.kill(ORIGIN, ProcessKind.AGENT);

@@ -15,7 +15,7 @@ import org.rowship.storage.log.SegmentLog;
 
 /** Models logical decoding and gap closing, which append to the production {@code LogWriter}. */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail.
-final class Capture {
+final class Capture implements GapRule.CounterUsage<RuntimeException> {
   private static final int ROW_BYTES = 40;
 
   private final Server server;
@@ -60,14 +60,27 @@ final class Capture {
     return true;
   }
 
+  @Override
+  public CounterSet readOpenCounters(CounterSet gaps) {
+    return environment.hasFault(Fault.CLOSE_OPEN_GAPS)
+        ? CounterSet.EMPTY
+        : Segment.collectCounters(server.streamUncommittedChanges().toList());
+  }
+
+  @Override
+  public CounterSet readOutboxCounters(CounterSet gaps) {
+    return server.database.durable.outbox.stream()
+        .map(transaction -> transaction.getVersionVector().getCounters(server.origin))
+        .reduce(CounterSet.EMPTY, CounterSet::union);
+  }
+
+  @Override
+  public CounterSet getLoggedCounters() {
+    return log.getLogged().getCounters(server.origin);
+  }
+
   void closeGaps() {
-    CounterSet unused = GapRule.findClosableGaps(log.getLogged().getCounters(server.origin), true);
-    if (!environment.hasFault(Fault.CLOSE_OPEN_GAPS)) {
-      unused = unused.subtract(Segment.collectCounters(server.streamUncommittedChanges().toList()));
-    }
-    for (Transaction transaction : server.database.durable.outbox) {
-      unused = unused.subtract(transaction.getVersionVector().getCounters(server.origin));
-    }
+    CounterSet unused = GapRule.findClosableGaps(this, true);
     if (!unused.isEmpty()) {
       writer.append(
           server.getOfficeId(),

@@ -421,7 +421,7 @@ final class MigrationIT {
           ALTER TABLE fixed ALTER amount TYPE bigint USING amount * 2 | USING
           ALTER TABLE fixed ADD CHECK (amount > 0) | --allow-constraints
           ALTER TABLE fixed DROP CONSTRAINT fixed_pkey CASCADE | primary key
-          ALTER TABLE fixed DROP _version | the column _version
+          ALTER TABLE fixed DROP _version CASCADE | the column _version
           ALTER TABLE fixed DISABLE TRIGGER USER | the trigger
           ALTER TYPE state RENAME VALUE 'new' TO 'fresh' | the value 'new'
           ALTER TYPE size ADD ATTRIBUTE depth int | the attributes

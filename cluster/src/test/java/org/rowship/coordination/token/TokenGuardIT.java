@@ -78,6 +78,23 @@ class TokenGuardIT {
   }
 
   @Test
+  void refusesOneRowOfABulkStatementWithoutPrintingTheCaptureQuery() throws SQLException {
+    String ownRows = "INSERT INTO rate VALUES (rowship.next_key(), -1), (rowship.next_key(), -1)";
+    depot.execute(ownRows);
+    for (String statement :
+        List.of(
+            ownRows + ", (5000, 0)",
+            ownRows + ", ((2::int8 << 51) + 1, 0)",
+            "UPDATE rate SET value = -2 WHERE value = -1 OR id = 1",
+            "DELETE FROM rate WHERE value = -1 OR id = 1")) {
+      assertThatThrownBy(() -> depot.execute(statement))
+          .hasMessageContaining("holds its token")
+          .hasMessageNotContaining("FROM");
+    }
+    depot.execute("DELETE FROM rate WHERE value = -1");
+  }
+
+  @Test
   void movesTheTokenWithTheLatestRow() throws SQLException {
     head.execute("UPDATE rate SET value = 1 WHERE id = 2");
     depot.acquire("rate", "{\"id\": 2}");

@@ -28,6 +28,29 @@ final class RandomStatementIT {
   private static final int TRANSACTION_COUNT = Integer.getInteger("rowship.transactions", 150);
   private static final int KEY_COUNT = 12;
 
+  /** The partition @_low is partitioned again, and @_high has another column order. */
+  private static final String PARTITIONS =
+      """
+      , PRIMARY KEY (id)) PARTITION BY RANGE (id);
+      CREATE TABLE @_low PARTITION OF @ FOR VALUES FROM (0) TO (6) PARTITION BY RANGE (id);
+      CREATE TABLE @_first PARTITION OF @_low FOR VALUES FROM (0) TO (3); CREATE TABLE @_second PARTITION OF @_low DEFAULT;
+      CREATE TABLE @_high (value int, n int NOT NULL, id int NOT NULL); ALTER TABLE @ ATTACH PARTITION @_high DEFAULT""";
+
+  /** Rows 0 to 5 are the parents of rows 6 to 11 that are inserted after them. */
+  private static final String CASCADE =
+      ", parent_id int REFERENCES @ ON DELETE CASCADE ON UPDATE CASCADE";
+
+  private static final String PARENT_TRIGGERS =
+      """
+      CREATE FUNCTION set_parent() RETURNS trigger LANGUAGE plpgsql AS $$
+      BEGIN
+        EXECUTE format('SELECT id FROM %I WHERE id = $1 - 6', TG_TABLE_NAME) INTO NEW.parent_id USING NEW.id;
+        RETURN NEW;
+      END $$;
+      CREATE TRIGGER parent BEFORE INSERT ON cascading FOR EACH ROW EXECUTE FUNCTION set_parent();
+      CREATE TRIGGER parent BEFORE INSERT ON plain_cascading FOR EACH ROW EXECUTE FUNCTION set_parent();
+      """;
+
   /** In a key expression, # stands for a number. */
   enum Kind {
     BIGINT_KEY("bigint", "#", ", PRIMARY KEY (id))"),
@@ -35,11 +58,8 @@ final class RandomStatementIT {
     UUID_KEY("uuid", "md5(#::text)::uuid", ", PRIMARY KEY (id))"),
     COMPOSITE_KEY(
         "date", "date '2020-01-01' + #", ", zone numeric(4,1) DEFAULT 1, PRIMARY KEY (id, zone))"),
-    PARTITIONED(
-        "int",
-        "#",
-        ", PRIMARY KEY (id)) PARTITION BY RANGE (id);"
-            + " CREATE TABLE @_low PARTITION OF @ FOR VALUES FROM (0) TO (6); CREATE TABLE @_high PARTITION OF @ DEFAULT"),
+    PARTITIONED("int", "#", PARTITIONS),
+    CASCADING("int", "#", CASCADE + ", PRIMARY KEY (id))"),
     PROTECTED("inet", "inet '10.0.0.0' + #", ", PRIMARY KEY (id))"),
     AUDITED("int", "#", ", PRIMARY KEY (id))");
 
@@ -57,7 +77,9 @@ final class RandomStatementIT {
       return """
           CREATE TABLE @ (id %1$s, n int NOT NULL, value int %3$s;
           CREATE FUNCTION @_key(number int) RETURNS %1$s LANGUAGE sql IMMUTABLE RETURN %2$s;
-          CREATE TRIGGER before_row BEFORE INSERT ON @ FOR EACH ROW EXECUTE FUNCTION run_nested_trigger();
+          CREATE TRIGGER before_row BEFORE INSERT OR UPDATE OR DELETE ON @ FOR EACH ROW EXECUTE FUNCTION run_nested_trigger();
+          CREATE TRIGGER skip_insert BEFORE INSERT ON @ FOR EACH ROW WHEN ((NEW.n + NEW.value) %% 9 = 0) EXECUTE FUNCTION skip_row();
+          CREATE TRIGGER skip_delete BEFORE DELETE ON @ FOR EACH ROW WHEN ((OLD.n + OLD.value) %% 9 = 1) EXECUTE FUNCTION skip_row();
           CREATE TRIGGER after_row AFTER INSERT OR UPDATE OR DELETE ON @ FOR EACH ROW EXECUTE FUNCTION run_nested_trigger();
           CREATE TRIGGER after_statement AFTER INSERT OR UPDATE OR DELETE ON @ EXECUTE FUNCTION run_nested_trigger();
           """
@@ -80,7 +102,8 @@ final class RandomStatementIT {
         EXECUTE coalesce(next_statement, '');
         RETURN 0;
       END $$;
-      CREATE FUNCTION run_nested_trigger() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM run_nested(TG_NAME); RETURN NEW; END';
+      CREATE FUNCTION run_nested_trigger() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM run_nested(TG_NAME); RETURN coalesce(NEW, OLD); END';
+      CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
       CREATE TABLE audit (position serial, id int, value text);
       CREATE FUNCTION record_change() RETURNS trigger LANGUAGE plpgsql AS $$
       BEGIN
@@ -97,7 +120,10 @@ final class RandomStatementIT {
       ALTER TABLE audited ENABLE REPLICA TRIGGER a;
       """;
 
-  /** Each # is a new random number, and ~ is a random source s of numbers n. */
+  /**
+   * Each # is a new random number, ~ is a random source s of numbers n, and ^ is the table or one
+   * of its partitions.
+   */
   private static final List<String> STATEMENTS =
       List.of(
           "INSERT INTO @ (id, n, value) VALUES (@_key(3), 3, #)",
@@ -105,15 +131,15 @@ final class RandomStatementIT {
           "INSERT INTO @ (id, n, value) SELECT @_key(n % 2), n % 2, # FROM ~ ON CONFLICT DO NOTHING",
           "INSERT INTO @ AS t (id, n, value) SELECT @_key(n), n, # FROM ~"
               + " ON CONFLICT ON CONSTRAINT @_pkey DO UPDATE SET value = excluded.value WHERE t.n <> #",
-          "UPDATE @ SET value = # WHERE n >= #",
+          "UPDATE ^ SET value = # WHERE n >= #",
           "UPDATE @ SET value = value + 1 WHERE n >= 0",
-          "UPDATE @ SET id = @_key(n - 1), n = n - 1 WHERE n > #",
+          "UPDATE ^ SET id = @_key(n - 1), n = n - 1 WHERE n > #",
           "UPDATE @ SET id = @_key(n + n % 2), n = n + n % 2, value = # WHERE n < #",
           "DELETE FROM @ WHERE n % 3 = # % 3 RETURNING run_nested('function')",
-          "DELETE FROM @ WHERE n <= #",
+          "DELETE FROM ^ WHERE n <= #",
           "WITH d AS (DELETE FROM @ WHERE n > # RETURNING id, n) INSERT INTO @ (id, n, value) SELECT id, n, # FROM d LIMIT #",
           "WITH u AS (UPDATE @ SET value = # WHERE n < 6) DELETE FROM @ WHERE n > 6 + #",
-          "MERGE INTO @ t USING ~ ON t.id = @_key(s.n) WHEN MATCHED AND s.n % 2 = 0 THEN DELETE"
+          "MERGE INTO ^ t USING ~ ON t.id = @_key(s.n) WHEN MATCHED AND s.n % 2 = 0 THEN DELETE"
               + " WHEN MATCHED THEN UPDATE SET id = @_key(s.n - 1), n = s.n - 1",
           "MERGE INTO @ t USING ~ ON t.id = @_key(s.n) WHEN MATCHED THEN UPDATE SET id = @_key((s.n + 6) % 12), n = (s.n + 6) % 12",
           "MERGE INTO @ t USING ~ ON t.id = @_key(s.n) WHEN MATCHED AND value < # THEN DELETE WHEN MATCHED THEN UPDATE SET value = #"
@@ -138,7 +164,7 @@ final class RandomStatementIT {
               .collect(Collectors.joining("\n")),
           Stream.of(Kind.values())
               .map(kind -> kind.getSchema(kind.name()) + kind.getSchema("plain_" + kind))
-              .collect(Collectors.joining("", NESTING, AUDIT)));
+              .collect(Collectors.joining("", NESTING, AUDIT + PARENT_TRIGGERS)));
 
   private final Random random = new Random();
 
@@ -187,10 +213,11 @@ final class RandomStatementIT {
     while (random.nextInt(5) < 3) {
       script.append(
           "INSERT INTO nested VALUES (DEFAULT, '%s', %s, %s);"
-              .formatted(pickItem(HOOKS), random.nextInt(3), Sql.quoteLiteral(createStatement())));
+              .formatted(
+                  pickItem(HOOKS), random.nextInt(3), Sql.quoteLiteral(createStatement(kind))));
     }
     int copiedNumber = random.nextInt(15) == 0 ? random.nextInt(KEY_COUNT) : -1;
-    script.append(copiedNumber < 0 ? createStatement() : "");
+    script.append(copiedNumber < 0 ? createStatement(kind) : "");
     String before = readRows(connection, kind.name());
     String expected = runScript(connection, "plain_" + kind, script.toString(), copiedNumber);
     assertThat(runScript(connection, kind.name(), script.toString(), copiedNumber))
@@ -225,7 +252,7 @@ final class RandomStatementIT {
       Sql.execute(connection, "ROLLBACK TO statement");
       assertThat(e.getSQLState())
           .as("%s: %s", script, e.getMessage())
-          .isIn("23505", "27000", "21000");
+          .isIn("23503", "23505", "23514", "27000", "21000");
       return e.getSQLState();
     }
   }
@@ -259,9 +286,14 @@ final class RandomStatementIT {
         .isEmpty();
   }
 
-  private String createStatement() {
+  private String createStatement(Kind kind) {
+    // ANY leaves the planner one scan and one join order, whatever the statistics are.
     String template =
         pickItem(STATEMENTS)
+            .replace(
+                "^",
+                kind == Kind.PARTITIONED ? pickItem(List.of("@", "@", "@_low", "@_high")) : "@")
+            .replace("ON t.id = @_key(s.n)", "ON t.id = ANY (ARRAY[@_key(s.n)])")
             .replace("~", "(SELECT generate_series(f, f + # % 4) AS n FROM (SELECT # AS f) f) s")
             .replace(
                 "WHERE n", "WHERE id = ANY (ARRAY(SELECT @_key(generate_series(0, 20)))) AND n");

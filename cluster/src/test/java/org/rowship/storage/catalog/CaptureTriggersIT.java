@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,12 @@ final class CaptureTriggersIT {
           ALTER TABLE seat ALTER padding SET STORAGE PLAIN;
           CREATE TABLE booking (id int PRIMARY KEY, item_id int REFERENCES item) PARTITION BY RANGE (id);
           CREATE TABLE booking_low PARTITION OF booking FOR VALUES FROM (0) TO (10);
+          CREATE TABLE booking_high PARTITION OF booking FOR VALUES FROM (1000) TO (MAXVALUE);
+          -- These exceed the 100 arguments of a function call.
+          DO $$ BEGIN FOR n IN 100..199 LOOP
+            EXECUTE format('CREATE TABLE booking_%s PARTITION OF booking FOR VALUES FROM (%1$s) TO (%1$s + 1)', n);
+          END LOOP; END $$;
+          CREATE TABLE added (id int PRIMARY KEY);
           CREATE FUNCTION refuse_update() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''% fired'', TG_NAME; END';
           CREATE TRIGGER before_row BEFORE UPDATE ON seat FOR EACH ROW WHEN (NEW.id = 1) EXECUTE FUNCTION refuse_update();
           CREATE TRIGGER "After_row" AFTER UPDATE ON line FOR EACH ROW EXECUTE FUNCTION refuse_update();
@@ -184,6 +193,85 @@ final class CaptureTriggersIT {
                 "depot",
                 "SELECT _version FROM item WHERE id = -7 UNION ALL SELECT _version FROM ticket WHERE id = -1"))
         .containsExactly("3", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"item", "booking", "booking_high"})
+  void bulkStatementsAreCapturedInChunks(String table) throws SQLException {
+    String ownRows = " WHERE transaction_id = pg_current_xact_id() AND table_id <> 0";
+    try (Connection admin = cluster.connectAsAdmin("head")) {
+      admin.setAutoCommit(false);
+      Sql.execute(
+          admin,
+          """
+          SET rowship.force_edit = on; INSERT INTO %1$s SELECT generate_series(1001, 3000);
+          UPDATE %1$s SET id = id WHERE id > 1000; DELETE FROM %1$s WHERE id > 1000"""
+              .formatted(table));
+      assertThat(Sql.queryLong(admin, "SELECT count(*) FROM rowship.outbox" + ownRows))
+          .isEqualTo(6000);
+      assertThat(
+              Sql.queryLong(
+                  admin,
+                  "SELECT count(*) FROM (TABLE rowship.outbox_0 UNION ALL TABLE rowship.outbox_1 UNION ALL TABLE rowship.outbox_2) o"
+                      + ownRows))
+          .isLessThan(200);
+      admin.rollback();
+    }
+  }
+
+  @Test
+  void mergeThatDeletesAndMovesRowsCapturesEachOnce() throws SQLException {
+    try (Connection admin = cluster.connectAsAdmin("head")) {
+      admin.setAutoCommit(false);
+      Sql.execute(
+          admin,
+          """
+          INSERT INTO booking SELECT generate_series(100, 109);
+          MERGE INTO booking USING generate_series(100, 109) n ON id = n
+          WHEN MATCHED AND n % 2 = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET id = n + 50""");
+      assertThat(
+              Sql.queryString(
+                  admin,
+                  "SELECT count(*) || ' ' || count(row_values) FROM rowship.outbox WHERE transaction_id = pg_current_xact_id() AND table_id <> 0"))
+          .isEqualTo("25 15");
+      admin.rollback();
+    }
+  }
+
+  /** An invalidation by another session can cause planning in any one round. */
+  @ParameterizedTest
+  @ValueSource(strings = {"item", "booking"})
+  void alternatingWritesKeepTheirPlans(String table) throws SQLException {
+    try (Connection connection = cluster.connect("head");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE PROCEDURE pg_temp.write_row(key int) LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO %1$s VALUES (key); COMMIT; UPDATE %1$s SET id = id WHERE id = key; COMMIT; DELETE FROM %1$s WHERE id = key;
+          END $$;
+          SET rowship.force_edit = on; SET plan_cache_mode = force_generic_plan; SET debug_print_plan = on; SET client_min_messages = log"""
+              .formatted(table));
+      List<Boolean> hasPlanned = new ArrayList<>();
+      for (int key = 5000; key < 5020; key++) {
+        statement.execute("CALL pg_temp.write_row(" + key + ")");
+        hasPlanned.add(statement.getWarnings() != null);
+      }
+      assertThat(hasPlanned).startsWith(true).contains(false);
+    }
+  }
+
+  @Test
+  void writeWhoseSnapshotPrecedesTheTriggersIsASerializationFailure() throws Exception {
+    try (Connection connection = cluster.connect("head")) {
+      Sql.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT");
+      cluster.runCommand("table", "add", "added").assertSuccess();
+      assertThatThrownBy(() -> Sql.execute(connection, "INSERT INTO added VALUES (1)"))
+          .hasFieldOrPropertyWithValue("SQLState", "40001")
+          .hasMessageContaining("became replicated after this transaction began");
+      Sql.execute(connection, "ROLLBACK");
+      Sql.execute(connection, "INSERT INTO added VALUES (1)");
+    }
+    cluster.waitUntilValue("depot", "SELECT count(*) FROM added", 1);
   }
 
   @Test

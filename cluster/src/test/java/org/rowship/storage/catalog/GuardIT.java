@@ -51,7 +51,7 @@ final class GuardIT {
           TRUNCATE event_low | use DELETE
           ALTER TABLE item ADD extra int | rowship schema apply
           ALTER TABLE item DROP name | rowship schema apply
-          ALTER TABLE item DROP _version | rowship schema apply
+          ALTER TABLE item DROP _version CASCADE | rowship schema apply
           ALTER TABLE item RENAME _origin TO origin | rowship schema apply
           ALTER TABLE item ALTER name TYPE varchar(5) | rowship schema apply
           ALTER TABLE item ALTER amount TYPE int USING amount + 1 | rowship schema apply
@@ -338,7 +338,7 @@ final class GuardIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"TABLE, stamp", "TABLE, capture", "TEMP TABLE, stamp", "TEMP TABLE, capture"})
+  @CsvSource({"TABLE, stamp", "TABLE, capture_row", "TEMP TABLE, stamp", "TEMP TABLE, capture_row"})
   void refusesTriggerFunctionOfPartitionedTableOnAnotherTable(String kind, String prefix)
       throws SQLException {
     long tableId =

@@ -349,6 +349,10 @@ final class OrdinarySqlIT {
     int blockCount = Change.MAX_IMAGE_BYTES / 64;
     assertThatThrownBy(() -> cluster.execute("head", insert.formatted("too large", blockCount)))
         .hasMessageContaining("replicates at most");
+    String bulkInsert =
+        "INSERT INTO document VALUES ('a', ''), ('b', repeat('x', %s)::bytea), ('c', '')";
+    assertThatThrownBy(() -> cluster.execute("head", bulkInsert.formatted(Change.MAX_IMAGE_BYTES)))
+        .hasMessageContaining("replicates at most");
     assertThatThrownBy(
             () -> cluster.execute("head", "INSERT INTO document VALUES (repeat('k', 3000))"))
         .hasMessageContaining("replicates at most");

@@ -79,7 +79,7 @@ final class ScriptRunner {
       return failure;
     }
     boolean isInTrigger =
-        String.valueOf(error.getWhere()).matches("(?s).*rowship\\.(stamp|capture)_\\d+.*");
+        String.valueOf(error.getWhere()).matches("(?s).*rowship\\.(stamp|capture_[a-z]+)_\\d+.*");
     String detail = error.getDetail() == null ? "" : " (" + error.getDetail() + ")";
     return new SQLException(
         isInTrigger ? WRITES_ROWS : error.getMessage() + detail, failure.getSQLState(), failure);

@@ -46,6 +46,7 @@ final class CaptureUpgrade implements UpgradeStep {
             + ")",
         table.id(),
         table.id());
+    Sql.execute(connection, "DROP FUNCTION rowship.capture_" + table.id() + " CASCADE");
     Sql.execute(
         connection,
         StampColumns.NAMES.stream()

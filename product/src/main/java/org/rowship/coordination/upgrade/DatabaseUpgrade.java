@@ -52,6 +52,7 @@ public final class DatabaseUpgrade {
     // The replica role turns off the DDL guard.
     Sql.execute(connection, "SET session_replication_role = replica");
     if (StoredFormat.readVersion(connection) < FormatVersion.CURRENT) {
+      runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::upgradeOutbox);
       runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::upgradeSharedObjects);
     }
     Catalog catalog = CatalogReader.readCatalog(connection);
@@ -64,6 +65,16 @@ public final class DatabaseUpgrade {
     }
     runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::finishUpgrade);
     reportProgress("is complete");
+  }
+
+  /**
+   * This blocks all writers, so it shares no transaction with other locks. An agent of format 1 can
+   * use the result.
+   */
+  private void upgradeOutbox() throws SQLException {
+    if (Sql.queryBoolean(connection, "SELECT to_regtype('rowship.outbox_change') IS NULL")) {
+      Sql.execute(connection, Sql.readScript("tables/22_outbox_chunk.sql"));
+    }
   }
 
   /** The version rises at once, because an agent of format 1 cannot use the result. */

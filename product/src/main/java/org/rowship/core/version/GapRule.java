@@ -1,7 +1,8 @@
 package org.rowship.core.version;
 
 /**
- * Decides which of an office's own counter gaps may be closed once no transaction owns them.
+ * Decides which of an office's own counter gaps may be closed. A counter is unused if no open
+ * transaction may own it, the outbox lacks it and the log lacks it.
  *
  * <p>After a restore, a gap of an earlier incarnation can be a transaction that was open in the
  * backup and then committed and shipped. So those gaps stay open, unless there are too many to
@@ -14,9 +15,31 @@ public final class GapRule {
 
   private static final int KEPT_COUNTER_COUNT = 2 * CounterBlocks.SIZE;
 
+  /** Where the counters of one origin are. A result may omit what is outside {@code gaps}. */
+  public interface CounterUsage<E extends Exception> {
+    CounterSet readOpenCounters(CounterSet gaps) throws E;
+
+    CounterSet readOutboxCounters(CounterSet gaps) throws E;
+
+    CounterSet getLoggedCounters();
+  }
+
   private GapRule() {}
 
-  public static CounterSet findClosableGaps(CounterSet logged, boolean isCurrentOrigin) {
+  /** Reads {@code usage} in the order in which a change moves, so that none passes unseen. */
+  public static <E extends Exception> CounterSet findClosableGaps(
+      CounterUsage<E> usage, boolean isCurrentOrigin) throws E {
+    CounterSet gaps = findCandidates(usage.getLoggedCounters(), isCurrentOrigin);
+    if (!gaps.isEmpty()) {
+      gaps = gaps.subtract(usage.readOpenCounters(gaps));
+    }
+    if (!gaps.isEmpty()) {
+      gaps = gaps.subtract(usage.readOutboxCounters(gaps));
+    }
+    return gaps.subtract(usage.getLoggedCounters());
+  }
+
+  private static CounterSet findCandidates(CounterSet logged, boolean isCurrentOrigin) {
     if (!isCurrentOrigin && !isFragmented(logged)) {
       return CounterSet.EMPTY;
     }

@@ -11,7 +11,8 @@ import org.rowship.storage.log.SegmentLog;
 
 /**
  * Frees what capture leaves behind: captured outbox rows and retained WAL. Outbox tables are
- * truncated in rotation, which an old snapshot does not prevent as it would a vacuum.
+ * truncated in rotation, which an old snapshot does not prevent as it would a vacuum. The log takes
+ * whole transactions, so the first change of a chunk stands for all.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 public final class CaptureMaintenance {
@@ -34,6 +35,7 @@ public final class CaptureMaintenance {
   /** Runs one pass on an auto-commit connection. */
   public void run(Connection connection) throws SQLException {
     rotateOutbox(connection);
+    Sql.execute(connection, "DELETE FROM rowship.claimed_delete");
     for (int index = 0; index < OUTBOX_COUNT; index++) {
       if (++passCounts[index] % PASSES_PER_SWEEP == 0) {
         deleteCapturedRows(connection, "rowship.outbox_" + index);

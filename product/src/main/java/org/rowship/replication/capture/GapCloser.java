@@ -14,8 +14,7 @@ import org.rowship.storage.store.OutboxStore;
 
 /**
  * Closes the gaps that unused counters leave, so that version vectors stay small. An open gap
- * delays nothing. A counter is unused if no open transaction may own it, the outbox lacks it and
- * the log lacks it, checked in this order.
+ * delays nothing. See {@link GapRule}.
  */
 public final class GapCloser {
   private static final int RUNS_PER_INCARNATION_CHECK = 100;
@@ -67,23 +66,33 @@ public final class GapCloser {
 
   private void closeGaps(Connection connection, long origin) throws SQLException {
     CounterSet gaps =
-        GapRule.findClosableGaps(log.getLogged().getCounters(origin), origin == currentOrigin);
-    if (origin == currentOrigin) {
-      gaps = gaps.subtract(owners.readOpenBlocks(connection, gaps.getMax()));
-    }
-    if (!gaps.isEmpty()) {
-      gaps = gaps.subtract(CounterOwners.readOpenCounters(connection));
-    }
-    if (!gaps.isEmpty()) {
-      gaps =
-          gaps.subtract(
-                  OutboxStore.readChangeIds(connection, gaps.getBound(0), gaps.getMax())
-                      .getCounters(origin))
-              .subtract(log.getLogged().getCounters(origin));
-    }
-
+        GapRule.findClosableGaps(createUsage(connection, origin), origin == currentOrigin);
     for (CounterSet part : gaps.split(MAX_SEGMENT_RANGE_COUNT)) {
       closing = writer.appendDurably(officeId, Segment.ofChanges(origin, part, List.of()));
     }
+  }
+
+  private GapRule.CounterUsage<SQLException> createUsage(Connection connection, long origin) {
+    return new GapRule.CounterUsage<>() {
+      @Override
+      public CounterSet readOpenCounters(CounterSet gaps) throws SQLException {
+        CounterSet blocks =
+            origin == currentOrigin
+                ? owners.readOpenBlocks(connection, gaps.getMax())
+                : CounterSet.EMPTY;
+        return blocks.union(CounterOwners.readOpenCounters(connection));
+      }
+
+      @Override
+      public CounterSet readOutboxCounters(CounterSet gaps) throws SQLException {
+        return OutboxStore.readChangeIds(connection, gaps.getBound(0), gaps.getMax())
+            .getCounters(origin);
+      }
+
+      @Override
+      public CounterSet getLoggedCounters() {
+        return log.getLogged().getCounters(origin);
+      }
+    };
   }
 }

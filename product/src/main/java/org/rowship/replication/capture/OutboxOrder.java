@@ -1,8 +1,5 @@
 package org.rowship.replication.capture;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-
 /**
  * Orders the outbox's transactions without a replication slot. The database sorts, because a
  * backlog can exceed the heap.
@@ -16,12 +13,12 @@ public final class OutboxOrder {
    * A row that was restored from a dump has a new xmin, and its transaction_id may belong to
    * another server. Otherwise xmin is transaction_id or a subtransaction with the same timestamp.
    */
-  private static final String TABLE_ROWS =
+  private static final String CHANGES =
       """
       SELECT origin, counter, base_origin, base_counter, transaction_id, write_lsn, edited_at,
-        CASE WHEN pg_xact_commit_timestamp(xmin) = pg_xact_commit_timestamp(transaction_id::xid)
-          THEN pg_xact_commit_timestamp(xmin) END AS committed_at
-      FROM rowship.outbox_%s WHERE table_id <> 0 AND %s
+        CASE WHEN pg_xact_commit_timestamp(row_xmin) = pg_xact_commit_timestamp(transaction_id::xid)
+          THEN pg_xact_commit_timestamp(row_xmin) END AS committed_at
+      FROM rowship.outbox WHERE table_id <> 0 AND %s
       """;
 
   /**
@@ -54,7 +51,7 @@ public final class OutboxOrder {
 
   private OutboxOrder() {}
 
-  /** Selects each transaction of {@code changeQuery}, which has the columns of TABLE_ROWS. */
+  /** Selects each transaction of {@code changeQuery}, which has the columns of CHANGES. */
   public static String getTransactionQuery(String changeQuery) {
     return TRANSACTIONS.formatted(changeQuery);
   }
@@ -64,15 +61,11 @@ public final class OutboxOrder {
    * of its transaction.
    */
   static String getRowQuery(String condition) {
-    String changeQuery =
-        IntStream.range(0, CaptureMaintenance.OUTBOX_COUNT)
-            .mapToObj(index -> TABLE_ROWS.formatted(index, condition))
-            .collect(Collectors.joining(" UNION ALL "));
     return """
         SELECT record_send(o) || int8send(last_counter)
         FROM rowship.outbox o JOIN (%s) t USING (origin, transaction_id)
         WHERE table_id <> 0 ORDER BY %s, counter
         """
-        .formatted(getTransactionQuery(changeQuery), SORT_KEY);
+        .formatted(getTransactionQuery(CHANGES.formatted(condition)), SORT_KEY);
   }
 }

@@ -149,15 +149,16 @@ public final class SegmentWriter {
         case RELATION -> pool.run(ReplicationSlot::checkFingerprint);
         case INSERT -> {
           int writerId = streamedId == NOT_STREAMED ? NOT_STREAMED : message.getInt();
-          Change change = OutboxRow.decodeInsert(message);
-          if (change.key().tableId() == OutboxRow.MARKER_TABLE_ID) {
-            decodedMarkers.put(streamedId, markers.remove(change.id().counter()));
-          } else if (capturedBefore.contains(change.id())) {
-            continue;
-          } else if (streamedId == NOT_STREAMED) {
-            assembler.addChange(change);
-          } else {
-            streamed.addChange(streamedId, writerId, change);
+          for (Change change : OutboxRow.decodeInsert(message)) {
+            if (change.key().tableId() == OutboxRow.MARKER_TABLE_ID) {
+              decodedMarkers.put(streamedId, markers.remove(change.id().counter()));
+            } else if (!capturedBefore.contains(change.id())) {
+              if (streamedId == NOT_STREAMED) {
+                assembler.addChange(change);
+              } else {
+                streamed.addChange(streamedId, writerId, change);
+              }
+            }
           }
         }
         case COMMIT -> {

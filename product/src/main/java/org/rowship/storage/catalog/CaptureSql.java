@@ -1,5 +1,8 @@
 package org.rowship.storage.catalog;
 
+import static org.rowship.storage.catalog.OutboxSql.appendChunks;
+import static org.rowship.storage.catalog.OutboxSql.appendRow;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,15 +14,20 @@ import org.rowship.platform.database.SqlTemplate;
 import org.rowship.platform.database.WireType;
 
 /**
- * Generates the set-based statements of a table's capture function. They read the changed rows as
- * {@code n} and tombstones as {@code d}.
+ * Generates the bodies of a table's capture functions. They read the changed rows as {@code n} and
+ * tombstones as {@code d}.
  */
 final class CaptureSql {
   /** A key must fit an index entry of the conflict log at every office. */
   private static final int MAX_KEY_BYTES = 2500;
 
   private static final String STAMP =
-      "n.origin, n.counter, n.version, n.edited_at, n.token_epoch, n.token_holder";
+      "n.origin, n.counter, n.version, n.edited_at, n.token_epoch::int8, n.token_holder";
+  private static final String NO_BASE = "0::int8, 0::int8";
+  private static final String SINGLE_BASE = "base_origin, base_counter";
+  private static final String UPDATE_BASE = "base_origins[n.row_index], base_counters[n.row_index]";
+  private static final String IS_CHANGED =
+      "(n.counter <> base_counters[n.row_index] OR n.origin <> base_origins[n.row_index])";
   private static final String NEXT_EPOCH =
       "rowship.get_next_epoch(d.token_epoch, d.token_holder, n.token_holder)";
   private static final String OUTRANKS_TOMBSTONE =
@@ -28,60 +36,36 @@ final class CaptureSql {
   private final Table table;
   private final SchemaVersion schemaVersion;
   private final TombstoneTable tombstones;
-  private final boolean isRowLevel;
-  private final String newRows;
-  private final String oldRows;
+  private final boolean isPartitioned;
+  private final Map<String, Object> tableVariables;
 
-  /** With {@code isRowLevel}, the function serves a row trigger, which has no transition tables. */
-  CaptureSql(Table table, boolean isRowLevel) {
+  CaptureSql(Table table, boolean isPartitioned, Map<String, Object> tableVariables) {
     this.table = table;
-    this.isRowLevel = isRowLevel;
+    this.isPartitioned = isPartitioned;
+    this.tableVariables = tableVariables;
     schemaVersion = table.schemaVersion();
     tombstones = new TombstoneTable(schemaVersion);
-    newRows = isRowLevel ? selectFields("NEW") : "new_rows";
-    oldRows = isRowLevel ? selectFields("OLD") : "old_rows";
   }
 
-  Map<String, String> getVariables() {
-    String deletedRows = selectRows(oldRows, "");
-    String oldKeys = selectKeyChanges(oldRows);
-    Map<String, String> variables = new HashMap<>();
-    variables.put("is_row_level", String.valueOf(isRowLevel));
-    variables.put("new_rows", newRows);
-    variables.put("old_rows", oldRows);
-    variables.put("token_write_guard", TokenSql.getWriteGuard(table, deletedRows));
-    variables.put(
-        "append_single_update",
-        appendRows(
-            STAMP,
-            "o._origin, o._origin_counter",
-            """
-            (SELECT o._origin, o._origin_counter, o._version FROM %s o WHERE %s %s) o, %s n
-            WHERE n.version > o._version AND n.local_counter = n.counter"""
-                .formatted(
-                    oldRows,
-                    getSingleRowCondition(oldRows),
-                    isRowLevel ? "" : "OFFSET 0",
-                    selectRows(newRows, ", r._counter AS local_counter"))));
-    variables.put(
-        "append_updates",
-        appendRows(
-            STAMP,
-            "base_origins[n.row_index], base_counters[n.row_index]",
-            selectNumberedRows(newRows)
-                + " n WHERE n.local_counter = n.counter"
-                + " AND (n.counter, n.origin) <> (base_counters[n.row_index], base_origins[n.row_index])"));
-    variables.put("append_marker", append("", "VALUES (0, 0, 0, now(), 0, 0, 0, 0, 0, 0, '')", ""));
-    variables.put("capture_old_keys", captureDeletes(oldKeys));
-    variables.put("capture_new_keys", captureInserts(selectKeyChanges(newRows)));
-    variables.put("restamp_old_keys", restampRows(oldKeys));
-    variables.put("capture_inserts", captureInserts(selectRows(newRows, "")));
-    variables.put("capture_row_delete", isRowLevel ? captureRowDelete(deletedRows) : "");
-    variables.put("capture_deletes", captureDeletes(deletedRows));
-    variables.put("restamp_deleted_keys", restampRows(deletedRows));
-    variables.put(
-        "append_first_deletes", append(stampDeletes(deletedRows) + ")", selectDeletes(), ""));
-    return variables;
+  /** Returns the body of each function {@code capture_KEY_ID}. */
+  Map<String, String> getFunctionBodies() {
+    String oldRows = selectRows("old_rows", "");
+    String insertedRows =
+        isPartitioned ? "(SELECT * FROM new_rows WHERE _counter = _origin_counter)" : "new_rows";
+    Map<String, String> bodies = new HashMap<>();
+    bodies.put("insert", captureInserts(selectRows(insertedRows, getImageColumns())));
+    bodies.put("update", captureUpdates("old_rows", "new_rows"));
+    bodies.put("delete", captureDeletes(oldRows, restampRows(oldRows)));
+    if (isPartitioned) {
+      String oldRow = selectRows(selectFields("OLD"), "");
+      Map<String, String> variables = new HashMap<>();
+      variables.put("capture_update", captureUpdates(selectFields("OLD"), selectFields("NEW")));
+      variables.put("capture_delete", captureDeletes(oldRow, restampRows(oldRow)));
+      variables.put(
+          "capture_insert", captureInserts(selectRows(selectFields("NEW"), getImageColumns())));
+      bodies.put("row", render("row", oldRow, variables));
+    }
+    return bodies;
   }
 
   private String captureInserts(String rows) {
@@ -89,26 +73,24 @@ final class CaptureSql {
         "%s n FULL JOIN (SELECT d.ctid AS tid, d.* FROM %s d WHERE d.ctid = ANY (tombstone_tids) OFFSET 0) d USING (compact_key)"
             .formatted(rows, tombstones.getName());
     Map<String, String> variables = new HashMap<>();
-    variables.put("rows", rows);
-    variables.put("is_single_row", getSingleRowCondition(newRows));
     variables.put("pairs", pairs);
     variables.put("outranks_tombstone", OUTRANKS_TOMBSTONE);
-    variables.put("token_insert_guard", TokenSql.getInsertGuard(table, pairs));
-    variables.put(
-        "append_new_keys",
-        appendRows(
-            STAMP,
-            "0, 0",
-            "%1$s n WHERE NOT EXISTS (SELECT FROM %1$s n, LATERAL %2$s d)"
-                .formatted(rows, findTombstone())));
     variables.put("has_tokens", String.valueOf(table.token()));
+    variables.put("token_guard", TokenSql.getInsertGuard(table, pairs));
+    // Without CASE, the first condition would get a plan node of its own.
     variables.put(
-        "append_with_base", appendRows(STAMP, "tombstone_origin, tombstone_counter", rows + " n"));
-    variables.put("append_without_bases", appendRows(STAMP, "0, 0", rows + " n"));
+        "append_single_new_key",
+        appendSingle(
+            NO_BASE,
+            "%s n WHERE CASE WHEN %s THEN false ELSE NOT EXISTS %s END"
+                .formatted(rows, getBulkCondition(rows), findTombstone())));
+    variables.put("append_single", appendSingle(NO_BASE, rows + " n"));
+    variables.put("append_single_with_base", appendSingle(SINGLE_BASE, rows + " n"));
+    variables.put("append_bulk", appendBulk(STAMP, NO_BASE, rows + " n"));
     variables.put(
         "append_with_bases",
-        appendRows(
-            "n.origin, n.counter, greatest(n.version, b.version), n.edited_at, greatest(n.token_epoch, b.token_epoch), n.token_holder",
+        appendBulk(
+            "n.origin, n.counter, greatest(n.version, b.version), n.edited_at, greatest(n.token_epoch, b.token_epoch)::int8, n.token_holder",
             "coalesce(b.origin, 0), coalesce(b.counter, 0)",
             """
             %s LEFT JOIN LATERAL (SELECT d.origin, d.counter, d.version + 1 AS version, %s AS token_epoch
@@ -118,135 +100,161 @@ final class CaptureSql {
     variables.put(
         "restamp",
         restampRows("(SELECT n.* FROM " + pairs + " WHERE num_nulls(d.tid) = 0 OFFSET 0)"));
-    return render("inserts", variables);
+    return render("inserts", rows, variables);
   }
 
-  /** A statement starts faster with a parameter for each field than with {@code NEW.*}. */
-  private String selectFields(String record) {
-    return Stream.concat(
-            schemaVersion.getColumns().stream().map(Column::getQuotedName),
-            StampColumns.NAMES.stream())
-        .map(name -> record + "." + name + " AS " + name)
-        .collect(Collectors.joining(", ", "(SELECT ", ")"));
+  private String captureUpdates(String oldSource, String newSource) {
+    String oldRows = selectRows(oldSource, "");
+    String keepsKey = " n WHERE n.local_counter = n.counter AND ";
+    Map<String, String> variables = new HashMap<>();
+    variables.put("token_guard", TokenSql.getWriteGuard(table, oldRows));
+    variables.put(
+        "append_single",
+        appendSingle(
+            SINGLE_BASE,
+            selectRows(newSource, getImageColumns()) + keepsKey + "n.version > base_version"));
+    variables.put(
+        "append_bulk",
+        appendBulk(
+            STAMP,
+            UPDATE_BASE,
+            selectNumberedRows(newSource, getImageColumns()) + keepsKey + IS_CHANGED));
+    variables.put("capture_key_changes", isPartitioned ? "" : captureKeyChanges());
+    return render("updates", oldRows, variables);
   }
 
-  private String getSingleRowCondition(String source) {
-    return isRowLevel ? "true" : "NOT EXISTS (SELECT FROM " + source + " OFFSET 1)";
-  }
-
-  private String captureRowDelete(String rows) {
-    String stamp =
-        "rowship.get_origin(), delete_counter, OLD._version + 1, delete_time, OLD._token_epoch, OLD._token_holder";
-    String change =
-        "VALUES (%s, %s, OLD._origin, OLD._origin_counter, %s, %s)"
-            .formatted(stamp, table.id(), schemaVersion.id(), schemaVersion.getKeyImage("OLD"));
+  private String captureKeyChanges() {
+    String filter = "(SELECT * FROM %s n WHERE key_changes[n.row_index])";
+    String newRows = selectNumberedRows("new_rows", getImageColumns());
+    String oldKeys = filter.formatted(selectNumberedRows("old_rows", ""));
     return render(
-        "row_delete",
+        "key_changes",
+        newRows,
         Map.of(
-            "stamp", stamp,
-            "compact_key", tombstones.getCompactKey("OLD"),
-            "append_delete", append("", change, ""),
-            "restamp", restampRows(rows)));
+            "is_changed", IS_CHANGED,
+            "capture_old_keys", captureDeletes(oldKeys, ""),
+            "capture_new_keys", captureInserts(filter.formatted(newRows)),
+            "restamp_old_keys", restampRows(oldKeys)));
   }
 
-  private String captureDeletes(String rows) {
-    String isUnstored =
-        isRowLevel
-            ? "WHERE NOT EXISTS (TABLE stored)"
-            : "FULL JOIN stored s USING (counter) WHERE s.counter IS NULL AND (SELECT count(*) FROM stored) < (SELECT count(*) FROM n)";
-    return render(
-        "deletes",
-        Map.of(
-            "append_deletes",
-            append(
-                stampDeletes(rows) + " ON CONFLICT DO NOTHING RETURNING counter), appended AS (",
-                selectDeletes(),
-                """
-                ) SELECT array_agg(ROW(%s, n.compact_key)::%s) INTO unstored FROM n %s"""
-                    .formatted(STAMP, tombstones.getName(), isUnstored)),
-            "append_link",
-            appendLinks("(SELECT deleted.*) t, (SELECT earlier.*) d")));
+  private String captureDeletes(String rows, String restamp) {
+    String stamp = "rowship.get_origin(), drawn_counter, new_version, deleted_at, epoch, holder";
+    String tombstone = "(" + stamp + ", deleted_key)";
+    String storeDeletes =
+        """
+        WITH n AS MATERIALIZED (
+          SELECT rowship.get_origin() AS origin,
+            CASE WHEN rowship.has_counter_block() THEN rowship.draw_block_counter() ELSE rowship.draw_counter() END AS counter,
+            n.version + 1 AS version, clock_timestamp() AS edited_at, n.token_epoch, n.token_holder, n.compact_key,
+            n.origin AS base_origin, n.counter AS base_counter FROM %s n WHERE %s),
+        stored AS (INSERT INTO %s SELECT n.origin, n.counter, n.version, n.edited_at, n.token_epoch, n.token_holder, n.compact_key FROM n"""
+            .formatted(
+                rows, claimDelete("n.origin, n.counter, n.compact_key"), tombstones.getName());
+    String selectDeletes =
+        selectDelete(STAMP, "n.base_origin, n.base_counter", schemaVersion.id(), "n") + " FROM n";
+    String single =
+        "(VALUES %s) n (origin, counter, version, edited_at, token_epoch, token_holder, compact_key)"
+            .formatted(tombstone);
+    Map<String, String> variables = new HashMap<>();
+    variables.put("is_partitioned", String.valueOf(isPartitioned));
+    variables.put("token_guard", TokenSql.getWriteGuard(table, rows));
+    variables.put("tombstone", tombstone);
+    variables.put(
+        "claim_single",
+        isPartitioned
+            ? "EXIT deletes WHEN NOT " + claimDelete(SINGLE_BASE + ", deleted_key") + ";"
+            : "");
+    variables.put(
+        "append_single",
+        appendRow(selectDelete(STAMP, SINGLE_BASE, schemaVersion.id(), "n") + " FROM " + single));
+    variables.put("replace_single", appendChunks(replaceTombstones(single)));
+    variables.put("append_bulk", appendChunks(storeDeletes + ") " + selectDeletes));
+    variables.put(
+        "append_bulk_with_links",
+        appendChunks(
+            "%s ON CONFLICT DO NOTHING RETURNING counter) %s UNION ALL %s"
+                .formatted(
+                    storeDeletes,
+                    selectDeletes,
+                    replaceTombstones(
+                        """
+                        (SELECT n.* FROM n FULL JOIN stored s USING (counter)
+                          WHERE s.counter IS NULL AND (SELECT count(*) FROM stored) < (SELECT count(*) FROM n) OFFSET 0) n"""))));
+    variables.put("restamp", restamp);
+    return render("deletes", rows, variables);
+  }
+
+  private String claimDelete(String arguments) {
+    return isPartitioned
+        ? "(NOT rowship.captures_rows() OR rowship.claim_delete(%s, %s))"
+            .formatted(table.id(), arguments)
+        : "true";
+  }
+
+  /** Stores the tombstones {@code n} over those that their keys have, and selects the links. */
+  private String replaceTombstones(String source) {
+    return selectLinks(
+        "n",
+        "%s, rowship.replace_tombstone(ROW(%s, n.compact_key)::%s) d"
+            .formatted(source, STAMP, tombstones.getName()));
   }
 
   /** The insert of a row that is still stored has named the tombstone, and needs no link. */
   private String restampRows(String rows) {
     String storedPair = "LATERAL %s t, LATERAL %s d".formatted(findStoredRow(), findTombstone());
+    String unlinkedPairs =
+        "%s n, %s WHERE (t.counter, t.origin) <> (n.counter, n.origin)".formatted(rows, storedPair);
     return render(
         "restamp",
+        rows,
         Map.of(
-            "rows",
-            rows,
-            "key_columns",
-            joinKeyColumns("n.k%2$s", ", "),
+            "key_columns", joinKeyColumns("n.k%2$s", ", "),
             // ANY leaves the planner only an index probe for each key.
-            "key_match",
-            joinKeyColumns("t.%s = ANY (ARRAY[d.k%s])", " AND "),
-            "stored_pair",
-            storedPair,
-            "append_links",
-            appendLinks(
-                rows
-                    + " n, "
-                    + storedPair
-                    + " WHERE (t.counter, t.origin) <> (n.counter, n.origin)")));
+            "key_match", joinKeyColumns("t.%s = ANY (ARRAY[d.k%s])", " AND "),
+            "stored_pair", storedPair,
+            "append_links", appendChunks(selectLinks("t", unlinkedPairs))));
   }
 
-  /** Returns a WITH clause whose last query, which stores the tombstones, is unterminated. */
-  private String stampDeletes(String rows) {
-    return """
-        WITH n AS MATERIALIZED (
-          SELECT rowship.get_origin() AS origin, rowship.draw_counter() AS counter, n.version + 1 AS version, clock_timestamp() AS edited_at,
-            n.token_epoch, n.token_holder, n.origin AS base_origin, n.counter AS base_counter, n.compact_key FROM %s n),
-        stored AS (INSERT INTO %s SELECT %s, n.compact_key FROM n"""
-        .formatted(rows, tombstones.getName(), STAMP);
+  /** States that the change with the alias {@code change} descends from the tombstone {@code d}. */
+  private String selectLinks(String change, String source) {
+    String stamp =
+        "%1$s.origin, %1$s.counter, d.version + 1, d.edited_at, rowship.get_next_epoch(d.token_epoch, d.token_holder, %1$s.token_holder), %1$s.token_holder"
+            .formatted(change);
+    return selectDelete(stamp, "d.origin, d.counter", Change.LINK_SCHEMA_VERSION_ID, "d")
+        + " FROM "
+        + source;
   }
 
-  private String selectDeletes() {
-    return "SELECT %s, %s, n.base_origin, n.base_counter, %s, %s FROM n"
-        .formatted(STAMP, table.id(), schemaVersion.id(), tombstones.getKeyImage("n"));
+  private String selectDelete(String stamp, String base, int schemaVersionId, String tombstone) {
+    return "SELECT %s, %s, %s, %s, %s, NULL::bytea"
+        .formatted(stamp, table.id(), base, schemaVersionId, tombstones.getKeyImage(tombstone));
   }
 
-  /** States that the change {@code t} descends from the tombstone {@code d}. */
-  private String appendLinks(String source) {
-    return append(
-        "",
-        """
-        SELECT t.origin, t.counter, d.version + 1, d.edited_at, rowship.get_next_epoch(d.token_epoch, d.token_holder, t.token_holder),
-          t.token_holder, %s, d.origin, d.counter, %s, %s FROM %s"""
-            .formatted(
-                table.id(), Change.LINK_SCHEMA_VERSION_ID, tombstones.getKeyImage("d"), source),
-        "");
+  private String appendSingle(String base, String source) {
+    String values = checkImage("n.row_values", Change.MAX_IMAGE_BYTES, "row");
+    return appendRow(selectChanges(STAMP, base, values, source));
   }
 
-  private String appendRows(String stamp, String base, String source) {
+  private String appendBulk(String stamp, String base, String source) {
+    return appendChunks(selectChanges(stamp, base, "n.row_values", source));
+  }
+
+  private String selectChanges(String stamp, String base, String values, String source) {
     boolean hasLongKeys =
         schemaVersion.keyColumns().stream()
             .map(Column::getImageType)
             .anyMatch(type -> type == WireType.BYTEA || type == WireType.NUMERIC);
-    return append(
-        "",
-        "SELECT %s, %s, %s, %s, %s, rowship.check_image(n.row_values, %s, 'row', TG_RELID) FROM %s"
-            .formatted(
-                stamp,
-                table.id(),
-                base,
-                schemaVersion.id(),
-                hasLongKeys
-                    ? "rowship.check_image(n.key, " + MAX_KEY_BYTES + ", 'key', TG_RELID)"
-                    : "n.key",
-                Change.MAX_IMAGE_BYTES,
-                source),
-        "");
+    String key = hasLongKeys ? checkImage("n.key", MAX_KEY_BYTES, "key") : "n.key";
+    return "SELECT %s, %s, %s, %s, %s, %s FROM %s"
+        .formatted(stamp, table.id(), base, schemaVersion.id(), key, values, source);
   }
 
-  /** Inserts the rows of {@code query} into the active outbox table. */
-  private static String append(String prefix, String query, String suffix) {
-    return """
-        IF outbox_index = 0 THEN %1$s INSERT INTO rowship.outbox_0 %2$s;
-        ELSIF outbox_index = 1 THEN %1$s INSERT INTO rowship.outbox_1 %2$s;
-        ELSE %1$s INSERT INTO rowship.outbox_2 %2$s;
-        END IF;"""
-        .formatted(prefix, query + suffix);
+  private static String checkImage(String image, int maxBytes, String kind) {
+    return "rowship.check_image(%s, %s, '%s', TG_RELID)".formatted(image, maxBytes, kind);
+  }
+
+  private static String getBulkCondition(String rows) {
+    return "EXISTS (SELECT FROM " + rows + " n OFFSET 1)";
   }
 
   private String findTombstone() {
@@ -261,27 +269,32 @@ final class CaptureSql {
         .formatted(table.name(), joinKeyColumns("t.%s = n.k%s", " AND "));
   }
 
-  private String selectKeyChanges(String source) {
-    return "(SELECT * FROM %s n WHERE key_changes[n.row_index])"
-        .formatted(selectNumberedRows(source));
+  /** A statement starts faster with a parameter for each field than with {@code NEW.*}. */
+  private String selectFields(String record) {
+    return Stream.concat(
+            schemaVersion.getColumns().stream().map(Column::getQuotedName),
+            StampColumns.NAMES.stream())
+        .map(name -> record + "." + name + " AS " + name)
+        .collect(Collectors.joining(", ", "(SELECT ", ")"));
   }
 
-  private String selectNumberedRows(String source) {
-    return selectRows(source, ", r._counter AS local_counter, row_number() OVER () AS row_index");
+  private String getImageColumns() {
+    return ", %s AS key, %s AS row_values"
+        .formatted(schemaVersion.getKeyImage("r"), schemaVersion.getValuesImage("r"));
+  }
+
+  private String selectNumberedRows(String source, String extraColumns) {
+    return selectRows(source, extraColumns + ", row_number() OVER () AS row_index");
   }
 
   /** Hides the application's column names. The planner omits the columns that are not used. */
   private String selectRows(String source, String extraColumns) {
     return """
-        (SELECT r._origin AS origin, r._origin_counter AS counter, r._version AS version, r._edited_at AS edited_at,
-          r._token_epoch AS token_epoch, r._token_holder AS token_holder, %s AS compact_key, %s%s%s%s FROM %s r)"""
+        (SELECT r._origin AS origin, r._origin_counter AS counter, r._version AS version, r._edited_at AS edited_at, r._counter AS local_counter,
+          r._token_epoch AS token_epoch, r._token_holder::int AS token_holder, %s AS compact_key, %s%s%s FROM %s r)"""
         .formatted(
             tombstones.getCompactKey("r"),
             joinKeyColumns("r.%s AS k%s", ", "),
-            source.equals(newRows)
-                ? ", %s AS key, %s AS row_values"
-                    .formatted(schemaVersion.getKeyImage("r"), schemaVersion.getValuesImage("r"))
-                : "",
             TokenSql.getGuardColumns(table, "r"),
             extraColumns,
             source);
@@ -295,11 +308,12 @@ final class CaptureSql {
         .collect(Collectors.joining(separator));
   }
 
-  private String render(String name, Map<String, String> fragmentVariables) {
-    Map<String, String> variables = new HashMap<>(fragmentVariables);
-    variables.put("table", table.name());
-    variables.put("relation", CaptureTriggers.toRegclass(table.name()));
-    variables.put("tombstones", tombstones.getName());
+  private String render(String name, String rows, Map<String, String> fragmentVariables) {
+    Map<String, Object> variables = new HashMap<>(tableVariables);
+    variables.putAll(fragmentVariables);
+    variables.put("rows", rows);
+    variables.put("is_bulk", getBulkCondition(rows));
+    variables.put("append_marker", OutboxSql.APPEND_MARKER);
     return SqlTemplate.render("capture/" + name + ".sql", variables);
   }
 }

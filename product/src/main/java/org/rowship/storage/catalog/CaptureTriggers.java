@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.rowship.core.change.Change;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
@@ -25,28 +26,37 @@ public final class CaptureTriggers {
 
   private static final long MIN_BLOCK_OFFSET = Long.MIN_VALUE / 2;
 
-  /** Triggers fire in the byte order of their names. */
-  private static final String STAMP_TRIGGER =
+  /** See {@code 31_row_capture.sql}. */
+  private static final String START_ROW_CAPTURE =
       """
+      IF OLD._version IS NOT NULL THEN
+        PERFORM pg_catalog.setval('rowship.row_capture_owner', pg_catalog.txid_current());
+      END IF;""";
+
+  /** Triggers fire in the byte order of their names. */
+  private static final String STAMP_TRIGGERS =
+      """
+      CREATE OR REPLACE TRIGGER "~rowship_restore" BEFORE UPDATE OF %3$s ON %1$s
+        FOR EACH ROW EXECUTE FUNCTION rowship.restore_stamp();
       CREATE OR REPLACE TRIGGER "~rowship_stamp" BEFORE INSERT OR UPDATE ON %1$s
         FOR EACH ROW EXECUTE FUNCTION rowship.stamp_%2$s();
       """;
 
+  /** They fire only on the table that a statement names, so each partition has its own. */
   private static final String STATEMENT_TRIGGERS =
       """
       CREATE OR REPLACE TRIGGER "!rowship_capture" AFTER INSERT ON %1$s
-        REFERENCING NEW TABLE new_rows EXECUTE FUNCTION rowship.capture_%2$s();
+        REFERENCING NEW TABLE new_rows EXECUTE FUNCTION rowship.capture_insert_%2$s();
       CREATE OR REPLACE TRIGGER "!rowship_capture_update" AFTER UPDATE ON %1$s
-        REFERENCING OLD TABLE old_rows NEW TABLE new_rows EXECUTE FUNCTION rowship.capture_%2$s();
+        REFERENCING OLD TABLE old_rows NEW TABLE new_rows EXECUTE FUNCTION rowship.capture_update_%2$s();
       CREATE OR REPLACE TRIGGER "!rowship_capture_delete" AFTER DELETE ON %1$s
-        REFERENCING OLD TABLE old_rows EXECUTE FUNCTION rowship.capture_%2$s();
+        REFERENCING OLD TABLE old_rows EXECUTE FUNCTION rowship.capture_delete_%2$s();
       """;
 
-  /** A row that MERGE moves to another partition can be in no transition table. */
   private static final String ROW_TRIGGER =
       """
-      CREATE OR REPLACE TRIGGER "!rowship_capture" AFTER INSERT OR UPDATE OR DELETE ON %1$s
-        FOR EACH ROW EXECUTE FUNCTION rowship.capture_%2$s();
+      CREATE OR REPLACE TRIGGER "!rowship_capture_row" AFTER INSERT OR UPDATE OR DELETE ON %1$s
+        FOR EACH ROW WHEN (rowship.is_row_trigger_due()) EXECUTE FUNCTION rowship.capture_row_%2$s();
       """;
 
   /**
@@ -60,34 +70,83 @@ public final class CaptureTriggers {
   /** Returns the variables of the capture functions that all tables share. */
   static Map<String, Object> getSupportVariables() {
     return Map.of(
-        "block_size", CounterBlocks.SIZE,
-        "first_block_counter", CounterBlocks.FIRST_COUNTER,
-        "counter_lock_prefix", CounterBlocks.LOCK_PREFIX,
-        "max_counter", CounterBlocks.MAX_COUNTER,
-        "min_block_offset", MIN_BLOCK_OFFSET,
-        "max_block_offset", MIN_BLOCK_OFFSET + CounterBlocks.SIZE - 1);
+        "block_size",
+        CounterBlocks.SIZE,
+        "first_block_counter",
+        CounterBlocks.FIRST_COUNTER,
+        "counter_lock_prefix",
+        CounterBlocks.LOCK_PREFIX,
+        "max_counter",
+        CounterBlocks.MAX_COUNTER,
+        "min_block_offset",
+        MIN_BLOCK_OFFSET,
+        "max_block_offset",
+        MIN_BLOCK_OFFSET + CounterBlocks.SIZE - 1,
+        "max_image_bytes",
+        Change.MAX_IMAGE_BYTES,
+        "draw_counter",
+        Sql.readScript("capture/draw_counter.sql"),
+        "append_chunk",
+        OutboxSql.appendRow("VALUES (first_change.*, DEFAULT, DEFAULT, more_changes)"),
+        "restore_stamp",
+        StampColumns.NAMES.stream()
+            .map("NEW.%1$s := OLD.%1$s;"::formatted)
+            .collect(Collectors.joining(" ")));
   }
 
   /** Creates or replaces the triggers of {@code table}. */
   public static void install(Connection connection, Table table, int officeId) throws SQLException {
-    SchemaVersion schemaVersion = table.schemaVersion();
     boolean isPartitioned =
         Sql.queryBoolean(
             connection, "SELECT relkind = 'p' FROM pg_class WHERE oid = ?::regclass", table.name());
+    List<String> members = DdlGuard.getTableTree(connection, table.name());
+    Map<String, Object> variables = readTableVariables(connection, table, members);
+    variables.put("office_id", officeId);
+    variables.put("captures_rows", isPartitioned ? "rowship.captures_rows()" : "false");
+    variables.put("start_row_capture", isPartitioned ? START_ROW_CAPTURE : "");
+    variables.putAll(TokenSql.install(connection, table, officeId, variables));
+    StringBuilder script =
+        new StringBuilder(SqlTemplate.render("capture/stamp_function.sql", variables));
+    new CaptureSql(table, isPartitioned, variables)
+        .getFunctionBodies()
+        .forEach(
+            (name, body) -> {
+              variables.put("function", "rowship.capture_" + name + "_" + table.id());
+              variables.put("body", body);
+              script.append(SqlTemplate.render("capture/capture_function.sql", variables));
+            });
+    script.append(
+        STAMP_TRIGGERS.formatted(table.name(), table.id(), String.join(", ", StampColumns.NAMES)));
+    members.forEach(member -> script.append(STATEMENT_TRIGGERS.formatted(member, table.id())));
+    for (String prefix : CONSTRAINT_TRIGGER_PREFIXES) {
+      variables.put("prefix", prefix);
+      script.append(SqlTemplate.render("capture/restamp_triggers.sql", variables));
+    }
+    Sql.execute(connection, script.toString());
+    DdlGuard.installStatementTriggers(connection, table.name());
+    if (isPartitioned) {
+      Sql.execute(connection, ROW_TRIGGER.formatted(table.name(), table.id()));
+      grantFunctionsToPartitionOwner(connection, table);
+    }
+  }
+
+  private static Map<String, Object> readTableVariables(
+      Connection connection, Table table, List<String> members) throws SQLException {
+    SchemaVersion schemaVersion = table.schemaVersion();
     TombstoneTable tombstones = new TombstoneTable(schemaVersion);
-    Map<String, Object> variables =
-        new HashMap<>(new CaptureSql(table, isPartitioned).getVariables());
+    Map<String, Object> variables = new HashMap<>(getSupportVariables());
     variables.put("suffix", table.id());
     variables.put("table", table.name());
     variables.put("table_id", table.id());
+    variables.put("relation", toRegclass(table.name()));
+    // A function call has at most 100 arguments.
     variables.put(
         "relations",
-        DdlGuard.getTableTree(connection, table.name()).stream()
+        members.stream()
             .map(CaptureTriggers::toRegclass)
-            .collect(Collectors.joining(", ")));
+            .collect(Collectors.joining(", ", "VARIADIC ARRAY[", "]")));
     variables.put("tombstones", tombstones.getName());
     variables.put("new_compact_key", tombstones.getCompactKey("NEW"));
-    variables.put("office_id", officeId);
     variables.put("position_guard", hasColumnAfterStamp(connection, table) ? POSITION_GUARD : "");
     variables.put(
         "stamp_settings",
@@ -98,24 +157,16 @@ public final class CaptureTriggers {
         "is_same_key",
         joinColumns(
             schemaVersion.keyColumns(), "NEW.%1$s OPERATOR(pg_catalog.=) OLD.%1$s", " AND "));
+    // A BEFORE trigger's new row lacks the generated values.
     variables.put(
         "has_same_values",
-        "pg_catalog.record_image_eq(ROW(%s), ROW(%s))"
-            .formatted(
-                joinColumns(schemaVersion.valueColumns(), "NEW.%s", ", "),
-                joinColumns(schemaVersion.valueColumns(), "OLD.%s", ", ")));
-    variables.putAll(TokenSql.install(connection, table, officeId, variables));
-    Sql.execute(connection, SqlTemplate.render("capture/functions.sql", variables));
-    Sql.execute(
-        connection,
-        (STAMP_TRIGGER + (isPartitioned ? ROW_TRIGGER : STATEMENT_TRIGGERS))
-            .formatted(table.name(), table.id()));
-    for (String prefix : CONSTRAINT_TRIGGER_PREFIXES) {
-      variables.put("prefix", prefix);
-      Sql.execute(connection, SqlTemplate.render("capture/restamp_triggers.sql", variables));
-    }
-    DdlGuard.installStatementTriggers(connection, table.name());
-    grantFunctionsToPartitionOwner(connection, table);
+        hasGeneratedColumn(connection, table)
+            ? "pg_catalog.record_image_eq(ROW(%s), ROW(%s))"
+                .formatted(
+                    joinColumns(schemaVersion.valueColumns(), "NEW.%s", ", "),
+                    joinColumns(schemaVersion.valueColumns(), "OLD.%s", ", "))
+            : "pg_catalog.record_image_eq(NEW, OLD)");
+    return variables;
   }
 
   static String toRegclass(String tableName) {
@@ -128,16 +179,23 @@ public final class CaptureTriggers {
    */
   private static void grantFunctionsToPartitionOwner(Connection connection, Table table)
       throws SQLException {
-    for (String owner :
-        Sql.queryStrings(
+    String owner =
+        Sql.queryString(
             connection,
-            "SELECT relowner::regrole::text FROM pg_class WHERE oid = ?::regclass AND relkind = 'p'",
-            table.name())) {
-      Sql.execute(
-          connection,
-          "GRANT EXECUTE ON FUNCTION rowship.stamp_%1$d, rowship.capture_%1$d TO %2$s"
-              .formatted(table.id(), owner));
-    }
+            "SELECT relowner::regrole::text FROM pg_class WHERE oid = ?::regclass",
+            table.name());
+    Sql.execute(
+        connection,
+        "GRANT EXECUTE ON FUNCTION rowship.stamp_%1$s, rowship.capture_row_%1$s TO %2$s"
+            .formatted(table.id(), owner));
+  }
+
+  private static boolean hasGeneratedColumn(Connection connection, Table table)
+      throws SQLException {
+    return Sql.queryBoolean(
+        connection,
+        "SELECT bool_or(attgenerated <> '') FROM pg_attribute WHERE attrelid = ANY (ARRAY(SELECT rowship.get_table_tree(?::regclass)))",
+        table.name());
   }
 
   private static boolean hasColumnAfterStamp(Connection connection, Table table)

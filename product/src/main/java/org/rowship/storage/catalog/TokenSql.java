@@ -17,22 +17,24 @@ public final class TokenSql {
 
   public static final int TABLE_TOKEN_ID = SchemaVersion.computeId(TABLE_TOKEN_NAME + " 0");
 
-  private static final String WRITE_GUARD =
+  private static final String LACKS_TOKEN =
       """
-      PERFORM rowship.raise_token_error(%2$s, n.key_json, n.token_holder) FROM %1$s n
-      WHERE n.token_holder <> 0 AND NOT (n.token_holder = rowship.get_office_id() AND rowship.is_token_usable(n.origin, n.counter) AND %3$s);""";
+      CASE WHEN %1$s.token_holder <> rowship.get_office_id() THEN true
+        WHEN (are_all_usable OR rowship.is_token_usable(%1$s.origin, %1$s.counter)) IS NOT TRUE THEN true
+        WHEN %1$s.origin >> 48 <> rowship.get_office_id()
+          THEN NOT rowship.check_transfer(%2$s, %3$s, %1$s.origin, %1$s.counter, %1$s.version, %1$s.edited_at, %1$s.token_epoch) END""";
 
-  private static final String INSERT_GUARD =
+  private static final String IS_INSERT_REFUSED =
       """
-      PERFORM rowship.raise_token_error(%2$s, n.key_json, coalesce(nullif(d.token_holder, 0), rowship.get_first_holder(%3$s, n.home_key)))
-      FROM %1$s WHERE CASE
-        WHEN d.token_holder <> 0 THEN d.token_holder <> rowship.get_office_id() OR NOT (rowship.is_token_usable(d.origin, d.counter) AND %4$s)
-        WHEN n.token_holder <> 0 THEN NOT rowship.may_create_token(%3$s, n.home_key) END;""";
+      CASE WHEN d.token_holder <> 0 THEN %s
+        WHEN n.token_holder <> 0 AND may_create_all IS NOT TRUE THEN NOT rowship.may_create_token(%s, n.home_key) END""";
 
-  private static final String TRANSFER_CHECK =
+  /** The keys of one home office for which this office may create tokens form a range. */
+  private static final String CHECK_FIRST_TOKENS =
       """
-      CASE WHEN %1$s.origin >> 48 = %1$s.token_holder OR %1$s.token_holder <> rowship.get_office_id() THEN true
-        ELSE rowship.check_transfer(%2$s, %3$s, %1$s.origin, %1$s.counter, %1$s.version, %1$s.edited_at, %1$s.token_epoch) END""";
+      may_create_all := NOT EXISTS (
+        SELECT FROM %s WHERE CASE WHEN d.token_holder <> 0 THEN false ELSE n.token_holder <> 0 END GROUP BY n.home_key >> 51
+        HAVING NOT (rowship.may_create_token(%2$s, min(n.home_key)) AND rowship.may_create_token(%2$s, max(n.home_key))));""";
 
   private static final String TOKEN_QUERY =
       """
@@ -106,25 +108,43 @@ public final class TokenSql {
 
   /** Returns a statement that refuses to update or delete {@code oldRows} without their tokens. */
   static String getWriteGuard(Table table, String oldRows) {
-    return table.token()
-        ? WRITE_GUARD.formatted(
-            oldRows, CaptureTriggers.toRegclass(table.name()), getTransferCheck(table, "n"))
-        : "";
+    return renderGuard(
+        table,
+        oldRows + " n",
+        "n.token_holder <> 0 AND " + getTokenCheck(table, "n"),
+        "n.token_holder",
+        "");
   }
 
   /** {@code pairs} joins the inserted rows {@code n} to their tombstones {@code d}. */
   static String getInsertGuard(Table table, String pairs) {
-    return table.token()
-        ? INSERT_GUARD.formatted(
-            pairs,
-            CaptureTriggers.toRegclass(table.name()),
-            table.id(),
-            getTransferCheck(table, "d"))
-        : "";
+    return renderGuard(
+        table,
+        pairs,
+        IS_INSERT_REFUSED.formatted(getTokenCheck(table, "d"), table.id()),
+        "coalesce(nullif(d.token_holder, 0), rowship.get_first_holder("
+            + table.id()
+            + ", n.home_key))",
+        CHECK_FIRST_TOKENS.formatted(pairs, table.id()));
   }
 
-  private static String getTransferCheck(Table table, String row) {
-    return TRANSFER_CHECK.formatted(
+  private static String renderGuard(
+      Table table, String source, String isRefused, String holder, String firstTokenCheck) {
+    if (!table.token()) {
+      return "";
+    }
+    return SqlTemplate.render(
+        "capture/token_guard.sql",
+        Map.of(
+            "relation", Sql.quoteLiteral(table.name()),
+            "source", source,
+            "is_refused", isRefused,
+            "holder", holder,
+            "check_first_tokens", firstTokenCheck));
+  }
+
+  private static String getTokenCheck(Table table, String row) {
+    return LACKS_TOKEN.formatted(
         row, table.id(), new TombstoneTable(table.schemaVersion()).getKeyImage(row));
   }
 

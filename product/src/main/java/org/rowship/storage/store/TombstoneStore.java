@@ -42,7 +42,7 @@ public final class TombstoneStore {
    * caller reads the rows and tombstones again afterwards.
    */
   public void lockKeys(List<Change> changes) throws SQLException {
-    if (!changes.isEmpty() && table.getName().equals(new TombstoneTable(schemaVersion).getName())) {
+    if (!changes.isEmpty()) {
       FillerRows.lockKeys(connection, schemaVersion, changes);
     }
     ChangeRelation relation = createKeyRelation(changes);

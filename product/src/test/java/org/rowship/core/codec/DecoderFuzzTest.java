@@ -176,13 +176,26 @@ class DecoderFuzzTest {
 
   /** Returns a pgoutput Insert message after its type. */
   private static byte[] createOutboxRow(Random random) {
-    ByteBuffer message = ByteBuffer.allocate(400).putInt(1).put((byte) 'N').putShort((short) 12);
-    for (int length : new int[] {8, 8, 8, 8, 8, 4, 4, 8, 8, 4, 20, random.nextInt(100)}) {
+    ByteBuffer message = ByteBuffer.allocate(1000).putInt(1).put((byte) 'N').putShort((short) 15);
+    int[] lengths = {8, 8, 8, 8, 8, 4, 4, 8, 8, 4, 20, random.nextInt(100)};
+    byte[] binaryFormat = {'b'};
+    putRandomColumns(message, random, binaryFormat, lengths);
+    putRandomColumns(message, random, binaryFormat, 8, 8, 0);
+    // The headers of an array with one element, and of that record.
+    for (int number : new int[] {1, 0, 0, 1, 1, 0, lengths.length}) {
+      message.putInt(number);
+    }
+    putRandomColumns(message, random, new byte[Integer.BYTES], lengths);
+    return Arrays.copyOf(message.array(), message.position());
+  }
+
+  private static void putRandomColumns(
+      ByteBuffer message, Random random, byte[] prefix, int... lengths) {
+    for (int length : lengths) {
       byte[] column = new byte[length];
       random.nextBytes(column);
-      message.put((byte) 'b').putInt(length).put(column);
+      message.put(prefix).putInt(length).put(column);
     }
-    return Arrays.copyOf(message.array(), message.position());
   }
 
   private static boolean isRefused(

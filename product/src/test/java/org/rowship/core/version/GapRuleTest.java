@@ -10,18 +10,70 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class GapRuleTest {
+  /**
+   * A writer commits before read number {@code commitIndex}, and is logged before {@code logIndex}.
+   */
+  private static final class FakeUsage implements GapRule.CounterUsage<RuntimeException> {
+    private final CounterSet logged;
+    private final CounterSet written;
+    private final int commitIndex;
+    private final int logIndex;
+    private int readIndex = -1;
+
+    FakeUsage(CounterSet logged, CounterSet written, int commitIndex, int logIndex) {
+      this.logged = logged;
+      this.written = written;
+      this.commitIndex = commitIndex;
+      this.logIndex = logIndex;
+    }
+
+    @Override
+    public CounterSet readOpenCounters(CounterSet gaps) {
+      return ++readIndex < commitIndex ? written : CounterSet.EMPTY;
+    }
+
+    @Override
+    public CounterSet readOutboxCounters(CounterSet gaps) {
+      return ++readIndex >= commitIndex && readIndex < logIndex ? written : CounterSet.EMPTY;
+    }
+
+    @Override
+    public CounterSet getLoggedCounters() {
+      return ++readIndex < logIndex ? logged : logged.union(written);
+    }
+  }
+
+  @Test
+  void gapOfAnOpenWriterStaysOpenWheneverItCommits() {
+    for (int commitIndex = 0; commitIndex < 5; commitIndex++) {
+      for (int logIndex = commitIndex; logIndex < 5; logIndex++) {
+        FakeUsage usage =
+            new FakeUsage(CounterSet.of(1, 5), CounterSet.of(3), commitIndex, logIndex);
+        assertThat(GapRule.findClosableGaps(usage, true))
+            .as("commitIndex %s, logIndex %s", commitIndex, logIndex)
+            .isEqualTo(CounterSet.of(2, 4));
+      }
+    }
+  }
+
   @Test
   void countersThatWereNotDrawnAreNoGap() {
     CounterSet logged = CounterSet.of(1, 3, FIRST_COUNTER + SIZE);
-    assertThat(GapRule.findClosableGaps(logged, true))
+    assertThat(GapRule.findClosableGaps(new FakeUsage(logged, CounterSet.EMPTY, 0, 0), true))
         .isEqualTo(
             CounterSet.of(2).union(CounterSet.ofRange(FIRST_COUNTER, FIRST_COUNTER + SIZE - 1)));
   }
 
   @Test
   void earlierIncarnationKeepsItsGapsUnlessItIsFragmented() {
-    assertThat(GapRule.findClosableGaps(createEvenCounters(4096), false).isEmpty()).isTrue();
-    CounterSet gaps = GapRule.findClosableGaps(createEvenCounters(5000), false);
+    assertThat(
+            GapRule.findClosableGaps(
+                    new FakeUsage(createEvenCounters(4096), CounterSet.EMPTY, 0, 0), false)
+                .isEmpty())
+        .isTrue();
+    CounterSet gaps =
+        GapRule.findClosableGaps(
+            new FakeUsage(createEvenCounters(5000), CounterSet.EMPTY, 0, 0), false);
     assertThat(gaps.getCount()).isEqualTo(5000 - SIZE);
     assertThat(gaps.getMax()).isEqualTo(10_000 - 2 * SIZE - 1);
   }

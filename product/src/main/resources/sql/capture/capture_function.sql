@@ -1,0 +1,25 @@
+-- Appends the changes to the outbox. A nested statement is captured before the one that contains it, so the changes
+-- of one key can come in any order. Where that hides a base, a link is appended, and the agent completes the chain.
+-- The plans are cached for statements of any size, so they use only index probes and FULL JOIN, which is no nested loop.
+-- A single row has statements of its own, which start much faster.
+CREATE OR REPLACE FUNCTION ${function}() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off
+SET plan_cache_mode = force_generic_plan ${value_settings}
+AS $rowship$
+#variable_conflict use_variable
+DECLARE
+  outbox_index bigint := pg_sequence_last_value('rowship.outbox_index');
+  is_bulk boolean;
+  changes refcursor;
+  row_count bigint;
+  base_origin bigint;
+  base_counter bigint;
+BEGIN
+  IF NOT rowship.is_stamp_final(${relations}) THEN
+    RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s changed or skipped the stamp of a row', TG_RELID::regclass);
+  END IF;
+  ${body}
+  RETURN NULL;
+END $rowship$;
+
+REVOKE ALL ON FUNCTION ${function} FROM PUBLIC;

@@ -1,0 +1,12 @@
+-- Captures each updated row with a changed key as a delete and an insert.
+IF row_count < cardinality(base_counters) THEN
+  DECLARE
+    key_changes boolean[] := ARRAY(SELECT n.local_counter <> n.counter AND ${is_changed} FROM ${rows} n);
+  BEGIN
+    IF true = ANY (key_changes) THEN
+      ${capture_old_keys}
+      ${capture_new_keys}
+      ${restamp_old_keys}
+    END IF;
+  END;
+END IF;

@@ -1,0 +1,82 @@
+-- The stamp trigger's functions for one replicated table. CaptureTriggers substitutes the variables.
+-- See journal/statement-capture.md for what each part costs.
+
+-- Stamps a row with a new key as the successor of that key's tombstone, if there is one.
+CREATE OR REPLACE FUNCTION rowship.look_up_base_${table_id}(INOUT NEW record)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off ${key_settings} AS $rowship$
+DECLARE
+  base ${tombstones};
+  lookup_mode text := coalesce(current_setting('rowship.lookup_mode', true), '');
+BEGIN
+  IF current_setting('transaction_isolation') <> 'serializable' THEN
+    SELECT * INTO base FROM ${tombstones} d WHERE d.compact_key = ${new_compact_key};
+  ELSE
+    -- A predicate lock would make inserts of different keys fail. An upsert takes none.
+    BEGIN
+      INSERT INTO ${tombstones} AS d (compact_key) VALUES (${new_compact_key})
+      ON CONFLICT (compact_key) DO UPDATE SET version = d.version RETURNING * INTO base;
+      RAISE SQLSTATE 'RS999';
+    EXCEPTION WHEN SQLSTATE 'RS999' THEN
+    END;
+  END IF;
+  IF base.origin <> 0 THEN
+    NEW._version := base.version + 1;
+    NEW._token_epoch := rowship.get_next_epoch(base.token_epoch, base.token_holder, NEW._token_holder);
+  END IF;
+  -- A sampled row that has a tombstone starts a run of lookups, which ends at the first row without one.
+  IF lookup_mode <> 'always' AND (lookup_mode <> '') <> (NEW._version > 1) THEN
+    PERFORM set_config('rowship.lookup_mode', CASE WHEN NEW._version > 1 THEN 'run' ELSE '' END, true);
+  END IF;
+END $rowship$;
+
+-- Stamps the row. It runs last among the BEFORE triggers, so it sees the final values.
+-- A SET clause would cost a third of its time, so it qualifies every function and operator instead.
+-- A _counter that differs from _origin_counter marks a changed key, or a row that a row trigger captures.
+CREATE OR REPLACE FUNCTION rowship.stamp_${table_id}() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER ${stamp_settings} AS $rowship$
+DECLARE
+  drawn_counter bigint;
+BEGIN
+  -- OLD is null in an insert.
+  IF ${is_same_key} THEN
+    IF ${has_same_values} THEN
+      IF pg_catalog.texteq(pg_catalog.current_setting('rowship.force_edit', true), 'on') IS NOT TRUE THEN
+        IF ${captures_rows} AND OLD._counter OPERATOR(pg_catalog.=) OLD._origin_counter THEN
+          OLD._counter := OLD._counter OPERATOR(pg_catalog.+) 1;
+        END IF;
+        RETURN OLD;
+      END IF;
+    END IF;
+    NEW._version := OLD._version OPERATOR(pg_catalog.+) 1;
+    NEW._token_holder := OLD._token_holder;
+    NEW._token_epoch := OLD._token_epoch;
+    ${draw_counter}
+    NEW._counter := CASE WHEN ${captures_rows} THEN drawn_counter OPERATOR(pg_catalog.+) 1 ELSE drawn_counter END;
+    -- A backfill keeps the edit time, so that any concurrent edit outranks it.
+    NEW._edited_at := CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('rowship.backfill', true), 'on')
+      THEN OLD._edited_at ELSE pg_catalog.clock_timestamp() END;
+  ELSE
+    IF NOT rowship.has_rows() THEN
+      PERFORM rowship.check_first_copy(TG_RELID);
+    END IF;
+    ${position_guard}
+    ${start_row_capture}
+    NEW._version := 1;
+    NEW._token_holder := ${first_token_holder};
+    NEW._token_epoch := ${first_token_epoch};
+    ${draw_counter}
+    NEW._counter := CASE WHEN OLD._version IS NULL AND NOT ${captures_rows} THEN drawn_counter ELSE drawn_counter OPERATOR(pg_catalog.+) 1 END;
+    NEW._edited_at := pg_catalog.clock_timestamp();
+    -- The lookup only saves a restamp, which resets the session's plans, takes predicate locks and fires replica triggers.
+    -- A row trigger would restamp each row separately.
+    IF ${captures_rows} OR rowship.has_replica_triggers(${relations}) OR rowship.is_lookup_useful(drawn_counter) THEN
+      NEW := rowship.look_up_base_${table_id}(NEW);
+    END IF;
+  END IF;
+  NEW._origin := rowship.get_origin();
+  NEW._origin_counter := drawn_counter;
+  NEW._source := ${office_id};
+  RETURN NEW;
+END $rowship$;
+
+REVOKE ALL ON FUNCTION rowship.look_up_base_${table_id}, rowship.stamp_${table_id} FROM PUBLIC;
