@@ -39,7 +39,7 @@ final class OfficeBuilder {
       if (seedFile != null) {
         office.getServer().runScript("the seed file", seedFile);
       }
-      createSetup(cluster.getNetwork()).initialize();
+      createSetup(cluster.getNetwork()).initializeHeadOffice();
     } else {
       joinNetwork(cluster.getNetwork());
     }
@@ -78,13 +78,16 @@ final class OfficeBuilder {
         Sql.execute(connection, "SELECT pg_reload_conf()");
       }
     }
-    Installer.prepare(new Database(office.getServer().getAdminUrl()), office.getId());
+    Installer.installKeyFunction(new Database(office.getServer().getAdminUrl()), office.getId());
     office.getServer().runScript("the schema file", schemaFile);
   }
 
   private void joinNetwork(NetworkConfig network) throws IOException, SQLException {
     createSetup(network)
-        .join(CertificateAuthority.open(layout.getAuthorityDirectory())::issue, null, false);
+        .joinNetwork(
+            CertificateAuthority.open(layout.getAuthorityDirectory())::issueCredentials,
+            null,
+            false);
   }
 
   private OfficeSetup createSetup(NetworkConfig network) {

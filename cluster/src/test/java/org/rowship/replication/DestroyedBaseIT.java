@@ -158,7 +158,8 @@ class DestroyedBaseIT {
   private static void assertNothingIsReported() throws Exception {
     AdminClient client =
         new AdminClient(OfficeDirectory.open(cluster.getOffice("head").getDirectory()));
-    assertThat(Convergence.tryAwait(client, Duration.ofSeconds(12)).converged()).isFalse();
+    assertThat(Convergence.tryAwaitConvergence(client, Duration.ofSeconds(12)).converged())
+        .isFalse();
     assertThat(cluster.queryString("head", SELECT_CONFLICTS)).isNull();
   }
 

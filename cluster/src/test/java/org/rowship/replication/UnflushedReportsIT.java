@@ -50,7 +50,8 @@ class UnflushedReportsIT {
         result =
             Fixtures.startThread(
                 () ->
-                    Convergence.tryAwait(head, TestCluster.TIMEOUT, delay -> delayed.countDown()));
+                    Convergence.tryAwaitConvergence(
+                        head, TestCluster.TIMEOUT, delay -> delayed.countDown()));
         delayed.await();
       }
       assertThat(result.get().converged()).isTrue();

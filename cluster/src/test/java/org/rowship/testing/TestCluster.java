@@ -312,7 +312,7 @@ public final class TestCluster
   /** Waits until every office has applied every change, and all copies are equal. */
   public void waitUntilConverged() {
     try {
-      Convergence.await(OfficeDirectory.open(cluster.getHead().getDirectory()), TIMEOUT);
+      Convergence.awaitConvergence(OfficeDirectory.open(cluster.getHead().getDirectory()), TIMEOUT);
     } catch (IOException | InterruptedException | TimeoutException e) {
       throw new AssertionError(e.getMessage(), e);
     }

@@ -41,7 +41,7 @@ public record MergeBenchmark(LocalDeployment deployment, int conflictCount, Dura
         Connection depot = depotOffice.connect();
         TaskGroup tasks = new TaskGroup()) {
       Sql.update(head, "INSERT INTO parcel SELECT generate_series(1, ?)", conflictCount);
-      Convergence.await(headDirectory, timeout);
+      Convergence.awaitConvergence(headDirectory, timeout);
       deployment.setLinkCut(depotOffice.name(), true);
       Sql.execute(depot, "UPDATE parcel SET delivered_at = clock_timestamp()");
       Sql.execute(head, "UPDATE parcel SET paid_at = clock_timestamp()");
@@ -57,7 +57,7 @@ public record MergeBenchmark(LocalDeployment deployment, int conflictCount, Dura
         Thread.sleep(50);
       }
       probe.start(deployment.getHead(), depotOffice, tasks);
-      Convergence.await(headDirectory, timeout);
+      Convergence.awaitConvergence(headDirectory, timeout);
       long endNanos = System.nanoTime();
       probe.stopWriting();
       Polling.waitUntil("the probes", timeout, () -> probe.hasArrived(endNanos));

@@ -302,7 +302,7 @@ public final class TokenBenchmark {
   }
 
   private void waitUntilConverged() throws IOException, InterruptedException, TimeoutException {
-    Convergence.await(OfficeDirectory.open(cluster.getHead().getDirectory()), TIMEOUT);
+    Convergence.awaitConvergence(OfficeDirectory.open(cluster.getHead().getDirectory()), TIMEOUT);
   }
 
   private static long queryLong(Connection connection, String sql) throws SQLException {

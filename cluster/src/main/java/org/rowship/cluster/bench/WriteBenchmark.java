@@ -105,7 +105,7 @@ public final class WriteBenchmark {
     measureBulk("bulk update", UPDATE + " < 0");
     measureBulk("bulk delete", DELETE + " < 0");
     measureBulk("bulk re-insert", BULK_INSERT);
-    measure(
+    measureWrites(
         "copy",
         1,
         bulkRowCount,
@@ -129,7 +129,7 @@ public final class WriteBenchmark {
   }
 
   private void measureBulk(String name, String sql) throws IOException, SQLException {
-    measure(
+    measureWrites(
         name,
         1,
         bulkRowCount,
@@ -138,7 +138,7 @@ public final class WriteBenchmark {
 
   private void measureSingle(String name, long firstKey, List<String> statements)
       throws IOException, SQLException {
-    measure(
+    measureWrites(
         name,
         CLIENT_COUNT,
         (long) keysPerClient * statements.size(),
@@ -155,7 +155,7 @@ public final class WriteBenchmark {
         });
   }
 
-  private void measure(String name, int connectionCount, long rowsPerConnection, Write write)
+  private void measureWrites(String name, int connectionCount, long rowsPerConnection, Write write)
       throws IOException, SQLException {
     double rowCount = (double) connectionCount * rowsPerConnection;
     measurements.add(

@@ -50,7 +50,7 @@ public final class DemoCommand extends ScenarioCommand {
     }
     mergeDeliveryWithPayment(cluster, log, timeout);
     VerifyReport report =
-        Verifier.verify(OfficeDirectory.open(cluster.getHead().getDirectory()), timeout);
+        Verifier.verifyCopies(OfficeDirectory.open(cluster.getHead().getDirectory()), timeout);
     if (!report.identical()) {
       throw new IllegalStateException("verification failed. " + report.formatSummary());
     }
@@ -66,7 +66,7 @@ public final class DemoCommand extends ScenarioCommand {
     try (Connection head = cluster.getHead().connect();
         Connection depot = cluster.getOffice(depotName).connect()) {
       long id = Sql.queryLong(head, "INSERT INTO parcel VALUES (rowship.next_key()) RETURNING id");
-      Convergence.await(headDirectory, timeout);
+      Convergence.awaitConvergence(headDirectory, timeout);
       log.println(
           "Cut off again, "
               + depotName
@@ -75,7 +75,7 @@ public final class DemoCommand extends ScenarioCommand {
       Sql.update(depot, "UPDATE parcel SET delivered_at = now() WHERE id = ?", id);
       Sql.update(head, "UPDATE parcel SET paid_at = now() WHERE id = ?", id);
       deployment.setLinkCut(depotName, false);
-      Convergence.await(headDirectory, timeout);
+      Convergence.awaitConvergence(headDirectory, timeout);
       log.println(
           Sql.<String>queryOne(
               depot,

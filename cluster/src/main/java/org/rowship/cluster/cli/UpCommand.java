@@ -35,7 +35,7 @@ final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    LocalCluster cluster = LocalCluster.exists(directory.getPath()) ? restart() : create();
+    LocalCluster cluster = LocalCluster.exists(directory.getPath()) ? restartCluster() : create();
     int officeCount = cluster.getOffices().size();
     String urlFile = cluster.getDirectory().resolve("cluster.json").toString();
     json.print(
@@ -52,7 +52,7 @@ final class UpCommand implements Callable<Integer> {
         directory.getPath(), servers.createOptions(configFile, schemaFile, seedFile));
   }
 
-  private LocalCluster restart() throws IOException {
+  private LocalCluster restartCluster() throws IOException {
     LocalCluster cluster = directory.open();
     if (configFile != null && schemaFile != null) {
       cluster.checkSameFiles(configFile, schemaFile);

@@ -113,7 +113,7 @@ final class MigrationOrderIT {
     AdminClient head =
         new AdminClient(OfficeDirectory.open(cluster.getOffice("head").getDirectory()));
     FutureTask<Convergence.Result> wait =
-        new FutureTask<>(() -> Convergence.tryAwait(head, TestCluster.TIMEOUT));
+        new FutureTask<>(() -> Convergence.tryAwaitConvergence(head, TestCluster.TIMEOUT));
     try (var blocker = cluster.connect("depot-1")) {
       blocker.setAutoCommit(false);
       Sql.execute(blocker, "LOCK TABLE added IN ACCESS SHARE MODE");

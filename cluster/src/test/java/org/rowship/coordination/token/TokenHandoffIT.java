@@ -44,17 +44,17 @@ class TokenHandoffIT {
     first.acquire("rate", formatKeys(2));
     cluster.cutLink("depot-1");
     cluster.kill("depot-1", ProcessKind.AGENT);
-    increment(first, 2);
+    incrementCounter(first, 2);
     first.assertTimesOut("rate", formatKeys(1), "the agent of this office is not running");
     cluster.start("depot-1", ProcessKind.AGENT);
-    increment(first, 2);
+    incrementCounter(first, 2);
     waitUntilTimeout(first, 1, "the token manager at head has not answered");
     waitUntilTimeout(second, 2, "its holder depot-1 has not answered");
 
     CompletableFuture<Void> waiting =
         second.executeAsync(createCall("rate", formatKeys(1, 2), "2 min"));
     cluster.waitUntilValue("depot-2", "SELECT _token_holder FROM rate WHERE id = 1", 5);
-    increment(hub, 1);
+    incrementCounter(hub, 1);
     assertThat(cluster.runCommand("token", "show", "--office", "hub-1").assertSuccess().stdout())
         .containsPattern("public.rate +\\{\"id\": 2} +depot-1 +depot-2");
     assertThat(cluster.queryString("depot-2", "SELECT waiting_for FROM rowship.token_wait"))
@@ -75,7 +75,7 @@ class TokenHandoffIT {
       CompletableFuture<Void> waiting =
           second.executeAsync(createCall("rate", formatKeys(3, 1003), "2 min"));
       waitUntilTimeout(head, 3, "an open transaction at its holder depot-1");
-      increment(second, 4);
+      incrementCounter(second, 4);
       assertThat(waiting).isNotDone();
       Sql.execute(connection, "COMMIT");
       waiting.get();
@@ -106,7 +106,7 @@ class TokenHandoffIT {
           CompletableFuture.runAsync(
               () -> {
                 for (int round = 0; round < 10; round++) {
-                  increment(client, ids);
+                  incrementCounter(client, ids);
                 }
               },
               task -> new Thread(task).start()));
@@ -128,7 +128,7 @@ class TokenHandoffIT {
         .hasMessageContaining("statement timeout");
     cluster.healLink("depot-1");
     cluster.waitUntilValue("depot-1", "SELECT count(*) FROM rowship.token_wait", 0);
-    increment(second, 9);
+    incrementCounter(second, 9);
   }
 
   @Test
@@ -140,8 +140,8 @@ class TokenHandoffIT {
         INSERT INTO note SELECT rowship.next_key(), md5(n::text) FROM generate_series(1, 30000) n;
         UPDATE rate SET value = 5 WHERE id = 10
         """);
-    increment(second, 11);
-    increment(second, 10);
+    incrementCounter(second, 11);
+    incrementCounter(second, 10);
     assertThat(cluster.queryLong("depot-2", "SELECT value FROM rate WHERE id = 10")).isEqualTo(6);
   }
 
@@ -157,14 +157,14 @@ class TokenHandoffIT {
     CompletableFuture<Void> waiting =
         first.executeAsync(createCall("rate", formatKeys(16), "2 min"));
     cluster.waitUntilValue("head", "SELECT _token_holder FROM rate WHERE id = 16", 3);
-    increment(second, 17);
+    incrementCounter(second, 17);
     assertThat(waiting).isNotDone();
     first.assertRefused("UPDATE rate SET value = 1 WHERE id = 16", "head holds its token");
     cluster.healLink("depot-1");
     waiting.get();
     assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM note WHERE id < 0"))
         .isEqualTo(50000);
-    increment(first, 16);
+    incrementCounter(first, 16);
     assertThat(cluster.queryLong("depot-1", "SELECT value FROM rate WHERE id = 16")).isEqualTo(6);
   }
 
@@ -258,11 +258,11 @@ class TokenHandoffIT {
     cluster.cutLink("hub-2");
     restartOffice("head");
     for (TokenClient client : List.of(hub, head, first)) {
-      increment(client, 13);
+      incrementCounter(client, 13);
     }
     waitUntilTimeout(first, 14, "it is at head, whose tokens are suspended");
     cluster.healLink("hub-2");
-    increment(first, 14);
+    incrementCounter(first, 14);
   }
 
   @Test
@@ -289,7 +289,7 @@ class TokenHandoffIT {
   }
 
   /** Acquires the rows and writes them in one transaction, with no retry. */
-  private static void increment(TokenClient client, int... ids) {
+  private static void incrementCounter(TokenClient client, int... ids) {
     try (Connection connection = cluster.connect(client.office())) {
       Sql.execute(connection, createCall("rate", formatKeys(ids), "90 s"));
       assertThat(

@@ -51,7 +51,7 @@ class AntiEntropyIT {
         ComparisonRequests.recordRepair(connection, Office.NONE, 0, VersionVector.EMPTY);
       }
     }
-    Convergence.await(
+    Convergence.awaitConvergence(
         OfficeDirectory.open(network.getOffice("head").getDirectory()), TestCluster.TIMEOUT);
   }
 

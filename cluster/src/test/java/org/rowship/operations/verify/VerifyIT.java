@@ -43,8 +43,8 @@ class VerifyIT {
     }
   }
 
-  private static VerifyReport verify() throws Exception {
-    return Verifier.verify(
+  private static VerifyReport runVerify() throws Exception {
+    return Verifier.verifyCopies(
         OfficeDirectory.open(cluster.getOffice("head").getDirectory()), TestCluster.TIMEOUT);
   }
 
@@ -62,7 +62,7 @@ class VerifyIT {
     assertThat(result.parseJson().at("/differences/0/copies/1/offices").toString())
         .isEqualTo("[\"depot-1\"]");
     executeWithoutCapture("depot-1", "UPDATE public.item SET price = 1.0 WHERE id = 7000");
-    assertThat(verify().identical()).isTrue();
+    assertThat(runVerify().identical()).isTrue();
   }
 
   @Test
@@ -119,7 +119,7 @@ class VerifyIT {
     cluster.runCommand("wait").assertSuccess();
     cluster.executeAsAdmin(
         "head", "DELETE FROM rowship.conflict_entry WHERE row_key -> 'id' = '2001'");
-    assertThat(verify().differences())
+    assertThat(runVerify().differences())
         .singleElement()
         .satisfies(row -> assertThat(row.key().get("id").asInt()).isEqualTo(2001));
     cluster.runCommand("verify", "--repair").assertSuccess();
@@ -142,7 +142,7 @@ class VerifyIT {
         "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE row_key -> 'id' = '2002'");
     cluster.executeAsAdmin(
         "head", "DELETE FROM rowship.conflict_entry WHERE row_key -> 'id' = '2002'");
-    assertThat(verify().identical()).isTrue();
+    assertThat(runVerify().identical()).isTrue();
   }
 
   @Test
@@ -195,7 +195,7 @@ class VerifyIT {
     try {
       long inTransitRowCount = 0;
       for (int round = 0; round < 5; round++) {
-        VerifyReport report = verify();
+        VerifyReport report = runVerify();
         assertThat(report.identical()).as(report.formatText()).isTrue();
         inTransitRowCount +=
             report.tables().stream().mapToLong(VerifyReport.TableResult::inTransitRowCount).sum();

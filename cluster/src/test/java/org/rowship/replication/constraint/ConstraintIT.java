@@ -66,7 +66,7 @@ class ConstraintIT {
 
   private static void waitUntilChecked() throws Exception {
     OfficeDirectory head = OfficeDirectory.open(cluster.getOffice("head").getDirectory());
-    Convergence.await(head, TestCluster.TIMEOUT);
+    Convergence.awaitConvergence(head, TestCluster.TIMEOUT);
     cluster.assertCopiesEqual();
   }
 
@@ -376,7 +376,7 @@ class ConstraintIT {
     assertEverywhere(selectConflicts("account", 90), "unique_violation open 91 92");
     assertEverywhere(selectConflicts("shipment", 90), "foreign_key_violation open 91 91");
     VerifyReport report =
-        Verifier.verify(
+        Verifier.verifyCopies(
             OfficeDirectory.open(cluster.getOffice("head").getDirectory()), TestCluster.TIMEOUT);
     assertThat(report.identical()).as(report.formatText()).isTrue();
   }

@@ -71,9 +71,9 @@ class RandomCollisionIT {
       cluster.start(killedOffice, ProcessKind.AGENT);
       Parallel.forEach(offices, office -> writeEdits(office, new Random(seed - office.hashCode())));
       OfficeDirectory head = OfficeDirectory.open(cluster.getOffice("head").getDirectory());
-      Convergence.await(head, TestCluster.TIMEOUT);
+      Convergence.awaitConvergence(head, TestCluster.TIMEOUT);
       Waits.waitUntilAsserted(RandomCollisionIT::assertSameResult);
-      VerifyReport report = Verifier.verify(head, TestCluster.TIMEOUT);
+      VerifyReport report = Verifier.verifyCopies(head, TestCluster.TIMEOUT);
       assertThat(report.identical()).as(report.formatText()).isTrue();
       violationCount += cluster.queryStrings("head", VIOLATIONS).size();
     }

@@ -50,7 +50,7 @@ final class LogWiring {
           office.topology.refresh(connection);
           office.catalogs.refresh(connection);
           peers.refreshResumption(connection);
-          confirmations.update(
+          confirmations.storeConfirmed(
               connection,
               office.topology.get(),
               peers.getParentVersionVector(),

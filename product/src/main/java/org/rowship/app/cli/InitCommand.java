@@ -68,7 +68,7 @@ final class InitCommand implements Callable<Integer> {
       return 0;
     }
     setup.prepareServer(office.getDatabase(), output);
-    Path directory = office.initialize().getPath();
+    Path directory = office.initializeHeadOffice().getPath();
     json.print(
         report,
         () ->

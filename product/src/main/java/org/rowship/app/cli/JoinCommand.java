@@ -172,7 +172,7 @@ final class JoinCommand implements Callable<Integer> {
           if (isHead) {
             authority.write(EnrolmentService.getAuthorityDirectory(setup.getDirectory()));
           }
-          authority.issue(officeId, tlsDirectory);
+          authority.issueCredentials(officeId, tlsDirectory);
         });
   }
 
@@ -191,7 +191,7 @@ final class JoinCommand implements Callable<Integer> {
             : Json.decode(Files.readAllBytes(schemaFile), SchemaTemplate.class);
     setup.prepareServer(DumpRestorer.findReachableDatabase(target.getDatabase()), System.out);
     return keepsDatabase
-        ? target.reenrol(credentials)
-        : target.join(credentials, schema, adoptsRows);
+        ? target.replaceCredentials(credentials)
+        : target.joinNetwork(credentials, schema, adoptsRows);
   }
 }

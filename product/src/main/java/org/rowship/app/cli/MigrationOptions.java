@@ -76,7 +76,8 @@ final class MigrationOptions {
       OfficeDirectory directory = office.open();
       new MigrationIssuer(directory, new MigrationIssuer.Options(true, false, true))
           .issueMigration(change);
-      Convergence.Result result = Convergence.tryAwait(new AdminClient(directory), timeout);
+      Convergence.Result result =
+          Convergence.tryAwaitConvergence(new AdminClient(directory), timeout);
       if (!result.converged()) {
         throw new IllegalStateException(
             result.formatDelays("nothing was changed, because offices may have unshipped changes")

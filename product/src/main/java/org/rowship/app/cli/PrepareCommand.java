@@ -33,7 +33,7 @@ final class PrepareCommand implements Callable<Integer> {
     if (databaseUrl == null) {
       throw new IllegalArgumentException("pass --database, or set ROWSHIP_DATABASE");
     }
-    Installer.prepare(new Database(databaseUrl), officeId);
+    Installer.installKeyFunction(new Database(databaseUrl), officeId);
     System.out.println("Installed rowship.next_key(). Create the tables, then run init or join.");
     return 0;
   }

@@ -41,7 +41,7 @@ final class UninstallCommand implements Callable<Integer> {
     String url = databaseUrl != null ? databaseUrl : office.findSuperuserUrl(office.open());
     try (Connection connection = new Database(url).connect()) {
       Uninstaller.Report report =
-          new Uninstaller(connection).uninstall(allowsUnshipped, dryRun.isEnabled());
+          new Uninstaller(connection).uninstallSchema(allowsUnshipped, dryRun.isEnabled());
       json.print(
           report,
           () ->

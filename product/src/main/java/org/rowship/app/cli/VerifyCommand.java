@@ -40,11 +40,11 @@ final class VerifyCommand extends ReportCommand {
     }
     VerifyReport report =
         repairs
-            ? Verifier.repair(
+            ? Verifier.repairCopies(
                 office.open(),
                 timeout.getDuration(),
                 new Verifier.RepairOptions(source, dryRun.isEnabled()))
-            : Verifier.verify(office.open(), timeout.getDuration());
+            : Verifier.verifyCopies(office.open(), timeout.getDuration());
     json.print(report, report::formatText);
     if (!report.identical()) {
       System.err.println("rowship: verification failed. " + report.formatSummary());

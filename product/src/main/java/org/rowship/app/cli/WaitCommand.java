@@ -20,7 +20,7 @@ final class WaitCommand extends ReportCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Convergence.Result result =
-        Convergence.tryAwait(
+        Convergence.tryAwaitConvergence(
             new AdminClient(office.open()),
             timeout.getDuration(),
             delayed -> System.err.println(delayed.formatDelays("still waiting")));

@@ -24,7 +24,7 @@ import org.rowship.storage.store.OutboxStore;
 
 /**
  * Creates the schema {@code rowship} in an office's database. A failed installation leaves only the
- * functions of {@link #prepare}, which the application's schema may name.
+ * functions of {@link #installKeyFunction}, which the application's schema may name.
  *
  * @param storesSuperuser whether the agent logs in with the URL of {@code database}
  * @param notices takes a sentence for each change outside that schema
@@ -56,7 +56,7 @@ public record Installer(
   }
 
   /** Installs only {@code rowship.next_key()}, so that tables can have it as a default. */
-  public static void prepare(Database database, int officeId) throws SQLException {
+  public static void installKeyFunction(Database database, int officeId) throws SQLException {
     if (officeId < 1 || officeId > Office.MAX_ID) {
       throw new IllegalArgumentException(
           "the office ID must be from 1 to " + Office.MAX_ID + ", but is " + officeId);

@@ -32,7 +32,7 @@ public record OfficeSetup(
   /** Writes an office's key and certificates. */
   @FunctionalInterface
   public interface CredentialSource {
-    void issue(int officeId, Path tlsDirectory) throws IOException;
+    void issueCredentials(int officeId, Path tlsDirectory) throws IOException;
   }
 
   public Installer createInstaller() {
@@ -44,14 +44,14 @@ public record OfficeSetup(
   }
 
   /** Creates the head office. The rows in its tables become the seed of all other offices. */
-  public OfficeDirectory initialize() throws IOException, SQLException {
+  public OfficeDirectory initializeHeadOffice() throws IOException, SQLException {
     requireNoOffice(directory);
     Path authorityDirectory = EnrolmentService.getAuthorityDirectory(directory);
     CertificateAuthority authority =
         CertificateAuthority.existsIn(authorityDirectory)
             ? CertificateAuthority.open(authorityDirectory)
             : CertificateAuthority.create(authorityDirectory);
-    authority.issue(settings.id(), OfficeDirectory.getTlsDirectory(directory));
+    authority.issueCredentials(settings.id(), OfficeDirectory.getTlsDirectory(directory));
     try (Connection connection = getDatabase().connect()) {
       SchemaTemplate.writeInitialDescription(
           directory, ExistingTables.describeTables(connection, network.tables()));
@@ -64,7 +64,7 @@ public record OfficeSetup(
    *
    * @param template creates the database and the tables if it has a dump and they are missing
    */
-  public OfficeDirectory join(
+  public OfficeDirectory joinNetwork(
       CredentialSource credentials, @Nullable SchemaTemplate template, boolean adoptsRows)
       throws IOException, SQLException {
     checkDirectory(directory, settings.name());
@@ -76,12 +76,13 @@ public record OfficeSetup(
       tables = JoinTableSetup.plan(connection, network.tables(), template, adoptsRows, notices);
     }
     Database login = createInstaller().install(tables);
-    credentials.issue(settings.id(), OfficeDirectory.getTlsDirectory(directory));
+    credentials.issueCredentials(settings.id(), OfficeDirectory.getTlsDirectory(directory));
     return writeDirectory(login);
   }
 
   /** Replaces the credentials and files of an office whose database is intact. */
-  public OfficeDirectory reenrol(CredentialSource credentials) throws IOException, SQLException {
+  public OfficeDirectory replaceCredentials(CredentialSource credentials)
+      throws IOException, SQLException {
     checkDirectory(directory, settings.name());
     try (Connection connection = getDatabase().connect()) {
       if (LocalState.readOfficeId(connection) != settings.id()) {
@@ -90,7 +91,7 @@ public record OfficeSetup(
                 .formatted(settings.name()));
       }
     }
-    credentials.issue(settings.id(), OfficeDirectory.getTlsDirectory(directory));
+    credentials.issueCredentials(settings.id(), OfficeDirectory.getTlsDirectory(directory));
     return writeDirectory(createInstaller().renewLogin());
   }
 

@@ -73,7 +73,7 @@ public final class Uninstaller {
     tables = catalog.getUserTables();
   }
 
-  public Report uninstall(boolean allowsUnshipped, boolean isDryRun)
+  public Report uninstallSchema(boolean allowsUnshipped, boolean isDryRun)
       throws SQLException, InterruptedException {
     Report report =
         new Report(

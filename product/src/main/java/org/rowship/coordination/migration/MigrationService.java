@@ -128,7 +128,7 @@ public final class MigrationService {
 
   private boolean mustDeferConstraints(Connection connection) throws SQLException {
     return !DeferredConstraints.readTableIds(connection).isEmpty()
-        || (hasViolatingRows && awaitsSnapshot() && PendingMigrations.changeColumns(connection));
+        || (hasViolatingRows && awaitsSnapshot() && PendingMigrations.hasColumnChanges(connection));
   }
 
   /** The attempts at one migration. */
@@ -249,7 +249,7 @@ public final class MigrationService {
 
   /** Returns the parent. A restored head office gets the earlier changes from its children. */
   private Stream<PeerStatus> getSources() {
-    int parentId = replication.getTopology().getParentId(replication.getOfficeId());
+    int parentId = replication.getParentId();
     return replication.getPeerStatuses().stream()
         .filter(peer -> parentId == Office.NONE || peer.peerId() == parentId);
   }

@@ -51,7 +51,7 @@ public final class PendingMigrations {
   }
 
   /** Returns whether a snapshot needs one of the pending migrations. */
-  static boolean changeColumns(Connection connection) throws SQLException {
+  static boolean hasColumnChanges(Connection connection) throws SQLException {
     return Sql.query(
             connection,
             "SELECT encoded FROM rowship.migration WHERE applied_at IS NULL",

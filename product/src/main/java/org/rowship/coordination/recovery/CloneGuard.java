@@ -41,9 +41,7 @@ public record CloneGuard(int officeId, long priority, Rpc rpc, ConnectionPool po
       int officeId, String agentLocation, Rpc rpc, ConnectionPool pool, TaskGroup tasks)
       throws SQLException {
     long priority =
-        pool.call(
-            connection ->
-                Sql.queryOne(connection, RECORD_LOCATION, row -> row.getLong(1), agentLocation));
+        pool.call(connection -> Sql.queryLong(connection, RECORD_LOCATION, agentLocation));
     rpc.register(PRIORITY, (senderId, unused) -> priority);
     return new CloneGuard(officeId, priority, rpc, pool, tasks);
   }

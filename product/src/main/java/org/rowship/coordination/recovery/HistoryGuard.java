@@ -88,7 +88,7 @@ public final class HistoryGuard implements HistoryCheck {
         pool.call(connection -> WitnessArchive.readWitnesses(connection, officeId)),
         mark);
     if (!log.getLogged().containsAll(claimed.filterOrigin(origin)) || proof.isContradicted()) {
-      halt(
+      haltOffice(
           Halt.Kind.ROLLBACK,
           "office "
               + peerId
@@ -160,7 +160,7 @@ public final class HistoryGuard implements HistoryCheck {
   private void checkFormat1Verdicts(int peerId, Message.Hello hello, Mark mark)
       throws SQLException {
     if (hello.history().supersededOrigins().contains(origin)) {
-      halt(
+      haltOffice(
           Halt.Kind.CLONE,
           "another copy of this office's database has connected to office "
               + peerId
@@ -177,7 +177,7 @@ public final class HistoryGuard implements HistoryCheck {
         throw new LinkException(
             "office " + peerId + " is waiting for its first copy after a rollback");
       }
-      halt(
+      haltOffice(
           new Halt(
               Halt.Kind.ROLLBACK,
               "this office may have changes that office %d made after a rollback, under counters that it had used before"
@@ -189,12 +189,13 @@ public final class HistoryGuard implements HistoryCheck {
     }
   }
 
-  private void halt(Halt.Kind kind, String message, int peerId, Mark mark) throws SQLException {
+  private void haltOffice(Halt.Kind kind, String message, int peerId, Mark mark)
+      throws SQLException {
     History.Fork fork = new History.Fork(officeId, mark.versionVector().filterOffice(officeId));
-    halt(new Halt(kind, message, origin, mark.versionVector(), peerId, fork));
+    haltOffice(new Halt(kind, message, origin, mark.versionVector(), peerId, fork));
   }
 
-  private void halt(Halt halt) throws SQLException {
+  private void haltOffice(Halt halt) throws SQLException {
     pool.run(halt::write);
     throw halt.toException();
   }

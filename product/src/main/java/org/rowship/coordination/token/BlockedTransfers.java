@@ -21,12 +21,12 @@ final class BlockedTransfers {
   private final Signal signal = new Signal();
   private volatile List<Transfer> transfers = List.of();
 
-  List<Transfer> get() {
+  List<Transfer> getTransfers() {
     return transfers;
   }
 
   /** Replaces the list, so a transfer that is no longer decided is not started. */
-  void set(List<Transfer> blocked) {
+  void setTransfers(List<Transfer> blocked) {
     transfers = blocked;
     if (!blocked.isEmpty()) {
       signal.notifyWaiter();

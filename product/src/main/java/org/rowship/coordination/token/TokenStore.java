@@ -101,10 +101,11 @@ final class TokenStore implements AutoCloseable {
         }
       }
       if (!live.isEmpty()) {
-        committed.addAll(commit(catalog, table, rows -> rows.transferRows(live, waitsForRowLocks)));
+        committed.addAll(
+            commitWork(catalog, table, rows -> rows.transferRows(live, waitsForRowLocks)));
       }
       if (!absent.isEmpty()) {
-        committed.addAll(commit(catalog, table, rows -> rows.transferTombstones(absent)));
+        committed.addAll(commitWork(catalog, table, rows -> rows.transferTombstones(absent)));
       }
     }
     return committed;
@@ -113,7 +114,8 @@ final class TokenStore implements AutoCloseable {
   /**
    * The table's lock keeps its columns fixed, so a current catalog has described the written rows.
    */
-  private <T> List<T> commit(Catalog catalog, Table table, TableWork<T> work) throws SQLException {
+  private <T> List<T> commitWork(Catalog catalog, Table table, TableWork<T> work)
+      throws SQLException {
     connection.setAutoCommit(false);
     try {
       context.catalogs().getApplicationSettings().applyToTransaction(connection);

@@ -96,7 +96,7 @@ final class TokenWorker {
 
   /** Returns the time until the next step, unless something arrives first. */
   private Duration runStep() throws SQLException {
-    Actions actions = decide();
+    Actions actions = decideActions();
     Format1Messages.replaceNewCauses(
         connection, actions.getMessages().getOrDefault(context.getManagerId(), List.of()));
     actions.getMessages().forEach(this::sendMessages);
@@ -110,10 +110,10 @@ final class TokenWorker {
     return hasActiveKeys || !suspension.isCaughtUp() ? ACTIVE_INTERVAL : IDLE_INTERVAL;
   }
 
-  private Actions decide() throws SQLException {
+  private Actions decideActions() throws SQLException {
     synchronized (node) {
       for (Delivery delivery = inbox.poll(); delivery != null; delivery = inbox.poll()) {
-        node.receive(delivery.senderId(), delivery.messages(), getMonotonicMillis());
+        node.receiveMessages(delivery.senderId(), delivery.messages(), getMonotonicMillis());
       }
       suspension.updateState(context.createResumptionStore(connection), node.takeWatermarks());
       Map<Long, List<RowKey>> waiting = requests.readRequests();
@@ -124,7 +124,7 @@ final class TokenWorker {
       Set<RowKey> tableTokens = maintenance.getTableTokens();
       keys.addAll(tableTokens);
       hasActiveKeys = !keys.isEmpty() || !holds.isEmpty();
-      return node.step(
+      return node.runStep(
           new Observation(
               getMonotonicMillis(),
               waiting,
@@ -154,14 +154,15 @@ final class TokenWorker {
   /** Returns whether any transfer was committed. */
   private boolean writeTransfers(List<Transfer> transfers) throws SQLException {
     // A tombstone's lock cannot be skipped, so one that has blocked a batch stays out of the next.
-    Set<Transfer> wasBlocked = new HashSet<>(blocked.get());
+    Set<Transfer> wasBlocked = new HashSet<>(blocked.getTransfers());
     List<Transfer> batch = new ArrayList<>(transfers);
     batch.removeIf(transfer -> !transfer.token().isLive() && wasBlocked.contains(transfer));
     Set<Transfer> committed =
         batch.isEmpty()
             ? Set.of()
             : Set.copyOf(callWithLockTimeout(unused -> store.transferTokens(batch, false)));
-    blocked.set(transfers.stream().filter(transfer -> !committed.contains(transfer)).toList());
+    blocked.setTransfers(
+        transfers.stream().filter(transfer -> !committed.contains(transfer)).toList());
     return !committed.isEmpty();
   }
 

@@ -62,7 +62,7 @@ public final class DependencyVectorWaits {
   }
 
   /** Returns the decision for a batch of {@code channel} alone. */
-  public Decision decide(
+  public Decision decideWait(
       int channel, DependencyVector dependencyVector, VersionVector applied, long nowNanos) {
     Map<Integer, Long> missingCounts = dependencyVector.getMissingCounts(applied);
     long missingCount = missingCounts.values().stream().mapToLong(Long::longValue).sum();

@@ -52,7 +52,7 @@ public final class Actions {
     needsPolling = true;
   }
 
-  void send(int officeId, TokenMessage message) {
+  void sendMessage(int officeId, TokenMessage message) {
     getMessagesTo(officeId).add(message);
   }
 

@@ -43,7 +43,7 @@ final class HoldRequest {
    * Advances the cursor and marks the needed keys. Returns the first missing one, or null if it has
    * the whole window.
    */
-  @Nullable KeyState step(@Nullable KeyState tableToken, List<KeyState> window, long nowMillis) {
+  @Nullable KeyState runStep(@Nullable KeyState tableToken, List<KeyState> window, long nowMillis) {
     if (stalled != null) {
       if (stalled.epoch == stalledEpoch && !stalled.admitsRequests) {
         stalled.isNeeded = true;
@@ -55,7 +55,9 @@ final class HoldRequest {
     }
     hasTableToken |= tableToken != null && tableToken.admitsRequests;
     List<KeyState> needed =
-        tableToken != null && !hasTableToken ? List.of(tableToken) : advance(window, nowMillis);
+        tableToken != null && !hasTableToken
+            ? List.of(tableToken)
+            : advanceCursor(window, nowMillis);
     if (needed.isEmpty()) {
       return null;
     }
@@ -71,7 +73,7 @@ final class HoldRequest {
   }
 
   /** Returns the part of {@code window} after the new cursor. */
-  private List<KeyState> advance(List<KeyState> window, long nowMillis) {
+  private List<KeyState> advanceCursor(List<KeyState> window, long nowMillis) {
     int index = 0;
     for (; index < window.size() && window.get(index).admitsRequests; index++) {
       cursor = window.get(index).key.image();

@@ -17,7 +17,7 @@ final class KeyState {
   long epoch = -1;
   long epochSeenAtMillis;
 
-  /** Whether a waiting request may count on the token. See {@link #observe}. */
+  /** Whether a waiting request may count on the token. See {@link #observeToken}. */
   boolean admitsRequests;
 
   /** Set by the requests in each step: one lacks the token, or keeps it while it awaits others. */
@@ -50,7 +50,7 @@ final class KeyState {
    * Starts a step. A recalled token admits only the requests that were waiting when it arrived, so
    * local requests cannot starve another office, and each turn serves at least one request.
    */
-  void observe(@Nullable Token observed, long nowMillis) {
+  void observeToken(@Nullable Token observed, long nowMillis) {
     token = observed;
     isNeeded = false;
     isPinned = false;
@@ -80,7 +80,7 @@ final class KeyState {
   }
 
   /** Keeps the token for one more write. */
-  void reserve(long nowMillis) {
+  void reserveToken(long nowMillis) {
     if (token != null && token.isProtected()) {
       reservedUntilVersion = (isReserved(nowMillis) ? reservedUntilVersion : token.version()) + 1;
       reservedUntilMillis = nowMillis + RESERVATION_MILLIS;

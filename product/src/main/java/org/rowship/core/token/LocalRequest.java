@@ -43,7 +43,7 @@ final class LocalRequest {
    * Marks the needed and pinned keys. {@code states} is in the order of {@link #getKeys()}. Returns
    * the key that the request waits for, or null if it has all.
    */
-  @Nullable KeyState step(List<KeyState> states, long nowMillis) {
+  @Nullable KeyState runStep(List<KeyState> states, long nowMillis) {
     List<KeyState> missing = new ArrayList<>();
     for (KeyState state : states) {
       if (state.admitsRequests) {

@@ -43,7 +43,7 @@ final class TokenHolder {
     return request == null ? HoldRequest.FIRST_CURSOR : request.getCursor();
   }
 
-  void receive(TokenMessage message, long nowMillis) {
+  void receiveMessage(TokenMessage message, long nowMillis) {
     if (message instanceof Recall recall) {
       KeyState state = getState(recall.key());
       state.isRecallRepeated = state.recall != null && state.recall.epoch() == recall.epoch();
@@ -59,13 +59,15 @@ final class TokenHolder {
     }
   }
 
-  void step(Observation observation, Actions actions) {
+  void runStep(Observation observation, Actions actions) {
     long nowMillis = observation.nowMillis();
     requests.keySet().retainAll(observation.requests().keySet());
     observation.requests().values().forEach(keys -> keys.forEach(this::getState));
     holdRequests.keySet().retainAll(observation.holds().stream().map(Hold::requestId).toList());
     observation.holds().forEach(hold -> hold.getObservedKeys().forEach(this::getState));
-    states.values().forEach(state -> state.observe(observation.tokens().get(state.key), nowMillis));
+    states
+        .values()
+        .forEach(state -> state.observeToken(observation.tokens().get(state.key), nowMillis));
     observation.holds().stream().filter(hold -> hold.requestId() == null).forEach(this::keepTokens);
     observation
         .requests()
@@ -87,11 +89,11 @@ final class TokenHolder {
     LocalRequest request =
         requests.computeIfAbsent(requestId, id -> new LocalRequest(keys, nowMillis));
     List<KeyState> keyStates = request.getKeys().stream().map(this::getState).toList();
-    KeyState missing = request.step(keyStates, nowMillis);
+    KeyState missing = request.runStep(keyStates, nowMillis);
     if (missing != null) {
       return Answer.forKey(requestId, missing, getCause(missing, nowMillis));
     }
-    keyStates.forEach(state -> state.reserve(nowMillis));
+    keyStates.forEach(state -> state.reserveToken(nowMillis));
     return Answer.withoutKey(requestId, null);
   }
 
@@ -120,7 +122,8 @@ final class TokenHolder {
     HoldRequest request = holdRequests.computeIfAbsent(requestId, id -> new HoldRequest(nowMillis));
     KeyState tableToken = hold.tableToken() == null ? null : getState(hold.tableToken());
     KeyState missing =
-        request.step(tableToken, hold.nextKeys().stream().map(this::getState).toList(), nowMillis);
+        request.runStep(
+            tableToken, hold.nextKeys().stream().map(this::getState).toList(), nowMillis);
     if (missing != null) {
       actions.getAnswers().add(Answer.forKey(requestId, missing, getCause(missing, nowMillis)));
     } else if (hold.nextKeys().isEmpty()) {
@@ -165,12 +168,12 @@ final class TokenHolder {
         Math.min(state.causeExpiresAtMillis, nowMillis + Retries.getLeaseMillis(states.size()));
     if (!state.isNeeded) {
       if (state.isRequested && !state.admitsRequests) {
-        actions.send(managerId, new CancelRequest(state.key));
+        actions.sendMessage(managerId, new CancelRequest(state.key));
       }
       state.isRequested = false;
       state.cause = null;
     } else if (state.token != null && (!state.isRequested || nowMillis >= state.repeatAtMillis)) {
-      actions.send(
+      actions.sendMessage(
           managerId, new Request(state.key, state.epoch, Retries.getLeaseMillis(neededCount)));
       if (!state.isRequested) {
         state.cause = new WaitCause(Kind.PENDING, managerId);
@@ -205,7 +208,7 @@ final class TokenHolder {
     // A recall that was obeyed is forgotten, so that the next steps need not read its row.
     boolean isObsolete = state.recall != null && state.recall.epoch() < state.epoch;
     if (state.isRecallUnanswered && (state.isRecallRepeated || isObsolete)) {
-      actions.send(managerId, new RecallStatus(state.key, cause));
+      actions.sendMessage(managerId, new RecallStatus(state.key, cause));
       contactAuthor(state, actions);
     }
     state.isRecallUnanswered = false;

@@ -66,7 +66,7 @@ final class TokenManager {
     return result;
   }
 
-  void receive(int senderId, TokenMessage message, long nowMillis) {
+  void receiveMessage(int senderId, TokenMessage message, long nowMillis) {
     if (message instanceof Request request) {
       KeyQueue queue = queues.computeIfAbsent(request.key(), key -> new KeyQueue());
       boolean isRepeated = queue.waiters.containsKey(senderId);
@@ -88,7 +88,7 @@ final class TokenManager {
     }
   }
 
-  void step(Observation observation, Actions actions) {
+  void runStep(Observation observation, Actions actions) {
     Multiset<Integer> keyCounts = HashMultiset.create();
     queues.values().forEach(queue -> keyCounts.add(queue.recalledId));
     for (Iterator<Map.Entry<RowKey, KeyQueue>> entries = queues.entrySet().iterator();
@@ -132,7 +132,7 @@ final class TokenManager {
       if (holderId == officeId) {
         queue.headTurnEpoch = token.epoch();
       } else if (token.authorId() != 0) {
-        actions.send(
+        actions.sendMessage(
             holderId, new RequestStatus(key, new WaitCause(Kind.IN_TRANSIT, token.authorId())));
       }
     }
@@ -149,7 +149,7 @@ final class TokenManager {
     int holderId = token.holderId();
     if (queue.waiters.isEmpty() || getFirstId(queue) == holderId) {
       if (queue.recall != null && queue.recall.epoch() == token.epoch()) {
-        actions.send(queue.recalledId, new CancelRecall(key));
+        actions.sendMessage(queue.recalledId, new CancelRecall(key));
       }
       queue.recall = null;
       return new WaitCause(Kind.IN_TRANSIT, holderId);
@@ -178,7 +178,7 @@ final class TokenManager {
         Math.min(queue.causeExpiresAtMillis, nowMillis + recall.leaseMillis());
     boolean isNew = queue.recalledId != holderId || !isSameTransfer(queue.recall, recall);
     if (isNew || nowMillis >= queue.repeatAtMillis) {
-      actions.send(holderId, recall);
+      actions.sendMessage(holderId, recall);
       queue.recall = recall;
       queue.recalledId = holderId;
       queue.repeatAtMillis = nowMillis + Retries.getIntervalMillis(keyCount);
@@ -203,7 +203,7 @@ final class TokenManager {
     queue.waiters.forEach(
         (waiterId, waiter) -> {
           if (waiter.awaitsStatus) {
-            actions.send(waiterId, new RequestStatus(key, cause));
+            actions.sendMessage(waiterId, new RequestStatus(key, cause));
             waiter.awaitsStatus = false;
           }
         });

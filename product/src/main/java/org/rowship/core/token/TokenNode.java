@@ -35,7 +35,7 @@ public final class TokenNode {
     holder = new TokenHolder(officeId, managerId);
   }
 
-  public void receive(int senderId, List<TokenMessage> messages, long nowMillis) {
+  public void receiveMessages(int senderId, List<TokenMessage> messages, long nowMillis) {
     for (TokenMessage message : messages) {
       if (message instanceof WatermarkRequest request) {
         watermarkRequesters.add(request.origin());
@@ -44,8 +44,8 @@ public final class TokenNode {
           receivedWatermarks.add(watermark);
         }
       } else {
-        manager.receive(senderId, message, nowMillis);
-        holder.receive(message, nowMillis);
+        manager.receiveMessage(senderId, message, nowMillis);
+        holder.receiveMessage(message, nowMillis);
       }
     }
   }
@@ -88,15 +88,15 @@ public final class TokenNode {
   }
 
   /** The result's messages can include some for this office. */
-  public Actions step(Observation observation) {
+  public Actions runStep(Observation observation) {
     Actions actions = new Actions();
-    manager.step(observation, actions);
+    manager.runStep(observation, actions);
     // The holder must know whose turn it is before it sees a token that the manager has seen.
     List<TokenMessage> local = actions.getMessages().remove(officeId);
     if (local != null) {
-      receive(officeId, local, observation.nowMillis());
+      receiveMessages(officeId, local, observation.nowMillis());
     }
-    holder.step(observation, actions);
+    holder.runStep(observation, actions);
     if (observation.isSuspended()) {
       actions
           .getMessages()
@@ -120,7 +120,7 @@ public final class TokenNode {
         watermark = new Watermark(requester, origin, changeCounter);
         issuedWatermarks.put(requesterId, watermark);
       }
-      actions.send(requesterId, watermark);
+      actions.sendMessage(requesterId, watermark);
     }
     watermarkRequesters.clear();
   }

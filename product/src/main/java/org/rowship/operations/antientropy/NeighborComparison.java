@@ -159,7 +159,7 @@ final class NeighborComparison {
       SnapshotSet snapshots, SchemaVersion table, TableComparison comparison)
       throws IOException, InterruptedException {
     RangeRepair repair = new RangeRepair(snapshots, table.tableName());
-    comparison.compare(table.tableId(), repair::repairRows);
+    comparison.compareRows(table.tableId(), repair::repairRows);
     snapshots.requireAllOffices();
     hasStaleSnapshots = repair.hasRepairedRows();
     if (!hasStaleSnapshots && repair.getDifferingRowCount() > 0) {

@@ -75,7 +75,7 @@ public final class ComparisonService {
     serveSnapshot(ComparisonProtocol.DESCRIBE, (snapshot, target) -> snapshot.describeSchema());
     serveSnapshot(ComparisonProtocol.SCAN, OfficeSnapshot::scanTable);
     serveSnapshot(
-        ComparisonProtocol.EXTRACT, (snapshot, request) -> snapshot.extract(request.keys()));
+        ComparisonProtocol.EXTRACT, (snapshot, request) -> snapshot.extractDigests(request.keys()));
     serveSnapshot(
         ComparisonProtocol.GET_SUMS, (snapshot, request) -> snapshot.getSums(request.indexes()));
     serveSnapshot(

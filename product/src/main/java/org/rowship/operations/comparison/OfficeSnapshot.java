@@ -55,7 +55,10 @@ final class OfficeSnapshot {
   private final long[] hashes = new long[BUCKET_COUNT];
   private final int[] counts = new int[BUCKET_COUNT];
 
-  /** The digests that the cursor returns although {@link #extract} has removed them from counts. */
+  /**
+   * The digests that the cursor returns although {@link #extractDigests} has removed them from
+   * counts.
+   */
   private final int[] extractedCounts = new int[BUCKET_COUNT];
 
   private final boolean isBackground;
@@ -180,7 +183,7 @@ final class OfficeSnapshot {
     return new ScanResult(rowCount, List.copyOf(keys), stopwatch.elapsed().toMillis());
   }
 
-  Digests extract(List<String> keys) throws SQLException {
+  Digests extractDigests(List<String> keys) throws SQLException {
     Map<String, List<HeadDigest>> digests = new HashMap<>();
     getQueries()
         .forEachDigest(

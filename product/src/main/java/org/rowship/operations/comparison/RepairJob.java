@@ -30,6 +30,7 @@ import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.OutboxStore;
 import org.rowship.storage.store.RowPartitioner;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
@@ -255,11 +256,7 @@ final class RepairJob implements ApplyJob {
   }
 
   private static Change withNewId(Connection connection, Change change) throws SQLException {
-    ChangeId id =
-        Sql.queryOne(
-            connection,
-            "SELECT rowship.get_origin(), rowship.draw_counter()",
-            row -> new ChangeId(row.getLong(1), row.getLong(2)));
+    ChangeId id = OutboxStore.drawChangeId(connection);
     Stamp old = change.stamp();
     return new Change(
         change.key(),

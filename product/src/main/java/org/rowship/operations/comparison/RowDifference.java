@@ -19,7 +19,7 @@ import org.rowship.core.verify.RowCopy;
 public record RowDifference(String key, Map<Office, RowCopy> copies, List<Variant> variants) {
   public record Variant(RowCopy copy, List<Office> offices) {}
 
-  public static RowDifference compare(String key, Map<Office, RowCopy> copies) {
+  public static RowDifference compareCopies(String key, Map<Office, RowCopy> copies) {
     Map<List<HeadDigest>, Variant> variants = new LinkedHashMap<>();
     copies.forEach(
         (office, copy) ->

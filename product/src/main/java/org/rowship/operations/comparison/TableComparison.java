@@ -64,7 +64,8 @@ public final class TableComparison {
   }
 
   /** Returns false if {@code consumer} stopped it before the last difference. */
-  public boolean compare(int tableId, Consumer consumer) throws IOException, InterruptedException {
+  public boolean compareRows(int tableId, Consumer consumer)
+      throws IOException, InterruptedException {
     var inTransit = snapshots.getChangesInTransit();
     boolean isDetailed = snapshots.isExtended();
     for (ScanResult result :
@@ -198,7 +199,7 @@ public final class TableComparison {
         // A change of another row can still evict or restore this one.
         copies.replaceAll((office, copy) -> copy.withoutDetails());
       }
-      RowDifference difference = RowDifference.compare(key, copies);
+      RowDifference difference = RowDifference.compareCopies(key, copies);
       if (!difference.variants().isEmpty()) {
         differences.add(difference);
       }

@@ -81,22 +81,23 @@ public final class Convergence {
   }
 
   /** Throws {@link TimeoutException} with the offices that are behind and why. */
-  public static void await(OfficeDirectory office, Duration timeout)
+  public static void awaitConvergence(OfficeDirectory office, Duration timeout)
       throws IOException, InterruptedException, TimeoutException {
-    Result result = tryAwait(new AdminClient(office), timeout);
+    Result result = tryAwaitConvergence(new AdminClient(office), timeout);
     if (!result.converged()) {
       throw new TimeoutException(result.formatText());
     }
   }
 
   /** Throws {@link AdminException} if the agent is unavailable when the timeout expires. */
-  public static Result tryAwait(AdminClient client, Duration timeout)
+  public static Result tryAwaitConvergence(AdminClient client, Duration timeout)
       throws IOException, InterruptedException {
-    return tryAwait(client, timeout, result -> {});
+    return tryAwaitConvergence(client, timeout, result -> {});
   }
 
   /** Also passes the offices that are behind to {@code onDelay}, after each incomplete probe. */
-  public static Result tryAwait(AdminClient client, Duration timeout, Consumer<Result> onDelay)
+  public static Result tryAwaitConvergence(
+      AdminClient client, Duration timeout, Consumer<Result> onDelay)
       throws IOException, InterruptedException {
     return new Convergence(client).runProbes(timeout, onDelay);
   }

@@ -126,7 +126,7 @@ public final class Merger {
   }
 
   private boolean isHeadOffice() {
-    return replication.getTopology().getHead().id() == replication.getOfficeId();
+    return replication.isHeadOffice();
   }
 
   private void waitForWork() throws SQLException, InterruptedException {

@@ -53,19 +53,20 @@ public final class Verifier {
    * @param timeout how long to wait for offices to apply what was saved before the call, and for a
    *     locked table
    */
-  public static VerifyReport verify(OfficeDirectory office, Duration timeout)
+  public static VerifyReport verifyCopies(OfficeDirectory office, Duration timeout)
       throws IOException, InterruptedException {
     return compareCopies(office, timeout, null);
   }
 
   /** Compares and repairs the copies. After a repair, a second comparison decides the result. */
-  public static VerifyReport repair(OfficeDirectory office, Duration timeout, RepairOptions options)
+  public static VerifyReport repairCopies(
+      OfficeDirectory office, Duration timeout, RepairOptions options)
       throws IOException, InterruptedException {
     VerifyReport before = compareCopies(office, timeout, options);
     if (options.isDryRun() || before.repairedCopyCount() == 0) {
       return before;
     }
-    VerifyReport after = verify(office, timeout);
+    VerifyReport after = verifyCopies(office, timeout);
     return new VerifyReport(
         after.identical(),
         before.elapsedSeconds() + after.elapsedSeconds(),
@@ -192,7 +193,7 @@ public final class Verifier {
     long previousCount = differingRowCount;
     TableComparison comparison = new TableComparison(snapshots, null);
     boolean isComplete =
-        comparison.compare(
+        comparison.compareRows(
             table.id(),
             differences -> {
               nameDifferences(

@@ -66,7 +66,7 @@ public final class Sql {
   /** Runs a statement and returns the number of rows that it changed. */
   public static int update(Connection connection, String sql, @Nullable Object... parameters)
       throws SQLException {
-    try (PreparedStatement statement = prepare(connection, sql, parameters)) {
+    try (PreparedStatement statement = prepareStatement(connection, sql, parameters)) {
       return statement.executeUpdate();
     }
   }
@@ -136,7 +136,7 @@ public final class Sql {
   public static void forEachRow(
       Connection connection, String sql, RowConsumer consumer, @Nullable Object... parameters)
       throws SQLException {
-    try (PreparedStatement statement = prepare(connection, sql, parameters)) {
+    try (PreparedStatement statement = prepareStatement(connection, sql, parameters)) {
       statement.setFetchSize(FETCH_ROW_COUNT);
       try (ResultSet rows = statement.executeQuery()) {
         while (rows.next()) {
@@ -169,7 +169,7 @@ public final class Sql {
     }
   }
 
-  private static PreparedStatement prepare(
+  private static PreparedStatement prepareStatement(
       Connection connection, String sql, @Nullable Object... parameters) throws SQLException {
     PreparedStatement statement = connection.prepareStatement(sql);
     for (int index = 0; index < parameters.length; index++) {

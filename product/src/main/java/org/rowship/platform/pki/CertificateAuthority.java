@@ -91,7 +91,7 @@ public final class CertificateAuthority {
   }
 
   /** Writes a new key and certificate for {@code officeId} to {@code tlsDirectory}. */
-  public void issue(int officeId, Path tlsDirectory) throws IOException {
+  public void issueCredentials(int officeId, Path tlsDirectory) throws IOException {
     KeyPair keys = Certificates.generateKeyPair();
     new OfficeCredentials(
             keys.getPrivate(), certifyKey(officeId, keys.getPublic(), Instant.now()), certificate)

@@ -20,7 +20,7 @@ public final class TreeRouter implements Router {
   /** Sends a message to a neighbor, or drops it. */
   @FunctionalInterface
   public interface Forwarder {
-    void forward(int peerId, Message.Routed message);
+    void forwardMessage(int peerId, Message.Routed message);
   }
 
   private final int officeId;
@@ -42,7 +42,7 @@ public final class TreeRouter implements Router {
         topic,
         body.length,
         MAX_BODY_BYTES);
-    route(new Message.Routed(officeId, receiverId, 0, topic, body));
+    routeMessage(new Message.Routed(officeId, receiverId, 0, topic, body));
   }
 
   @Override
@@ -50,11 +50,11 @@ public final class TreeRouter implements Router {
     handlers.put(topic, handler);
   }
 
-  public void route(Message.Routed message) {
+  public void routeMessage(Message.Routed message) {
     if (message.receiverId() == officeId) {
-      deliver(message);
+      deliverMessage(message);
     } else if (message.hopCount() < MAX_HOP_COUNT) {
-      forwarder.forward(
+      forwarder.forwardMessage(
           topology.get().getNextHopId(officeId, message.receiverId()),
           new Message.Routed(
               message.senderId(),
@@ -65,7 +65,7 @@ public final class TreeRouter implements Router {
     }
   }
 
-  private void deliver(Message.Routed message) {
+  private void deliverMessage(Message.Routed message) {
     Handler handler = handlers.get(message.topic());
     try {
       if (handler != null) {

@@ -81,7 +81,7 @@ final class ApplyWorker implements AutoCloseable {
         prepareTransaction(lockPolicy);
         context.catalogs().getApplicationSettings().applyToTransaction(connection);
         job.apply(transaction);
-        checks.finish();
+        checks.finishChecks();
         if (lockPolicy.isQueued()) {
           // The commit must not be cancelled, so deferred triggers run before the watch ends.
           Sql.execute(

@@ -50,7 +50,7 @@ final class OutboxStream {
   }
 
   /** Lets the slot advance to {@code lsn} after the next message. It is thread-safe. */
-  void confirm(long lsn) {
+  void confirmPosition(long lsn) {
     confirmedLsn = lsn;
   }
 

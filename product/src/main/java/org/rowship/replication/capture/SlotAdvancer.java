@@ -34,7 +34,7 @@ final class SlotAdvancer {
       Sql.execute(connection, AWAIT_STANDBYS);
       ReplicationSlot.recordConfirmed(connection, lsn);
       connection.commit();
-      stream.confirm(lsn);
+      stream.confirmPosition(lsn);
       confirmedLsn = lsn;
     }
   }

@@ -20,7 +20,7 @@ record Colliders(List<Collider> list) {
   record Collider(Change row, String keyJson, boolean isExclusion) {}
 
   /** Returns the colliders of each change under {@code indexes}, with one probe of each index. */
-  static List<Colliders> find(
+  static List<Colliders> findColliders(
       Connection connection, TableConstraints table, List<Index> indexes, List<Change> changes)
       throws SQLException {
     List<Colliders> result =

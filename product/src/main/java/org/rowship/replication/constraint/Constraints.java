@@ -134,7 +134,7 @@ public final class Constraints {
 
   synchronized DependencyVectorWaits.Decision decideWait(
       int channel, DependencyVector dependencyVector) {
-    return waits.decide(channel, dependencyVector, applied.get(), System.nanoTime());
+    return waits.decideWait(channel, dependencyVector, applied.get(), System.nanoTime());
   }
 
   synchronized void recordCommit(Set<Integer> channels) {

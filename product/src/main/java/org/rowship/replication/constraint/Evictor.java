@@ -71,7 +71,9 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
 
   @Override
   public List<Change> findColliders(Change row) throws SQLException {
-    return Colliders.find(connection, table, table.indexes(), List.of(row)).get(0).getRows();
+    return Colliders.findColliders(connection, table, table.indexes(), List.of(row))
+        .get(0)
+        .getRows();
   }
 
   @Override
@@ -116,7 +118,8 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
   /** Returns the rows with these keys that violate a deferrable constraint. */
   List<Change> findDuplicates(List<Change> keys) throws SQLException {
     List<Change> stored = rows.readRows(keys, false);
-    List<Colliders> colliders = Colliders.find(connection, table, table.getIndexes(true), stored);
+    List<Colliders> colliders =
+        Colliders.findColliders(connection, table, table.getIndexes(true), stored);
     List<Change> duplicates = new ArrayList<>();
     for (int index = 0; index < stored.size(); index++) {
       if (!colliders.get(index).list().isEmpty()) {
@@ -162,7 +165,8 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
         logged.stream().filter(row -> !current.contains(new Version(row))).toList());
     List<Change> evicted =
         logged.stream().filter(row -> current.contains(new Version(row))).toList();
-    List<Colliders> colliders = Colliders.find(connection, table, table.indexes(), evicted);
+    List<Colliders> colliders =
+        Colliders.findColliders(connection, table, table.indexes(), evicted);
     Map<Change, Colliders> blocked = new HashMap<>();
     List<Change> unblocked = new ArrayList<>();
     for (int index = 0; index < evicted.size(); index++) {

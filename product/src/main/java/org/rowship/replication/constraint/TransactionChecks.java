@@ -173,7 +173,8 @@ public final class TransactionChecks {
     Set<RowKey> evictedKeys = new HashSet<>();
     for (List<Change> group : Change.groupByTable(winners)) {
       TableConstraints table = getTable(group.get(0));
-      List<Colliders> colliders = Colliders.find(connection, table, table.getIndexes(false), group);
+      List<Colliders> colliders =
+          Colliders.findColliders(connection, table, table.getIndexes(false), group);
       Map<RowKey, Change> evicted = new HashMap<>();
       Comparator<Change> rank = Evictor.readRank(connection);
       for (int index = 0; index < group.size(); index++) {
@@ -197,7 +198,7 @@ public final class TransactionChecks {
   }
 
   /** Checks the deferrable constraints and reports the evictions. Call it before the commit. */
-  public void finish() throws SQLException {
+  public void finishChecks() throws SQLException {
     for (Map.Entry<Long, TableConstraints> check : deferredChecks.entrySet()) {
       TableConstraints table = check.getValue();
       List<Change> duplicates =

@@ -169,16 +169,16 @@ final class ViolationStore {
 
   private void deleteEntries(List<Change> changes, String filter) throws SQLException {
     if (!changes.isEmpty()) {
-      execute("DELETE FROM " + tableName + " t USING ", new ChangeRelation(changes), filter);
+      executeUpdate("DELETE FROM " + tableName + " t USING ", new ChangeRelation(changes), filter);
     }
   }
 
   private void updateEntries(ChangeRelation relation, String assignments, String filter)
       throws SQLException {
-    execute("UPDATE " + tableName + " t SET " + assignments + " FROM ", relation, filter);
+    executeUpdate("UPDATE " + tableName + " t SET " + assignments + " FROM ", relation, filter);
   }
 
-  private void execute(String statementStart, ChangeRelation relation, String filter)
+  private void executeUpdate(String statementStart, ChangeRelation relation, String filter)
       throws SQLException {
     relation.withRowKey().withId();
     Sql.update(

@@ -26,7 +26,7 @@ public final class Confirmations {
     this.officeId = officeId;
   }
 
-  public void update(
+  public void storeConfirmed(
       Connection connection, Topology topology, VersionVector parentApplied, VersionVector applied)
       throws SQLException {
     if (applied.containsAll(parentApplied)) {

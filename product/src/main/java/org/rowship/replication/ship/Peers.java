@@ -55,7 +55,7 @@ public final class Peers implements LinkAcceptor {
     this.local = local;
     this.topology = topology;
     this.tasks = tasks;
-    router = new TreeRouter(officeId, topology, this::forward);
+    router = new TreeRouter(officeId, topology, this::forwardMessage);
   }
 
   public TreeRouter getRouter() {
@@ -83,7 +83,7 @@ public final class Peers implements LinkAcceptor {
             peer,
             () -> topology.get().getParentId(peerId) == officeId,
             () -> isCaughtUpFor(peerId),
-            router::route);
+            router::routeMessage);
     peer.session = session;
     return session;
   }
@@ -193,7 +193,7 @@ public final class Peers implements LinkAcceptor {
     return Objects.requireNonNullElse(getPeer(peerId).acknowledged, local.marks().get(peerId));
   }
 
-  private void forward(int peerId, Message.Routed message) {
+  private void forwardMessage(int peerId, Message.Routed message) {
     PeerSession session = getPeer(peerId).session;
     if (session != null) {
       session.sendRouted(message);

@@ -53,12 +53,12 @@ class CollisionRuleTest {
 
   private static List<Integer> findFailingSeeds(Reinstatement reinstatement) {
     return IntStream.range(0, SEED_COUNT)
-        .filter(seed -> !converges(new Random(seed), reinstatement))
+        .filter(seed -> !isConvergent(new Random(seed), reinstatement))
         .boxed()
         .toList();
   }
 
-  private static boolean converges(Random random, Reinstatement reinstatement) {
+  private static boolean isConvergent(Random random, Reinstatement reinstatement) {
     List<SimulatedOffice> offices =
         IntStream.range(0, OFFICE_COUNT).mapToObj(index -> new SimulatedOffice()).toList();
     List<Change> history = new ArrayList<>();
@@ -97,7 +97,7 @@ class CollisionRuleTest {
         winners.values().stream()
             .sorted((first, second) -> second.stamp().compareTo(first.stamp()))
             .toList()) {
-      if (!winner.isDelete() && kept.stream().noneMatch(row -> collide(row, winner))) {
+      if (!winner.isDelete() && kept.stream().noneMatch(row -> areColliding(row, winner))) {
         kept.add(winner);
       }
     }
@@ -108,7 +108,7 @@ class CollisionRuleTest {
     return changes.stream().map(Change::id).collect(Collectors.toSet());
   }
 
-  private static boolean collide(Change first, Change second) {
+  private static boolean areColliding(Change first, Change second) {
     byte[] left = first.values();
     byte[] right = second.values();
     return !first.key().equals(second.key())
@@ -173,7 +173,7 @@ class CollisionRuleTest {
 
     @Override
     public List<Change> findColliders(Change row) {
-      return table.values().stream().filter(other -> collide(row, other)).toList();
+      return table.values().stream().filter(other -> areColliding(row, other)).toList();
     }
 
     @Override

@@ -37,10 +37,11 @@ class DependencyVectorWaitsTest {
   @Test
   void waitsWhileTheAwaitedChannelProgresses() {
     DependencyVector dependencyVector = createDependencyVector(2, 1, 2);
-    assertThat(waits.decide(1, dependencyVector, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(1, dependencyVector, createVersionVector(2, 1), STALL_NANOS))
+    assertThat(waits.decideWait(1, dependencyVector, VersionVector.EMPTY, 0))
         .isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(1, dependencyVector, createVersionVector(2, 1, 2), STALL_NANOS))
+    assertThat(waits.decideWait(1, dependencyVector, createVersionVector(2, 1), STALL_NANOS))
+        .isEqualTo(Decision.WAIT);
+    assertThat(waits.decideWait(1, dependencyVector, createVersionVector(2, 1, 2), STALL_NANOS))
         .isEqualTo(Decision.EVICT);
   }
 
@@ -48,39 +49,42 @@ class DependencyVectorWaitsTest {
   void channelWithARequestedTokenDoesNotWaitForABacklog() {
     DependencyVector backlog = createDependencyVector(2, 1, 2, 3);
     waits.setUrgentChannels(channel -> channel == 1);
-    assertThat(waits.decide(1, backlog, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(3, backlog, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
+    assertThat(waits.decideWait(1, backlog, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
+    assertThat(waits.decideWait(3, backlog, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
     VersionVector applied = createVersionVector(2, 1);
-    assertThat(waits.decide(3, backlog, applied, CYCLE_NANOS)).isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(1, backlog, applied, CYCLE_NANOS)).isEqualTo(Decision.EVICT_UNREPORTED);
+    assertThat(waits.decideWait(3, backlog, applied, CYCLE_NANOS)).isEqualTo(Decision.WAIT);
+    assertThat(waits.decideWait(1, backlog, applied, CYCLE_NANOS))
+        .isEqualTo(Decision.EVICT_UNREPORTED);
     waits.recordCommit(1);
-    assertThat(waits.decide(1, backlog, applied, CYCLE_NANOS)).isEqualTo(Decision.EVICT_UNREPORTED);
+    assertThat(waits.decideWait(1, backlog, applied, CYCLE_NANOS))
+        .isEqualTo(Decision.EVICT_UNREPORTED);
   }
 
   @Test
   void stopsWaitingForAChannelThatHasStalled() {
     DependencyVector dependencyVector = createDependencyVector(2, 1);
-    assertThat(waits.decide(1, dependencyVector, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(1, dependencyVector, VersionVector.EMPTY, STALL_NANOS - 1))
+    assertThat(waits.decideWait(1, dependencyVector, VersionVector.EMPTY, 0))
         .isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(1, dependencyVector, VersionVector.EMPTY, STALL_NANOS))
+    assertThat(waits.decideWait(1, dependencyVector, VersionVector.EMPTY, STALL_NANOS - 1))
+        .isEqualTo(Decision.WAIT);
+    assertThat(waits.decideWait(1, dependencyVector, VersionVector.EMPTY, STALL_NANOS))
         .isEqualTo(Decision.EVICT);
   }
 
   @Test
   void laterCollisionsDoNotWaitAgainForAStalledChannel() {
     VersionVector none = VersionVector.EMPTY;
-    assertThat(waits.decide(1, createDependencyVector(2, 1), none, 0)).isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(1, createDependencyVector(2, 1), none, STALL_NANOS))
+    assertThat(waits.decideWait(1, createDependencyVector(2, 1), none, 0)).isEqualTo(Decision.WAIT);
+    assertThat(waits.decideWait(1, createDependencyVector(2, 1), none, STALL_NANOS))
         .isEqualTo(Decision.EVICT);
     waits.recordCommit(1);
-    assertThat(waits.decide(5, createDependencyVector(4, 1), none, STALL_NANOS + 1))
+    assertThat(waits.decideWait(5, createDependencyVector(4, 1), none, STALL_NANOS + 1))
         .isEqualTo(Decision.WAIT);
     DependencyVector later = createDependencyVector(2, 1, 2);
-    assertThat(waits.decide(1, later, none, STALL_NANOS + 1)).isEqualTo(Decision.EVICT);
-    assertThat(waits.decide(1, later, createVersionVector(2, 1), STALL_NANOS + 2))
+    assertThat(waits.decideWait(1, later, none, STALL_NANOS + 1)).isEqualTo(Decision.EVICT);
+    assertThat(waits.decideWait(1, later, createVersionVector(2, 1), STALL_NANOS + 2))
         .isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(3, later, none, 2 * STALL_NANOS)).isEqualTo(Decision.WAIT);
+    assertThat(waits.decideWait(3, later, none, 2 * STALL_NANOS)).isEqualTo(Decision.WAIT);
   }
 
   @Test
@@ -88,34 +92,38 @@ class DependencyVectorWaitsTest {
     long[] backlog = LongStream.rangeClosed(1, 2 * DependencyVectorWaits.BACKLOG_COUNT).toArray();
     DependencyVector alsoAwaitsARunningChannel =
         createDependencyVector(2, backlog).union(createDependencyVector(4, 1));
-    assertThat(waits.decide(1, alsoAwaitsARunningChannel, VersionVector.EMPTY, 0))
+    assertThat(waits.decideWait(1, alsoAwaitsARunningChannel, VersionVector.EMPTY, 0))
         .isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(2, createDependencyVector(1, backlog), VersionVector.EMPTY, 0))
+    assertThat(waits.decideWait(2, createDependencyVector(1, backlog), VersionVector.EMPTY, 0))
         .isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(1, alsoAwaitsARunningChannel, createVersionVector(2, 1), CYCLE_NANOS))
+    assertThat(
+            waits.decideWait(1, alsoAwaitsARunningChannel, createVersionVector(2, 1), CYCLE_NANOS))
         .isEqualTo(Decision.EVICT_UNREPORTED);
     waits.recordCommit(1);
     assertThat(
-            waits.decide(3, createDependencyVector(1, backlog), VersionVector.EMPTY, CYCLE_NANOS))
+            waits.decideWait(
+                3, createDependencyVector(1, backlog), VersionVector.EMPTY, CYCLE_NANOS))
         .isEqualTo(Decision.EVICT_UNREPORTED);
-    assertThat(waits.decide(5, createDependencyVector(1, 1), VersionVector.EMPTY, CYCLE_NANOS))
+    assertThat(waits.decideWait(5, createDependencyVector(1, 1), VersionVector.EMPTY, CYCLE_NANOS))
         .isEqualTo(Decision.WAIT);
     long laterNanos = CYCLE_NANOS + DependencyVectorWaits.INTERLEAVED_LIFETIME.toNanos();
-    assertThat(waits.decide(6, createDependencyVector(1, backlog), VersionVector.EMPTY, laterNanos))
+    assertThat(
+            waits.decideWait(
+                6, createDependencyVector(1, backlog), VersionVector.EMPTY, laterNanos))
         .isEqualTo(Decision.WAIT);
   }
 
   @Test
   void breaksACycleButNotAWaitForOne() {
-    assertThat(waits.decide(1, createDependencyVector(2, 1), VersionVector.EMPTY, 0))
+    assertThat(waits.decideWait(1, createDependencyVector(2, 1), VersionVector.EMPTY, 0))
         .isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(2, createDependencyVector(1, 1), VersionVector.EMPTY, 0))
+    assertThat(waits.decideWait(2, createDependencyVector(1, 1), VersionVector.EMPTY, 0))
         .isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(3, createDependencyVector(1, 1), VersionVector.EMPTY, 0))
+    assertThat(waits.decideWait(3, createDependencyVector(1, 1), VersionVector.EMPTY, 0))
         .isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(3, createDependencyVector(1, 1), VersionVector.EMPTY, CYCLE_NANOS))
+    assertThat(waits.decideWait(3, createDependencyVector(1, 1), VersionVector.EMPTY, CYCLE_NANOS))
         .isEqualTo(Decision.WAIT);
-    assertThat(waits.decide(1, createDependencyVector(2, 1), VersionVector.EMPTY, CYCLE_NANOS))
+    assertThat(waits.decideWait(1, createDependencyVector(2, 1), VersionVector.EMPTY, CYCLE_NANOS))
         .isEqualTo(Decision.EVICT_UNREPORTED);
   }
 }

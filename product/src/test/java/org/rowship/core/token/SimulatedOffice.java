@@ -174,7 +174,7 @@ final class SimulatedOffice {
     Map<RowKey, Token> tokens = new HashMap<>();
     keys.forEach(key -> tokens.put(key, readToken(key)));
     Actions actions =
-        node.step(
+        node.runStep(
             new Observation(
                 nowMillis,
                 requests,

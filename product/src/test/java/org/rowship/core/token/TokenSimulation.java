@@ -153,7 +153,7 @@ final class TokenSimulation {
       } else if (isPathOpen(packet.senderId, packet.receiverId)) {
         getOffice(packet.receiverId)
             .node
-            .receive(packet.senderId, TokenCodec.decode(packet.body), nowMillis);
+            .receiveMessages(packet.senderId, TokenCodec.decode(packet.body), nowMillis);
       }
     }
   }

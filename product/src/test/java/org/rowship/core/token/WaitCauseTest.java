@@ -47,7 +47,7 @@ class WaitCauseTest {
         Actions actions =
             nodes
                 .get(officeId)
-                .step(
+                .runStep(
                     new Observation(
                         nowMillis,
                         requests,
@@ -58,7 +58,7 @@ class WaitCauseTest {
                         0,
                         Set.of()));
         for (var entry : actions.getMessages().entrySet()) {
-          nodes.get(entry.getKey()).receive(officeId, entry.getValue(), nowMillis);
+          nodes.get(entry.getKey()).receiveMessages(officeId, entry.getValue(), nowMillis);
         }
         actions.getAnswers().forEach(answer -> causes.add(answer.cause().kind()));
       }

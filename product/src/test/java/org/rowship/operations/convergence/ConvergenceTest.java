@@ -78,17 +78,17 @@ class ConvergenceTest {
   void waitsForChangesThatAreNotYetCaptured() throws Exception {
     offices.get(5).uncaptured = createChanges(5, 3);
     offices.values().forEach(office -> office.applied = createChanges(5, 2));
-    assertThat(Convergence.tryAwait(client, Duration.ZERO).converged()).isFalse();
+    assertThat(Convergence.tryAwaitConvergence(client, Duration.ZERO).converged()).isFalse();
     offices.values().forEach(office -> office.applied = createChanges(5, 3));
-    assertThat(Convergence.tryAwait(client, LONG_TIMEOUT).converged()).isTrue();
+    assertThat(Convergence.tryAwaitConvergence(client, LONG_TIMEOUT).converged()).isTrue();
   }
 
   @Test
   void waitsUntilEachOfficeHasFlushed() throws Exception {
     offices.get(5).flush = new CompletableFuture<>();
-    assertThat(Convergence.tryAwait(client, Duration.ZERO).converged()).isFalse();
+    assertThat(Convergence.tryAwaitConvergence(client, Duration.ZERO).converged()).isFalse();
     offices.get(5).flush.complete(null);
-    assertThat(Convergence.tryAwait(client, LONG_TIMEOUT).converged()).isTrue();
+    assertThat(Convergence.tryAwaitConvergence(client, LONG_TIMEOUT).converged()).isTrue();
   }
 
   @Test
@@ -104,9 +104,10 @@ class ConvergenceTest {
           depot.uncaptured = createChanges(5, 3);
           return new MigrationProgress(1, 1);
         };
-    assertThat(Convergence.tryAwait(client, Duration.ofSeconds(2)).converged()).isFalse();
+    assertThat(Convergence.tryAwaitConvergence(client, Duration.ofSeconds(2)).converged())
+        .isFalse();
     offices.values().forEach(office -> office.applied = createChanges(5, 3));
-    assertThat(Convergence.tryAwait(client, LONG_TIMEOUT).converged()).isTrue();
+    assertThat(Convergence.tryAwaitConvergence(client, LONG_TIMEOUT).converged()).isTrue();
   }
 
   @Test
@@ -116,28 +117,28 @@ class ConvergenceTest {
       office.versionSupplier =
           () -> new MigrationProgress(version.get(), version.incrementAndGet());
     }
-    assertThat(Convergence.tryAwait(client, LONG_TIMEOUT).converged()).isTrue();
+    assertThat(Convergence.tryAwaitConvergence(client, LONG_TIMEOUT).converged()).isTrue();
   }
 
   @Test
   void waitsForChangesOfOfficeThatIsNoLongerMember() throws Exception {
     offices.get(3).logged = createChanges(99, 1);
-    assertThat(Convergence.tryAwait(client, Duration.ZERO).converged()).isFalse();
+    assertThat(Convergence.tryAwaitConvergence(client, Duration.ZERO).converged()).isFalse();
   }
 
   @Test
   void namesDisconnectedOfficeAndReturnsAfterReconnection() throws Exception {
     network.setReachable(5, false);
-    assertThat(Convergence.tryAwait(client, Duration.ofSeconds(2)).behind())
+    assertThat(Convergence.tryAwaitConvergence(client, Duration.ofSeconds(2)).behind())
         .anySatisfy(delay -> assertThat(delay.toString()).contains("depot-2", "to hub-2 is down"));
     tasks.start("heal", () -> network.setReachable(5, true));
-    assertThat(Convergence.tryAwait(client, LONG_TIMEOUT).converged()).isTrue();
+    assertThat(Convergence.tryAwaitConvergence(client, LONG_TIMEOUT).converged()).isTrue();
   }
 
   @Test
   void namesOfficeWithoutFirstCopy() throws Exception {
     offices.get(5).hasRows = false;
-    assertThat(Convergence.tryAwait(client, Duration.ZERO).behind())
+    assertThat(Convergence.tryAwaitConvergence(client, Duration.ZERO).behind())
         .contains(new Delay("depot-2", "it does not have its first copy of the rows"));
   }
 
@@ -147,14 +148,14 @@ class ConvergenceTest {
     offices.get(5).applied = createChanges(1, 1);
     offices.get(5).blockedChannels =
         List.of(new ChannelStatus(1, Instant.now().minusSeconds(30), "row lock"));
-    assertThat(Convergence.tryAwait(client, Duration.ZERO).formatText())
+    assertThat(Convergence.tryAwaitConvergence(client, Duration.ZERO).formatText())
         .contains("depot-2: the changes of head have been blocked", "row lock");
   }
 
   @Test
   void reportsStoppedAgentAtTimeout() {
     admin.close();
-    assertThatThrownBy(() -> Convergence.tryAwait(client, Duration.ofMillis(100)))
+    assertThatThrownBy(() -> Convergence.tryAwaitConvergence(client, Duration.ofMillis(100)))
         .hasMessageContaining("does not respond");
   }
 }

@@ -33,7 +33,7 @@ final class TestNetwork implements AutoCloseable {
                 new Office(3, "depot-1", 1, null, false),
                 new Office(4, "depot-2", 2, null, false)));
     for (Office office : topology.offices()) {
-      authority.issue(office.id(), getTlsDirectory(office.id()));
+      authority.issueCredentials(office.id(), getTlsDirectory(office.id()));
     }
   }
 

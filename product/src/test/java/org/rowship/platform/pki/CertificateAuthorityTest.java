@@ -16,7 +16,8 @@ class CertificateAuthorityTest {
   @Test
   void issuesOwnerOnlyCredentialsAfterReopening() throws Exception {
     CertificateAuthority created = CertificateAuthority.create(directory.resolve("ca"));
-    CertificateAuthority.open(directory.resolve("ca")).issue(17, directory.resolve("tls"));
+    CertificateAuthority.open(directory.resolve("ca"))
+        .issueCredentials(17, directory.resolve("tls"));
     OfficeCredentials credentials = OfficeCredentials.read(directory.resolve("tls"));
     assertThat(credentials.getOfficeId()).isEqualTo(17);
     credentials.certificate().verify(created.getCertificate().getPublicKey());
@@ -38,6 +39,7 @@ class CertificateAuthorityTest {
     CertificateAuthority authority = CertificateAuthority.create(directory);
     assertThatThrownBy(() -> CertificateAuthority.create(directory))
         .hasMessageContaining("already holds");
-    assertThatThrownBy(() -> authority.issue(0, directory)).hasMessageContaining("officeId 0");
+    assertThatThrownBy(() -> authority.issueCredentials(0, directory))
+        .hasMessageContaining("officeId 0");
   }
 }
