@@ -125,7 +125,7 @@ class BadInputIT {
     assertThat(sendFrames(encode(hello, VALID_SEGMENT, new Message.SegmentData(corrupt))))
         .contains("a block");
     assertThat(sendFrames(encode(hello, VALID_SEGMENT, new Message.Chunk(1, 5, new byte[1]))))
-        .contains("has 0 parts");
+        .contains("has 0 chunks");
     assertThat(sendFrames(encode(hello, VALID_SEGMENT, new Message.Acknowledgement(1000, 0))))
         .contains("acknowledged 1000 frames");
 
