@@ -45,7 +45,7 @@ final class EarlierIncarnationGapIT {
         cluster.execute("depot", UPSERTS);
         backup = backups.createBaseBackup();
         cluster.start("depot", ProcessKind.AGENT);
-        // In a segment of its own, the change is a witness of the depot's history.
+        // In a segment of its own, the change is a sample of the depot's history.
         cluster.waitUntilValue("head", "SELECT sum(amount) FROM item", 10_000);
         open.commit();
       }

@@ -34,7 +34,7 @@ class ExpiredLogHistoryIT {
     }
   }
 
-  /** The depot's witnesses are among the changes that the hub has got back by snapshot. */
+  /** The depot's samples are among the changes that the hub has got back by snapshot. */
   @Test
   void restoredHubProvesItsBackupToOneNeighborForAll() throws Exception {
     cluster.waitUntilConverged();
@@ -78,9 +78,9 @@ class ExpiredLogHistoryIT {
     assertValues(4, "later");
   }
 
-  /** The hub has no witness for the depot's only reused ID, so neither office can halt it. */
+  /** The hub has no sample for the depot's only reused ID, so neither office can halt it. */
   @Test
-  void rollbackWithoutAWitnessKeepsBothHistories() throws Exception {
+  void rollbackWithoutASampleKeepsBothHistories() throws Exception {
     cluster.waitUntilConverged();
     String definition = HaltIT.pinOrigin(cluster, HUB);
     Path snapshot = cluster.copyDisk(HUB);

@@ -4,7 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import org.rowship.coordination.recovery.WitnessArchive;
+import org.rowship.coordination.recovery.SampleArchive;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.Confirmations;
 import org.rowship.replication.ship.Peers;
@@ -68,7 +68,7 @@ final class LogWiring {
             office.officeId,
             office.log,
             office.marks,
-            new WitnessArchive(office.officeId, office.log.getStore()));
+            new SampleArchive(office.officeId, office.log.getStore()));
     office.scheduler.schedule(
         "retention",
         RETENTION_INTERVAL,

@@ -3,7 +3,6 @@ package org.rowship.coordination.recovery;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
-import org.rowship.core.codec.Decoder;
 import org.rowship.core.shipping.History.Fork;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -46,9 +45,9 @@ public record Halt(
                     Kind.valueOf(row.getString(1)),
                     row.getString(2),
                     row.getLong(3),
-                    new Decoder(row.getBytes(4)).readVersionVector(),
+                    VersionVectorStore.decode(row.getBytes(4)),
                     row.getInt(5),
-                    new Fork(row.getInt(6), new Decoder(row.getBytes(7)).readVersionVector())))
+                    new Fork(row.getInt(6), VersionVectorStore.decode(row.getBytes(7)))))
         .stream()
         .findFirst();
   }

@@ -25,7 +25,7 @@ public final class HaltRecovery {
           "outgoing_state",
           "knowledge",
           "mark",
-          "witness",
+          "history_sample",
           "own_history",
           "confirmed_change",
           "outbox_0",

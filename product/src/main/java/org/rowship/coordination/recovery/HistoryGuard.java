@@ -31,7 +31,7 @@ public final class HistoryGuard implements HistoryCheck {
   private final int officeId;
   private final SegmentLog log;
   private final ConnectionPool pool;
-  private final WitnessSelector witnesses;
+  private final SampleSelector samples;
   private final Supplier<CompletableFuture<?>> captureCommitted;
 
   public HistoryGuard(
@@ -43,7 +43,7 @@ public final class HistoryGuard implements HistoryCheck {
     officeId = ChangeId.getOfficeId(origin);
     this.log = log;
     this.pool = pool;
-    witnesses = new WitnessSelector(log, pool);
+    samples = new SampleSelector(log, pool);
     this.captureCommitted = captureCommitted;
   }
 
@@ -56,14 +56,14 @@ public final class HistoryGuard implements HistoryCheck {
 
   @Override
   public History readHistory(int peerId) throws SQLException {
-    List<History.Witness> selected = witnesses.selectWitnesses(peerId);
+    List<History.Sample> selected = samples.selectSamples(peerId);
     pool.call(connection -> new UnprovenHistory(connection, peerId).readChanges())
         .filterOffice(officeId)
         .forEach(
             (unproven, counters) ->
                 selected.add(
-                    new History.Witness(
-                        new ChangeId(unproven, counters.getMax()), History.Witness.CLOSED_GAP)));
+                    new History.Sample(
+                        new ChangeId(unproven, counters.getMax()), History.Sample.CLOSED_GAP)));
     return new History(selected, List.of(), List.of());
   }
 
@@ -83,9 +83,9 @@ public final class HistoryGuard implements HistoryCheck {
             claimed,
             pool.call(
                 connection -> ComparisonRequests.findHiddenChanges(connection, peerId, claimed)));
-    proof.checkWitnesses(
-        hello.history().witnesses(),
-        pool.call(connection -> WitnessArchive.readWitnesses(connection, officeId)),
+    proof.checkSamples(
+        hello.history().samples(),
+        pool.call(connection -> SampleArchive.readSamples(connection, officeId)),
         mark);
     if (!log.getLogged().containsAll(claimed.filterOrigin(origin)) || proof.isContradicted()) {
       haltOffice(
@@ -96,18 +96,18 @@ public final class HistoryGuard implements HistoryCheck {
           peerId,
           mark);
     }
-    witnesses.prepareOlderWitnesses(peerId, hello);
+    samples.prepareOlderSamples(peerId, hello);
     if (pool.call(
         connection ->
             recordUnprovenChanges(new UnprovenHistory(connection, peerId), claimed, mark, proof))) {
       throw new LinkException(
           "office "
               + peerId
-              + " has not proved this office's history; reconnecting to ask for more witnesses");
+              + " has not proved this office's history; reconnecting to ask for more history samples");
     }
   }
 
-  /** Returns whether the peer has yet to learn that this office needs witnesses. */
+  /** Returns whether the peer has yet to learn that this office needs samples. */
   private synchronized boolean recordUnprovenChanges(
       UnprovenHistory history, VersionVector claimed, Mark mark, HistoryProof proof)
       throws SQLException {

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
-import org.rowship.core.shipping.History.Witness;
+import org.rowship.core.shipping.History.Sample;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.core.version.CounterSet;
@@ -19,8 +19,8 @@ import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentLog;
 
 /**
- * Checks a neighbor's witnesses against this office's history. A history is a sequence, so a
- * matching witness proves the changes before it.
+ * Checks a neighbor's samples against this office's history. A history is a sequence, so a matching
+ * sample proves the changes before it.
  */
 final class HistoryProof {
   private final int officeId;
@@ -45,21 +45,20 @@ final class HistoryProof {
 
   /**
    * What {@code mark} covers was shipped from this history or checked before, so only the entries
-   * beyond it are read. {@code archived} has this office's witnesses from before its log, oldest
+   * beyond it are read. {@code archived} has this office's samples from before its log, oldest
    * first.
    */
-  void checkWitnesses(List<Witness> witnesses, List<Witness> archived, Mark mark)
-      throws SQLException {
-    Map<ChangeId, Witness> unchecked = new HashMap<>();
-    witnesses.forEach(witness -> unchecked.put(witness.id(), witness));
+  void checkSamples(List<Sample> samples, List<Sample> archived, Mark mark) throws SQLException {
+    Map<ChangeId, Sample> unchecked = new HashMap<>();
+    samples.forEach(sample -> unchecked.put(sample.id(), sample));
     unchecked.keySet().removeIf(mark.versionVector()::contains);
     VersionVector.Builder passed = new VersionVector.Builder();
-    for (Witness own : archived) {
-      // The archive lacks the counters between its witnesses.
+    for (Sample own : archived) {
+      // The archive lacks the counters between its samples.
       passed.add(log.getLogStart().filterOrigin(own.id().origin()));
-      Witness witness = unchecked.remove(own.id());
-      if (witness != null) {
-        compareEditTime(witness, own.editedAtMicros(), passed);
+      Sample sample = unchecked.remove(own.id());
+      if (sample != null) {
+        compareEditTime(sample, own.editedAtMicros(), passed);
       }
     }
     passed.add(log.getLogStart().filterOffice(officeId));
@@ -79,11 +78,11 @@ final class HistoryProof {
       if (entry.sourceId() == officeId && segment.rowCount() > 0) {
         written.add(Segment.ofChanges(segment.origin(), segment.counters(), List.of()));
       }
-      for (Witness witness : List.copyOf(unchecked.values())) {
-        if (changes.contains(witness.id())) {
-          unchecked.remove(witness.id());
+      for (Sample sample : List.copyOf(unchecked.values())) {
+        if (changes.contains(sample.id())) {
+          unchecked.remove(sample.id());
           compareEditTime(
-              witness, Witnesses.findEditTime(log.getStore(), segment, witness.id()), passed);
+              sample, HistorySamples.findEditTime(log.getStore(), segment, sample.id()), passed);
         }
       }
     }
@@ -105,7 +104,7 @@ final class HistoryProof {
   }
 
   /**
-   * An incarnation that went back in time may have one witness, from a transaction that was open in
+   * An incarnation that went back in time may have one sample, from a transaction that was open in
    * a memory snapshot and committed late. So only lower counters of the same range precede it. A
    * transaction starts with single counters, so those prove its blocks if it committed before a
    * match.
@@ -135,11 +134,11 @@ final class HistoryProof {
     return proven.build();
   }
 
-  private void compareEditTime(Witness witness, long ownEditTime, VersionVector.Builder passed) {
-    if (ownEditTime == witness.editedAtMicros()) {
-      matchedIds.add(witness.id());
+  private void compareEditTime(Sample sample, long ownEditTime, VersionVector.Builder passed) {
+    if (ownEditTime == sample.editedAtMicros()) {
+      matchedIds.add(sample.id());
       preceding = passed.build();
-    } else if (ownEditTime != Witness.CLOSED_GAP || !hidden.contains(witness.id())) {
+    } else if (ownEditTime != Sample.CLOSED_GAP || !hidden.contains(sample.id())) {
       isContradicted = true;
     }
   }

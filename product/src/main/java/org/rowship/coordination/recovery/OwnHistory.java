@@ -2,7 +2,6 @@ package org.rowship.coordination.recovery;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import org.rowship.core.codec.Decoder;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.log.VersionVectorStore;
@@ -18,7 +17,7 @@ enum OwnHistory {
     return Sql.query(
             connection,
             "SELECT encoded FROM rowship.own_history WHERE kind = ?",
-            row -> new Decoder(row.getBytes(1)).readVersionVector(),
+            row -> VersionVectorStore.decode(row.getBytes(1)),
             name())
         .stream()
         .findFirst()

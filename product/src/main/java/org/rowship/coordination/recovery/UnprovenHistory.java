@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Predicate;
 import org.rowship.coordination.adoption.RowStaging;
-import org.rowship.core.codec.Decoder;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.LinkException;
@@ -60,13 +59,13 @@ record UnprovenHistory(Connection connection, int peerId) {
   }
 
   /**
-   * Deletes the requests and staged rows that a later hello has brought a witness for, and returns
+   * Deletes the requests and staged rows that a later hello has brought a sample for, and returns
    * their changes.
    */
-  VersionVector withdrawRequests(Predicate<VersionVector> hasWitness) throws SQLException {
+  VersionVector withdrawRequests(Predicate<VersionVector> hasSample) throws SQLException {
     VersionVector withdrawn = VersionVector.EMPTY;
     for (Request request : readRequests()) {
-      if (hasWitness.test(request.changes())) {
+      if (hasSample.test(request.changes())) {
         withdrawn = withdrawn.union(request.changes());
         Sql.update(
             connection,
@@ -86,7 +85,7 @@ record UnprovenHistory(Connection connection, int peerId) {
    */
   void stageRows(VersionVector claimed, VersionVector own) throws SQLException {
     for (Request request : readRequests()) {
-      VersionVector shared = request.changes().subtract(request.changes().subtract(claimed));
+      VersionVector shared = request.changes().intersect(claimed);
       if (!request.needsStaging() || shared.isEmpty()) {
         continue;
       } else if (!LocalState.hasRows(connection)) {
@@ -113,9 +112,7 @@ record UnprovenHistory(Connection connection, int peerId) {
         "SELECT request_id, unproven, needs_staging FROM rowship.comparison_request WHERE peer_id = ? AND unproven IS NOT NULL",
         row ->
             new Request(
-                row.getLong(1),
-                new Decoder(row.getBytes(2)).readVersionVector(),
-                row.getBoolean(3)),
+                row.getLong(1), VersionVectorStore.decode(row.getBytes(2)), row.getBoolean(3)),
         peerId);
   }
 }

@@ -12,14 +12,14 @@ import org.rowship.core.version.VersionVector;
  * What an office remembers of a neighbor's past, by which that neighbor can tell that it was rolled
  * back or cloned.
  *
- * @param witnesses one counter from each of the newest segments in the neighbor's channel, newest
+ * @param samples one counter from each of the newest segments in the neighbor's channel, newest
  *     first, and from older ones if the neighbor went back in time. A counter of the sender's own
- *     asks for older witnesses of its origin
+ *     asks for older samples of its origin
  * @param supersededOrigins in format 1, the origins with which the neighbor connected before its
  *     newest one
  * @param forks the rollbacks of which the neighbor has the discarded history
  */
-public record History(List<Witness> witnesses, List<Long> supersededOrigins, List<Fork> forks) {
+public record History(List<Sample> samples, List<Long> supersededOrigins, List<Fork> forks) {
   public static final History EMPTY = new History(List.of(), List.of(), List.of());
 
   /** A rollback of {@code officeId}. Its change IDs outside {@code common} are ambiguous. */
@@ -31,18 +31,18 @@ public record History(List<Witness> witnesses, List<Long> supersededOrigins, Lis
   }
 
   /** A change ID with the edit time of its change, or with {@link #CLOSED_GAP}. */
-  public record Witness(ChangeId id, long editedAtMicros) {
+  public record Sample(ChangeId id, long editedAtMicros) {
     /** The edit time of a counter that belongs to no committed change. */
     public static final long CLOSED_GAP = Long.MIN_VALUE;
   }
 
   void encode(Encoder output) {
-    output.writeUnsigned(witnesses.size());
-    for (Witness witness : witnesses) {
+    output.writeUnsigned(samples.size());
+    for (Sample sample : samples) {
       output
-          .writeUnsigned(witness.id().origin())
-          .writeUnsigned(witness.id().counter())
-          .writeSigned(witness.editedAtMicros());
+          .writeUnsigned(sample.id().origin())
+          .writeUnsigned(sample.id().counter())
+          .writeSigned(sample.editedAtMicros());
     }
     output.writeUnsigned(supersededOrigins.size());
     supersededOrigins.forEach(output::writeUnsigned);
@@ -51,11 +51,10 @@ public record History(List<Witness> witnesses, List<Long> supersededOrigins, Lis
   }
 
   static History decode(Decoder input) {
-    List<Witness> witnesses = new ArrayList<>();
-    for (int count = input.readCount("a witness count"); count > 0; count--) {
-      witnesses.add(
-          new Witness(
-              new ChangeId(input.readUnsigned(), input.readUnsigned()), input.readSigned()));
+    List<Sample> samples = new ArrayList<>();
+    for (int count = input.readCount("a sample count"); count > 0; count--) {
+      samples.add(
+          new Sample(new ChangeId(input.readUnsigned(), input.readUnsigned()), input.readSigned()));
     }
     List<Long> origins = new ArrayList<>();
     for (int count = input.readCount("an origin count"); count > 0; count--) {
@@ -65,6 +64,6 @@ public record History(List<Witness> witnesses, List<Long> supersededOrigins, Lis
     for (int count = input.readCount("a fork count"); count > 0; count--) {
       forks.add(new Fork(input.readInt("an office ID", Office.MAX_ID), input.readVersionVector()));
     }
-    return new History(witnesses, origins, forks);
+    return new History(samples, origins, forks);
   }
 }

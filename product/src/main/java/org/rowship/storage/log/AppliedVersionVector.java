@@ -4,7 +4,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
-import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
@@ -37,7 +36,7 @@ public final class AppliedVersionVector {
   }
 
   /**
-   * Returns version vector that includes every apply transaction whose rows the caller has seen.
+   * Returns a version vector that includes every apply transaction whose rows the caller has seen.
    */
   public VersionVector getAfterCommits() {
     synchronized (commitLock) {
@@ -75,8 +74,7 @@ public final class AppliedVersionVector {
   }
 
   private static boolean isCatalogMismatch(SQLException failure) {
-    ServerErrorMessage message =
-        failure instanceof PSQLException cause ? cause.getServerErrorMessage() : null;
+    ServerErrorMessage message = SqlStates.getServerError(failure);
     return message != null
         && SqlStates.NOT_NULL_VIOLATION.equals(message.getSQLState())
         && "rowship".equals(message.getSchema());

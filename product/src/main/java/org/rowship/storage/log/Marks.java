@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.rowship.core.codec.Decoder;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -29,7 +28,7 @@ public final class Marks {
         "SELECT reader_id, encoded, base FROM rowship.mark",
         row -> {
           Mark mark = Mark.decode(row.getBytes(2));
-          VersionVector base = new Decoder(row.getBytes(3)).readVersionVector();
+          VersionVector base = VersionVectorStore.decode(row.getBytes(3));
           storedBases.put(row.getInt(1), base);
           storedMarks.put(row.getInt(1), mark.withVersionVector(base.union(mark.versionVector())));
         });

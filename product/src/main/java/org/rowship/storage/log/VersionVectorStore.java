@@ -25,6 +25,10 @@ public enum VersionVectorStore {
     return new Encoder().writeVersionVector(versionVector).toByteArray();
   }
 
+  public static VersionVector decode(byte[] encoded) {
+    return new Decoder(encoded).readVersionVector();
+  }
+
   public void append(Connection connection, VersionVector addition) throws SQLException {
     if (!addition.isEmpty()) {
       Sql.update(connection, "INSERT INTO rowship.knowledge VALUES (?, ?)", kind, encode(addition));
@@ -54,8 +58,7 @@ public enum VersionVectorStore {
 
   private VersionVector readUnion(Connection connection, String sql) throws SQLException {
     VersionVector.Builder union = new VersionVector.Builder();
-    Sql.forEachRow(
-        connection, sql, row -> union.add(new Decoder(row.getBytes(1)).readVersionVector()), kind);
+    Sql.forEachRow(connection, sql, row -> union.add(decode(row.getBytes(1))), kind);
     return union.build();
   }
 }

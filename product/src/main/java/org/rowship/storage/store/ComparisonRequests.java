@@ -4,7 +4,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.rowship.core.codec.Decoder;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -43,8 +42,7 @@ public final class ComparisonRequests {
             "SELECT request_id, closed_gaps FROM rowship.comparison_request WHERE peer_id = ? AND closed_gaps IS NOT NULL",
             row ->
                 Map.entry(
-                    row.getLong(1),
-                    new Decoder(row.getBytes(2)).readVersionVector().intersect(claimed)),
+                    row.getLong(1), VersionVectorStore.decode(row.getBytes(2)).intersect(claimed)),
             peerId)) {
       if (request.getValue().isEmpty()) {
         Sql.update(
@@ -96,7 +94,7 @@ public final class ComparisonRequests {
         connection,
         "SELECT %1$s FROM rowship.comparison_request WHERE %1$s IS NOT NULL AND %2$s"
             .formatted(expression, condition),
-        row -> union.add(new Decoder(row.getBytes(1)).readVersionVector()));
+        row -> union.add(VersionVectorStore.decode(row.getBytes(1))));
     return union.build();
   }
 

@@ -168,7 +168,7 @@ class DecoderFuzzTest {
   private static Message createHello(Random random) {
     History history =
         new History(
-            List.of(new History.Witness(new ChangeId(Samples.ORIGIN, 1), random.nextLong())),
+            List.of(new History.Sample(new ChangeId(Samples.ORIGIN, 1), random.nextLong())),
             List.of(Samples.ORIGIN + 1),
             List.of(new History.Fork(3, Samples.createVersionVector(random))));
     return new Message.Hello(Samples.ORIGIN, true, false, VersionVector.EMPTY, Map.of(), history);

@@ -20,57 +20,53 @@ import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.storage.log.SegmentLog;
 
-/** Chooses the witnesses by which each neighbor can check its own history. */
-final class WitnessSelector {
-  static final int WITNESS_COUNT = 8;
+/** Chooses the samples by which each neighbor can check its own history. */
+final class SampleSelector {
+  static final int SAMPLE_COUNT = 8;
   private static final int PAGE_SEGMENT_COUNT = 200;
 
   /**
-   * Witnesses from where the log of the peer with {@code peerOrigin} ends in each of {@code
-   * origins}.
+   * Samples from where the log of the peer with {@code peerOrigin} ends in each of {@code origins}.
    */
-  private record OlderWitnesses(
-      long peerOrigin, Set<Long> origins, List<History.Witness> witnesses) {}
+  private record OlderSamples(long peerOrigin, Set<Long> origins, List<History.Sample> samples) {}
 
   /** Has the last two for each peer, because two copies of it can connect in turn. */
-  private final Map<Integer, List<OlderWitnesses>> olderWitnesses = new ConcurrentHashMap<>();
+  private final Map<Integer, List<OlderSamples>> olderSamples = new ConcurrentHashMap<>();
 
   private final SegmentLog log;
   private final ConnectionPool pool;
 
-  WitnessSelector(SegmentLog log, ConnectionPool pool) {
+  SampleSelector(SegmentLog log, ConnectionPool pool) {
     this.log = log;
     this.pool = pool;
   }
 
-  List<History.Witness> selectWitnesses(int peerId) throws SQLException {
-    List<History.Witness> witnesses = new ArrayList<>();
-    for (Map.Entry<Long, Segment> entry : readSegments(peerId, Long.MAX_VALUE, WITNESS_COUNT)) {
+  List<History.Sample> selectSamples(int peerId) throws SQLException {
+    List<History.Sample> samples = new ArrayList<>();
+    for (Map.Entry<Long, Segment> entry : readSegments(peerId, Long.MAX_VALUE, SAMPLE_COUNT)) {
       if (!entry.getValue().counters().isEmpty()) {
-        witnesses.add(Witnesses.createWitness(log.getStore(), entry.getValue()));
+        samples.add(HistorySamples.createSample(log.getStore(), entry.getValue()));
       }
     }
-    if (witnesses.size() < WITNESS_COUNT) {
-      witnesses.addAll(pool.call(connection -> WitnessArchive.readWitnesses(connection, peerId)));
+    if (samples.size() < SAMPLE_COUNT) {
+      samples.addAll(pool.call(connection -> SampleArchive.readSamples(connection, peerId)));
     }
-    olderWitnesses
-        .getOrDefault(peerId, List.of())
-        .forEach(older -> witnesses.addAll(older.witnesses()));
-    return witnesses;
+    olderSamples.getOrDefault(peerId, List.of()).forEach(older -> samples.addAll(older.samples()));
+    return samples;
   }
 
   /**
    * A peer that lacks changes of an earlier incarnation was restored, or rolled back and then
-   * restarted. It cannot check the newest witnesses, so the link is reopened with ones that it can.
-   * A peer asks for the same by naming its own origins among its witnesses.
+   * restarted. It cannot check the newest samples, so the link is reopened with ones that it can. A
+   * peer asks for the same by naming its own origins among its samples.
    */
-  void prepareOlderWitnesses(int peerId, Message.Hello hello) throws SQLException {
+  void prepareOlderSamples(int peerId, Message.Hello hello) throws SQLException {
     VersionVector known = log.getLogged().filterOffice(peerId);
     Set<Long> origins = new HashSet<>(known.subtract(hello.logged()).asMap().keySet());
     origins.remove(hello.origin());
-    hello.history().witnesses().forEach(witness -> origins.add(witness.id().origin()));
+    hello.history().samples().forEach(sample -> origins.add(sample.id().origin()));
     VersionVector candidates = known.intersect(hello.logged()).filterOrigins(origins::contains);
-    List<OlderWitnesses> previous = olderWitnesses.getOrDefault(peerId, List.of());
+    List<OlderSamples> previous = olderSamples.getOrDefault(peerId, List.of());
     if (previous.stream()
         .anyMatch(
             older ->
@@ -78,9 +74,9 @@ final class WitnessSelector {
                     && older.origins().containsAll(candidates.asMap().keySet()))) {
       return;
     }
-    List<History.Witness> witnesses = findWitnesses(peerId, candidates);
-    List<ChangeId> ids = witnesses.stream().map(History.Witness::id).toList();
-    VersionVector unwitnessed =
+    List<History.Sample> samples = findSamples(peerId, candidates);
+    List<ChangeId> ids = samples.stream().map(History.Sample::id).toList();
+    VersionVector unsampled =
         candidates.filterOrigins(
             earlier ->
                 !ids.contains(
@@ -90,18 +86,17 @@ final class WitnessSelector {
                             .getCounters(earlier)
                             .subtract(CounterBlocks.BLOCK_COUNTERS)
                             .getMax())));
-    if (!unwitnessed.isEmpty()) {
-      witnesses.addAll(
-          pool.call(connection -> Witnesses.findStoredWitnesses(connection, unwitnessed)));
+    if (!unsampled.isEmpty()) {
+      samples.addAll(
+          pool.call(connection -> HistorySamples.findStoredSamples(connection, unsampled)));
     }
-    olderWitnesses.put(
+    olderSamples.put(
         peerId,
         Stream.concat(
-                Stream.of(new OlderWitnesses(hello.origin(), origins, witnesses)),
-                previous.stream())
+                Stream.of(new OlderSamples(hello.origin(), origins, samples)), previous.stream())
             .limit(2)
             .toList());
-    if (!witnesses.isEmpty()) {
+    if (!samples.isEmpty()) {
       throw new LinkException(
           "office "
               + peerId
@@ -109,11 +104,11 @@ final class WitnessSelector {
     }
   }
 
-  private List<History.Witness> findWitnesses(int channel, VersionVector candidates)
+  private List<History.Sample> findSamples(int channel, VersionVector candidates)
       throws SQLException {
-    List<History.Witness> witnesses = new ArrayList<>();
+    List<History.Sample> samples = new ArrayList<>();
     long position = Long.MAX_VALUE;
-    while (!candidates.isEmpty() && witnesses.size() < WITNESS_COUNT) {
+    while (!candidates.isEmpty() && samples.size() < SAMPLE_COUNT) {
       List<Map.Entry<Long, Segment>> page = readSegments(channel, position, PAGE_SEGMENT_COUNT);
       if (page.isEmpty()) {
         break;
@@ -121,14 +116,14 @@ final class WitnessSelector {
       for (Map.Entry<Long, Segment> entry : page) {
         position = entry.getKey();
         Segment segment = entry.getValue();
-        if (witnesses.size() < WITNESS_COUNT) {
-          witnesses.addAll(
-              Witnesses.findWitnesses(
+        if (samples.size() < SAMPLE_COUNT) {
+          samples.addAll(
+              HistorySamples.findSamples(
                   log.getStore(), segment, candidates.getCounters(segment.origin())));
         }
       }
     }
-    return witnesses;
+    return samples;
   }
 
   /** Returns the segments before {@code endPosition} with their positions, newest first. */

@@ -6,17 +6,17 @@ import java.util.List;
 import java.util.Map;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.segment.Segment;
-import org.rowship.core.shipping.History.Witness;
+import org.rowship.core.shipping.History.Sample;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.log.LogRetention;
 import org.rowship.storage.log.SegmentStore;
 
-/** Keeps witnesses of deleted segments, so that a link that broke long ago can still be checked. */
-public record WitnessArchive(int officeId, SegmentStore store) implements LogRetention.Listener {
+/** Keeps samples of deleted segments, so that a link that broke long ago can still be checked. */
+public record SampleArchive(int officeId, SegmentStore store) implements LogRetention.Listener {
   /** More segments than are in flight when a link breaks. */
-  private static final int OWN_WITNESS_COUNT = 4096;
+  private static final int OWN_SAMPLE_COUNT = 4096;
 
   private static final String NEWEST_SEGMENTS =
       """
@@ -26,14 +26,14 @@ public record WitnessArchive(int officeId, SegmentStore store) implements LogRet
   private static final String UNACKNOWLEDGED_SEGMENTS =
       """
       SELECT position, encoded FROM rowship.segment WHERE lane = %1$s AND position > %2$s AND position <= ? ORDER BY position
-      LIMIT greatest(0, ? - (SELECT count(*) FROM rowship.witness WHERE lane = %1$s AND position > %2$s))
+      LIMIT greatest(0, ? - (SELECT count(*) FROM rowship.history_sample WHERE lane = %1$s AND position > %2$s))
       """;
 
-  static List<Witness> readWitnesses(Connection connection, int channel) throws SQLException {
+  static List<Sample> readSamples(Connection connection, int channel) throws SQLException {
     return Sql.query(
         connection,
-        "SELECT origin, counter, edited_at_micros FROM rowship.witness WHERE lane = ? ORDER BY position",
-        row -> new Witness(new ChangeId(row.getLong(1), row.getLong(2)), row.getLong(3)),
+        "SELECT origin, counter, edited_at_micros FROM rowship.history_sample WHERE lane = ? ORDER BY position",
+        row -> new Sample(new ChangeId(row.getLong(1), row.getLong(2)), row.getLong(3)),
         channel);
   }
 
@@ -43,18 +43,18 @@ public record WitnessArchive(int officeId, SegmentStore store) implements LogRet
       throws SQLException {
     if (channel != officeId) {
       if (archiveSegments(
-          connection, NEWEST_SEGMENTS, channel, WitnessSelector.WITNESS_COUNT, endPosition)) {
+          connection, NEWEST_SEGMENTS, channel, SampleSelector.SAMPLE_COUNT, endPosition)) {
         Sql.update(
             connection,
-            "DELETE FROM rowship.witness WHERE (lane, position) IN (SELECT lane, position FROM rowship.witness WHERE lane = ? ORDER BY position DESC OFFSET ?)",
+            "DELETE FROM rowship.history_sample WHERE (lane, position) IN (SELECT lane, position FROM rowship.history_sample WHERE lane = ? ORDER BY position DESC OFFSET ?)",
             channel,
-            WitnessSelector.WITNESS_COUNT);
+            SampleSelector.SAMPLE_COUNT);
       }
       return;
     }
     Sql.update(
         connection,
-        "DELETE FROM rowship.witness WHERE lane = ? AND position <= ?",
+        "DELETE FROM rowship.history_sample WHERE lane = ? AND position <= ?",
         officeId,
         peerPositions.stream().reduce(endPosition, Math::min));
     for (long position : peerPositions) {
@@ -63,7 +63,7 @@ public record WitnessArchive(int officeId, SegmentStore store) implements LogRet
             connection,
             UNACKNOWLEDGED_SEGMENTS.formatted(officeId, position),
             endPosition,
-            OWN_WITNESS_COUNT);
+            OWN_SAMPLE_COUNT);
       }
     }
   }
@@ -85,15 +85,15 @@ public record WitnessArchive(int officeId, SegmentStore store) implements LogRet
             parameters);
     for (Map.Entry<Long, Segment> entry : entries) {
       if (!entry.getValue().counters().isEmpty()) {
-        Witness witness = Witnesses.createWitness(store, entry.getValue());
+        Sample sample = HistorySamples.createSample(store, entry.getValue());
         Sql.update(
             connection,
-            "INSERT INTO rowship.witness VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+            "INSERT INTO rowship.history_sample VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
             entry.getKey(),
-            witness.id().origin(),
-            witness.id().counter(),
-            witness.editedAtMicros(),
-            witness.id().getOfficeId());
+            sample.id().origin(),
+            sample.id().counter(),
+            sample.editedAtMicros(),
+            sample.id().getOfficeId());
       }
     }
     return !entries.isEmpty();

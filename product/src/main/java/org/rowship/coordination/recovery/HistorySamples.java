@@ -11,7 +11,7 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.Segment;
-import org.rowship.core.shipping.History.Witness;
+import org.rowship.core.shipping.History.Sample;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.core.version.CounterSet;
@@ -23,38 +23,38 @@ import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.SegmentStore;
 
-/** Takes witnesses from segments and rows. */
-final class Witnesses {
-  private Witnesses() {}
+/** Takes samples from segments and rows. */
+final class HistorySamples {
+  private HistorySamples() {}
 
   /** Chooses a high counter, since a low one can have been drawn before the histories diverged. */
-  static Witness createWitness(SegmentStore store, Segment segment) throws SQLException {
+  static Sample createSample(SegmentStore store, Segment segment) throws SQLException {
     return readFirstBlock(store, segment).stream()
         .max(Comparator.comparing(Change::id))
-        .map(change -> new Witness(change.id(), change.stamp().editedAtMicros()))
+        .map(change -> new Sample(change.id(), change.stamp().editedAtMicros()))
         .orElseGet(
             () ->
-                new Witness(
+                new Sample(
                     new ChangeId(segment.origin(), segment.counters().getMax()),
-                    Witness.CLOSED_GAP));
+                    Sample.CLOSED_GAP));
   }
 
   /**
    * Returns the last single counter and the last block counter of {@code segment} that are in
    * {@code candidates}.
    */
-  static List<Witness> findWitnesses(SegmentStore store, Segment segment, CounterSet candidates)
+  static List<Sample> findSamples(SegmentStore store, Segment segment, CounterSet candidates)
       throws SQLException {
     CounterSet shared = segment.counters().subtract(segment.counters().subtract(candidates));
     CounterSet singleCounters = shared.subtract(CounterBlocks.BLOCK_COUNTERS);
-    List<Witness> witnesses = new ArrayList<>();
+    List<Sample> samples = new ArrayList<>();
     for (CounterSet counters : List.of(singleCounters, shared.subtract(singleCounters))) {
       if (!counters.isEmpty()) {
         ChangeId id = new ChangeId(segment.origin(), counters.getMax());
-        witnesses.add(new Witness(id, findEditTime(store, segment, id)));
+        samples.add(new Sample(id, findEditTime(store, segment, id)));
       }
     }
-    return witnesses;
+    return samples;
   }
 
   /**
@@ -62,7 +62,7 @@ final class Witnesses {
    * row, a tombstone or a loser. It scans all tables, so it is for changes whose segments are
    * deleted.
    */
-  static List<Witness> findStoredWitnesses(Connection connection, VersionVector candidates)
+  static List<Sample> findStoredSamples(Connection connection, VersionVector candidates)
       throws SQLException {
     List<String> relations = new ArrayList<>(List.of("rowship.conflict_entry"));
     for (Table table : CatalogReader.readCatalog(connection).getTables()) {
@@ -79,7 +79,7 @@ final class Witnesses {
                     "origin = %s AND counter <@ '%s'::int8multirange"
                         .formatted(entry.getKey(), entry.getValue()))
             .collect(Collectors.joining(" OR "));
-    Map<Map.Entry<Long, Boolean>, Witness> witnesses = new HashMap<>();
+    Map<Map.Entry<Long, Boolean>, Sample> samples = new HashMap<>();
     for (String relation : relations) {
       Sql.forEachRow(
           connection,
@@ -87,13 +87,13 @@ final class Witnesses {
               .formatted(CounterBlocks.FIRST_COUNTER, relation, isCandidate),
           row -> {
             Long[] last = (Long[]) row.getArray(2).getArray();
-            witnesses.merge(
+            samples.merge(
                 Map.entry(row.getLong(1), row.getBoolean(3)),
-                new Witness(new ChangeId(row.getLong(1), last[0]), last[1]),
-                BinaryOperator.maxBy(Comparator.comparing(Witness::id)));
+                new Sample(new ChangeId(row.getLong(1), last[0]), last[1]),
+                BinaryOperator.maxBy(Comparator.comparing(Sample::id)));
           });
     }
-    return List.copyOf(witnesses.values());
+    return List.copyOf(samples.values());
   }
 
   private static List<Change> readFirstBlock(SegmentStore store, Segment segment)
@@ -107,7 +107,7 @@ final class Witnesses {
     long editTime = findEditTime(segment.decodeBlock(), id);
     if (segment.chunkedPayload() != null) {
       ChunkReader reader = new ChunkReader(store, segment.chunkedPayload());
-      while (editTime == Witness.CLOSED_GAP && reader.hasNextBlock()) {
+      while (editTime == Sample.CLOSED_GAP && reader.hasNextBlock()) {
         editTime = findEditTime(reader.readBlock(), id);
       }
     }
@@ -119,6 +119,6 @@ final class Witnesses {
         .filter(change -> change.id().equals(id))
         .mapToLong(change -> change.stamp().editedAtMicros())
         .findFirst()
-        .orElse(Witness.CLOSED_GAP);
+        .orElse(Sample.CLOSED_GAP);
   }
 }
