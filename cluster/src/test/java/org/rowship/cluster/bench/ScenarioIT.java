@@ -53,10 +53,14 @@ class ScenarioIT {
     LocalCluster cluster = LocalCluster.open(directory);
     Deployment deployment = new LocalDeployment(cluster);
     Totals saved = Json.MAPPER.treeToValue(result.get("saved_totals"), Totals.class);
-    assertThat(ResultChecker.findProblems(deployment, saved, 10)).isEmpty();
-    assertThat(ResultChecker.findProblems(deployment, saved, 11))
-        .contains("head has 10 conflicts, expected 11");
-    assertThat(ResultChecker.findProblems(deployment, saved.add(new Totals(0, 1, 0, 0)), 10))
+    // Ten shipments, and the parcel that the demo merges.
+    int conflictCount = 11;
+    assertThat(ResultChecker.findProblems(deployment, saved, conflictCount)).isEmpty();
+    assertThat(ResultChecker.findProblems(deployment, saved, conflictCount + 1))
+        .contains("head has 11 conflicts, expected 12");
+    assertThat(
+            ResultChecker.findProblems(
+                deployment, saved.add(new Totals(0, 1, 0, 0)), conflictCount))
         .hasSize(5)
         .allMatch(problem -> problem.contains("but the saved edits give"));
     try (Connection connection = cluster.getOffice("hub-2").connectAsAdmin()) {
@@ -64,7 +68,7 @@ class ScenarioIT {
           connection,
           "SET session_replication_role = replica; UPDATE shipment SET note = 'x' WHERE id = (SELECT min(id) FROM shipment)");
     }
-    assertThat(ResultChecker.findProblems(deployment, saved, 10))
+    assertThat(ResultChecker.findProblems(deployment, saved, conflictCount))
         .containsExactly("hub-2 differs from head in table shipment");
   }
 
