@@ -2,7 +2,8 @@
 
 Each file records a design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code of
 its time, and the [manual](../README.md#documentation) describes today's. Older entries say *knowledge* for version vector, *lane* for
-channel, *sealing* for capture, *state* for snapshot, *shape* for schema version, *frontier* for dependency vector and *floor* for log start.
+channel, *sealing* for capture, *state* for snapshot, *shape* for schema version, *frontier* for dependency vector, *floor* for log start
+and *witness* for history sample.
 [experiments/](experiments) has measuring scripts and rejected code.
 
 ## Capture

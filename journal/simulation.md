@@ -25,7 +25,8 @@ a few, and a chunk has 48 bytes. `Trace` fails a test if the schedules stop reac
 
 ## Fixed bugs, put back one at a time
 
-Each is one edit of a production class, with no fault planted, on the default 600 seeds.
+Each is one edit of a production class, with no fault planted, on the default 600 seeds. To repeat it, `git apply` a patch from
+[experiments/restored-bugs](experiments/restored-bugs) and run `mvn test -Dtest=SimulationTest#allPromisesHold`.
 
 | Bug and its fix | Edit | Failing seeds | First | Checker |
 |---|---|---|---|---|
