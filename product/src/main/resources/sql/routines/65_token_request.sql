@@ -95,7 +95,7 @@ BEGIN
       key_index := request.waiting_index;
       cause := request.waiting_for;
     ELSE
-      cause := format('%s holds it, and the agent of this office %s', rowship.get_office_name(token.holder),
+      cause := format('%s holds it, and the agent of this office %s', coalesce(rowship.get_office_name(token.holder), 'an unknown office'),
         CASE WHEN has_agent THEN 'has not taken the request' ELSE 'is not running' END);
     END IF;
   END LOOP;

@@ -1,5 +1,6 @@
 package org.rowship.coordination.upgrade;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.cluster.ProcessKind.AGENT;
 import static org.rowship.cluster.ProcessKind.BOTH;
@@ -160,8 +161,7 @@ class UpgradeIT {
                 row -> row.getInt(1));
         cluster.execute("head", "UPDATE item SET name = 'unapplied' WHERE id = 103");
         cluster.waitUntilValue("depot-1", "SELECT name FROM item WHERE id = 103", "unapplied");
-        cluster.kill("hub-1", AGENT);
-        cluster.start("hub-1", AGENT);
+        assertReleasedSqlWorksDuringUpgrade("hub-1");
         waitUntilAsserted(
             () ->
                 assertThat(cluster.runCommand("status", "--office", "hub-1").toString())
@@ -278,6 +278,28 @@ class UpgradeIT {
     assertThat(dumpSchema("depot-2")).hasSameTextualContentAs(schema);
     assertThat(cluster.queryLong("depot-2", "SELECT format_version FROM rowship.local_state"))
         .isEqualTo(3);
+  }
+
+  /** A reader such as pg_dump keeps the tables at format 1, after the routines were replaced. */
+  private static void assertReleasedSqlWorksDuringUpgrade(String office) throws Exception {
+    String acquire = "CALL rowship.acquire_token('rate', '{\"code\": \"new\"}', '100s')";
+    cluster.execute(office, acquire);
+    try (Connection reader = cluster.connect(office)) {
+      Sql.execute(reader, "BEGIN; LOCK item, rate, event IN ACCESS SHARE MODE");
+      cluster.kill(office, AGENT);
+      cluster.start(office, AGENT);
+      cluster.waitUntilValue(office, "SELECT format_version FROM rowship.local_state", 2);
+      cluster.execute(office, acquire);
+      cluster.execute(office, """
+          BEGIN;
+          INSERT INTO rate VALUES ('new', 1); UPDATE rate SET price = 2 WHERE code = 'new'; DELETE FROM rate WHERE code = 'new';
+          SELECT rowship.get_token_status('rate', '{"code": "new"}'), rowship.get_row_status('item', '{"id": 1}'), rowship.get_row_status('item', '{"id": 4}');
+          TABLE rowship.conflict; TABLE rowship.token_wait; TABLE rowship.office_status; TABLE rowship.discarded_value;
+          SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict WHERE state = 'open';
+          ROLLBACK
+          """);
+      assertThatThrownBy(() -> cluster.execute(office, "UPDATE rate SET price = 9")).extracting("SQLState").isEqualTo("RS001");
+    }
   }
 
   private static void assertMixedNetworkWorks(String upgraded, String released) throws Exception {

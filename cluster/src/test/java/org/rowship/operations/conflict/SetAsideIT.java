@@ -56,10 +56,10 @@ class SetAsideIT {
   @Test
   void setsAsideTheRowsThatBlockAMigration() throws Exception {
     cluster.cutLink("depot-1");
-    cluster.execute("depot-1", "INSERT INTO parcel VALUES (2, 0), (3, 3)");
+    cluster.execute("depot-1", "INSERT INTO parcel VALUES (2, 0), (3, 3), (4, 1)");
     cluster
         .applyMigration(
-            "ALTER TABLE parcel ADD CONSTRAINT positive_weight CHECK (weight > 0)",
+            "ALTER TABLE parcel ADD CONSTRAINT positive_weight CHECK (weight > 0), ADD UNIQUE (weight) DEFERRABLE INITIALLY DEFERRED",
             "--allow-constraints")
         .assertSuccess();
     cluster.healLink("depot-1");
@@ -69,8 +69,7 @@ class SetAsideIT {
     assertEverywhere(cluster, "SELECT id FROM parcel ORDER BY id", "1", "3");
     assertEverywhere(
         cluster,
-        "SELECT losing_row ->> 'weight' FROM rowship.conflict WHERE table_name = 'parcel' AND state = 'open'",
-        "0");
+        "SELECT losing_row ->> 'weight' FROM rowship.conflict WHERE table_name = 'parcel' AND state = 'open' ORDER BY 1", "0", "1");
     assertEverywhere(
         cluster, "SELECT convalidated FROM pg_constraint WHERE conname = 'positive_weight'", "t");
   }

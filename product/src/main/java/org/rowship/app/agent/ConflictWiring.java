@@ -24,10 +24,10 @@ final class ConflictWiring {
         "format1-replaced-rows", PUBLICATION_INTERVAL, Format1ReplacedRows::publishRows);
   }
 
-  static void startSetAside(OfficeContext office, Applier applier, Rpc rpc, AdminServer admin) {
+  static void startSetAside(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin) {
     office.tasks.register(
         new SetAsideService(
-                office.officeId, office.database, office.log, office.marks, office.applied, applier)
+                office.officeId, office.database, engine.getApplier(), engine::createTrials)
             .registerEndpoints(rpc, admin));
   }
 

@@ -1,5 +1,8 @@
 package org.rowship.app.agent;
 
+import org.rowship.replication.apply.ChannelTrial;
+import org.rowship.replication.apply.ApplyTrial;
+import org.rowship.core.segment.Mark;
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
@@ -194,6 +197,14 @@ final class Engine implements Replication {
     LateEditSession session = new LateEditSession(local, link, office.topology);
     office.tasks.start("late-edits-" + link.getPeerId(), session::run);
     return session;
+  }
+
+  /** Returns a search for rejected rows in each blocked channel, and in a failing snapshot. */
+  List<ApplyTrial> createTrials() {
+    Mark mark = office.marks.get(office.officeId);
+    return Stream.concat(
+        apply.applier.getBlockedChannels().stream().map(blocked -> new ChannelTrial(office.log, blocked.officeId(), mark, office.applied)),
+        Stream.ofNullable(snapshots.receiver.createTrial())).toList();
   }
 
   Applier getApplier() {

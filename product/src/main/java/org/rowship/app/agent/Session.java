@@ -33,7 +33,7 @@ public final class Session {
     engine.startReceipts(rpc);
     UpgradeWiring.start(office, engine, rpc);
     SetupWiring.startEnrolment(office, engine, rpc, admin);
-    ConflictWiring.startSetAside(office, engine.getApplier(), rpc, admin);
+    ConflictWiring.startSetAside(office, engine, rpc, admin);
     EntropyWiring.start(office, engine, rpc, admin);
   }
 

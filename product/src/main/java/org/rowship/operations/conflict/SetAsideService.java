@@ -1,5 +1,7 @@
 package org.rowship.operations.conflict;
 
+import org.rowship.replication.apply.ApplyTrial;
+import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import java.sql.Connection;
@@ -17,8 +19,8 @@ import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.replication.apply.Applier;
 import org.rowship.replication.apply.ApplyJob;
-import org.rowship.replication.apply.RejectedChanges;
-import org.rowship.replication.apply.RejectedChanges.Rejection;
+
+import org.rowship.replication.apply.ApplyTrial.Rejection;
 import org.rowship.replication.apply.SetAsideJob;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TableReader;
@@ -29,14 +31,11 @@ import org.rowship.storage.log.Marks;
 import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.store.ChangeRelation;
 
-/** Moves the rows that block an office's channels or its next migration to the conflict log. */
+/** Moves the rows that block a channel, a snapshot or the next migration to the conflict log. */
 public record SetAsideService(
     int officeId,
     Database database,
-    SegmentLog log,
-    Marks marks,
-    AppliedVersionVector applied,
-    Applier applier) {
+    Applier applier, Supplier<List<ApplyTrial>> trials) {
   public static final Endpoint<Request, Result> ENDPOINT =
       new Endpoint<>("conflict/set-aside", Request.class, Result.class);
   public static final Duration TIMEOUT = Duration.ofMinutes(30);
@@ -74,13 +73,7 @@ public record SetAsideService(
                   rejections.add(
                       new Rejection(row, "violates a constraint of the next migration")));
     }
-    for (ChannelStatus blocked : applier.getBlockedChannels()) {
-      int channel = blocked.officeId();
-      RejectedChanges trial =
-          new RejectedChanges(
-              log,
-              new ChannelCursor(log, channel, marks.get(officeId).getPosition(channel)),
-              applied);
+    for (ApplyTrial trial : trials.get()) {
       runJob(trial);
       rejections.addAll(trial.getRejections());
     }

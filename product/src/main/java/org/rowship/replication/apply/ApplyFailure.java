@@ -12,7 +12,7 @@ public record ApplyFailure(Kind kind, Exception cause) {
   }
 
   /** Returns the cause, and the command that ends it if the database has rejected a row. */
-  String describeCause() {
+  public String describeCause() {
     return cause.getMessage()
         + (SqlStates.isRowRejection(cause)
             ? "; correct what rejects the row, or run 'rowship conflict set-aside' there"

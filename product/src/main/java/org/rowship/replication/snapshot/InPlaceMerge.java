@@ -1,5 +1,10 @@
 package org.rowship.replication.snapshot;
 
+import java.sql.Connection;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.TombstoneTable;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Table;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
@@ -28,17 +33,18 @@ import org.rowship.storage.store.ConflictStore;
 /** Merges a snapshot into the live tables, in one transaction and in bounded memory. */
 final class InPlaceMerge {
   private final VersionVector covered;
-  private final boolean isFirstCopy;
+  private boolean isEmpty;
   private final ForkedKeys forkedKeys = new ForkedKeys();
 
   InPlaceMerge(ExchangeSource source) {
     covered = source.covered();
-    isFirstCopy = source.isFirstCopy();
+    isEmpty = source.isFirstCopy();
   }
 
   void mergeSnapshot(ApplyTransaction transaction, TableExchange.BatchSource reader)
       throws SQLException, InterruptedException {
     forkedKeys.load(transaction.getConnection());
+isEmpty = isEmpty && !hasTombstones(transaction.getConnection(), transaction.getCatalog());
     Predicate<ChangeId> isApplied = transaction.getKnownChanges();
     try (ChunkPipeline pipeline = new ChunkPipeline(transaction)) {
       for (List<Change> batch = reader.readBatch(); !batch.isEmpty(); batch = reader.readBatch()) {
@@ -47,6 +53,17 @@ final class InPlaceMerge {
       }
       pipeline.finish();
     }
+  }
+
+  /** Before its first copy, an office has only those of rows that were set aside. */
+  static boolean hasTombstones(Connection connection, Catalog catalog) throws SQLException {
+    for (Table table : catalog.getTables()) {
+      String name = new TombstoneTable(table.schemaVersion()).getName();
+      if (Sql.queryBoolean(connection, "SELECT EXISTS (TABLE " + name + ")")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void mergeChunk(
@@ -109,8 +126,7 @@ final class InPlaceMerge {
       (isSingleHead ? singleHeads : merges).add(head);
     }
     merges.addAll(
-        isFirstCopy
-            ? FastPath.appendRows(transaction, singleHeads)
+        isEmpty ? FastPath.appendRows(transaction, singleHeads)
             // A head has no base, so those that replaced nothing are tried as inserts.
             : FastPath.writeChanges(
                 transaction, FastPath.replaceRows(transaction, singleHeads, covered)));

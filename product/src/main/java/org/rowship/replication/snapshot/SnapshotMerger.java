@@ -1,5 +1,8 @@
 package org.rowship.replication.snapshot;
 
+import org.rowship.platform.database.SqlStates;
+import org.rowship.replication.apply.ApplyTrial;
+import org.rowship.replication.apply.ApplyFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -47,6 +50,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   private int exchangeFailureCount;
   private List<String> exchangedTables = List.of();
   private volatile @Nullable ChannelStatus failure;
+private volatile boolean hasRejectedRow;
 
   SnapshotMerger(
       SnapshotContext context, int peerId, IncomingSnapshot snapshot, LocalActivity activity) {
@@ -74,6 +78,11 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   @Override
   public @Nullable ChannelStatus getFailure() {
     return inPlaceReason == null && isFinishing() ? null : failure;
+  }
+
+  @Override
+  public @Nullable ApplyTrial createTrial() {
+    return hasRejectedRow ? new SnapshotTrial(connection -> createReader(connection, Duration.ZERO), context.applied().get()) : null;
   }
 
   boolean isFinishing() {
@@ -112,7 +121,8 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
                 .isEmpty()) {
           return false;
         } else if (!snapshot.isAbandoned()) {
-          String cause = "merging its snapshot failed: " + e;
+          String cause = "merging its snapshot failed: " + new ApplyFailure(ApplyFailure.Kind.OTHER, e).describeCause();
+hasRejectedRow |= SqlStates.isRowRejection(e);
           if (failure == null) {
             LOG.warn("office {}: {}; retrying", source.peerId(), cause);
           }
@@ -133,6 +143,9 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
     progress.setTableRowCount(context.pool().call(SnapshotEstimator::estimateTableRowCount));
     context.pool().run(activity::sampleCounter);
     inPlaceReason = progress.getCosts().findInPlaceReason(activity.getIdleSeconds());
+    if (source.isFirstCopy() && context.pool().call(connection -> InPlaceMerge.hasTombstones(connection, context.catalogs().get()))) {
+      inPlaceReason = "rows were set aside";
+    }
     try {
       if (inPlaceReason == null) {
         exchangeTables();

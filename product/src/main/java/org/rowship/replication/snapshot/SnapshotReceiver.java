@@ -1,5 +1,6 @@
 package org.rowship.replication.snapshot;
 
+import org.rowship.replication.apply.ApplyTrial;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -112,6 +113,10 @@ public final class SnapshotReceiver {
     return incoming != null && incoming.hasAllChunks()
         ? incoming.getHeader().covered()
         : VersionVector.EMPTY;
+  }
+
+  public synchronized @Nullable ApplyTrial createTrial() {
+    return merger == null ? null : merger.createTrial();
   }
 
   /** Returns why the merge keeps failing, if it does. */

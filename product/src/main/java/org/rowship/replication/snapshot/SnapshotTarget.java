@@ -1,5 +1,6 @@
 package org.rowship.replication.snapshot;
 
+import org.rowship.replication.apply.ApplyTrial;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.shipping.Message;
@@ -14,6 +15,11 @@ public interface SnapshotTarget {
 
     /** Returns why the merge keeps failing, or null. */
     @Nullable ChannelStatus getFailure();
+
+    /** Returns a search for the rejected rows, or null unless a row has made the merge fail. */
+    default @Nullable ApplyTrial createTrial() {
+      return null;
+    }
   }
 
   /**

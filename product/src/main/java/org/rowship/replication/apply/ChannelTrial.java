@@ -1,0 +1,70 @@
+package org.rowship.replication.apply;
+
+import java.util.Set;
+import java.sql.SQLException;
+import org.rowship.core.segment.Segment;
+import org.rowship.storage.log.SegmentLog;
+import org.rowship.storage.log.AppliedVersionVector;
+import java.util.HashSet;
+import java.util.List;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.storage.log.LogEntry;
+import org.rowship.storage.log.ChunkReader;
+import org.rowship.core.segment.Mark;
+import org.rowship.storage.log.ChannelCursor;
+
+/** Tries the next segments of a blocked channel. */
+public final class ChannelTrial extends ApplyTrial {
+  /** The trial ends after the segment that reaches either limit, because it pauses all channels. */
+  private static final int MAX_CHANGE_COUNT = 50_000;
+
+  private static final int MAX_SEGMENT_COUNT = 1000;
+
+  private final SegmentLog log;
+  private final int channel;
+  private final Mark mark;
+  private final AppliedVersionVector applied;
+
+  /** {@code mark} is at or before the channel's first unapplied segment. */
+  public ChannelTrial(SegmentLog log, int channel, Mark mark, AppliedVersionVector applied) {
+    this.log = log;
+    this.channel = channel;
+    this.mark = mark;
+    this.applied = applied;
+  }
+
+  @Override
+  protected void tryAllChanges(ApplyTransaction transaction) throws SQLException, InterruptedException {
+    ChannelCursor cursor = new ChannelCursor(log, channel, mark.getPosition(channel));
+    long changeCount = 0;
+    int segmentCount = 0;
+    for (LogEntry entry; changeCount < MAX_CHANGE_COUNT && segmentCount < MAX_SEGMENT_COUNT && (entry = cursor.peek()) != null; cursor.advance()) {
+      Set<RowKey> keys = trySegment(transaction, entry.segment());
+      acceptKeys(keys);
+      changeCount += keys.size();
+      segmentCount += keys.isEmpty() ? 0 : 1;
+    }
+  }
+
+  /** Returns the keys of the unapplied changes, up to about {@link #MAX_CHANGE_COUNT}. */
+  private Set<RowKey> trySegment(ApplyTransaction transaction, Segment segment) throws SQLException, InterruptedException {
+    Set<RowKey> keys = new HashSet<>();
+    tryBlock(transaction, segment.decodeBlock(), keys);
+    if (segment.chunkedPayload() != null) {
+      ChunkReader reader = new ChunkReader(log.getStore(), segment.chunkedPayload());
+      while (reader.hasNextBlock()) {
+        tryBlock(transaction, reader.readBlock(), keys);
+      }
+    }
+    return keys;
+  }
+
+  private void tryBlock(ApplyTransaction transaction, List<Change> block, Set<RowKey> keys) throws SQLException, InterruptedException {
+    List<Change> changes = block.stream().filter(change -> !applied.get().contains(change.id())).toList();
+    if (keys.size() < MAX_CHANGE_COUNT) {
+      changes.forEach(change -> keys.add(change.key()));
+    }
+    tryChanges(transaction, transaction.getCatalog().upgradeChanges(changes));
+  }
+}
