@@ -45,7 +45,9 @@ class UpgradeIT {
       UNION ALL SELECT version || md5(encoded) || applied_at FROM rowship.migration ORDER BY 1
       """;
 
-  private static final String SCHEMA =
+  private static final String ACQUIRE_NEW_KEY = "CALL rowship.acquire_token('rate', '{\"code\": \"new\"}', '100s')";
+
+private static final String SCHEMA =
       LiveTraffic.SCHEMA
           + """
                   ; CREATE UNIQUE INDEX ON item (name);
@@ -151,6 +153,7 @@ class UpgradeIT {
   @Test
   @Order(2)
   void interruptedUpgradeContinuesWhileApplicationsWrite() throws Exception {
+cluster.execute("hub-1", ACQUIRE_NEW_KEY);
     try (LiveTraffic traffic = new LiveTraffic(cluster, "head", "hub-1", "depot-1")) {
       try (Connection blocker = cluster.connect("hub-1")) {
         blocker.setAutoCommit(false);
@@ -282,14 +285,13 @@ class UpgradeIT {
 
   /** A reader such as pg_dump keeps the tables at format 1, after the routines were replaced. */
   private static void assertReleasedSqlWorksDuringUpgrade(String office) throws Exception {
-    String acquire = "CALL rowship.acquire_token('rate', '{\"code\": \"new\"}', '100s')";
-    cluster.execute(office, acquire);
+    
     try (Connection reader = cluster.connect(office)) {
       Sql.execute(reader, "BEGIN; LOCK item, rate, event IN ACCESS SHARE MODE");
       cluster.kill(office, AGENT);
       cluster.start(office, AGENT);
       cluster.waitUntilValue(office, "SELECT format_version FROM rowship.local_state", 2);
-      cluster.execute(office, acquire);
+      cluster.execute(office, ACQUIRE_NEW_KEY);
       cluster.execute(office, """
           BEGIN;
           INSERT INTO rate VALUES ('new', 1); UPDATE rate SET price = 2 WHERE code = 'new'; DELETE FROM rate WHERE code = 'new';

@@ -1,5 +1,6 @@
 package org.rowship.storage.catalog;
 
+import org.rowship.testing.CommandResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -118,17 +119,21 @@ final class DdlGuardIT {
   }
 
   @Test
-  void migrationAddsAnIndexWhoseFunctionHasAnUnqualifiedName() throws Exception {
-    cluster
+  void migrationAddsAnIndexWhoseFunctionHasAnUnqualifiedName() throws Exception { CommandResult result = cluster
         .applyMigration(
             """
         CREATE FUNCTION fold(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)';
         CREATE FUNCTION normalize_code(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT fold($1)';
         ALTER TABLE other ADD alias text;
         CREATE INDEX by_alias ON other (normalize_code(alias))
-        """)
-        .assertSuccess();
-    cluster.execute("head", "DROP INDEX by_alias");
+        """);
+    if (cluster.queryLong("head", "SHOW server_version_num") >= 170000) {
+      // From that version, PostgreSQL builds each index with a restricted search path.
+      result.assertFailure("function fold(text) does not exist");
+    } else {
+      result.assertSuccess();
+      cluster.execute("head", "DROP INDEX by_alias");
+    }
   }
 
   @Test

@@ -55,19 +55,20 @@ public final class StampColumns {
                 UNSET_COUNTER));
   }
 
-  /**
-   * Refuses a table with a row that no longer fits a heap page once its stamp is stored. Only a
-   * table whose values can fill a page after TOAST has moved them is read.
-   */
-  static void checkRoom(Connection connection, String tableName) throws SQLException {
-    if (!Sql.queryBoolean(
+  /** Returns whether a row's values can fill a heap page after TOAST has moved them. */
+  static boolean canFillPage(Connection connection, String tableName) throws SQLException {
+    return Sql.queryBoolean(
         connection,
         """
         SELECT sum(CASE WHEN attlen > 0 THEN attlen + 8 WHEN attstorage = 'p' THEN 8192 ELSE 32 END) > ?
         FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0
         """,
-        MAX_UNCHECKED_ROW_BYTES,
-        tableName)) {
+        MAX_UNCHECKED_ROW_BYTES, tableName);
+  }
+
+  /** Refuses a table with a row that no longer fits a heap page once its stamp is stored. */
+  static void checkRoom(Connection connection, String tableName) throws SQLException {
+    if (!canFillPage(connection, tableName)) {
       return;
     }
     try {
