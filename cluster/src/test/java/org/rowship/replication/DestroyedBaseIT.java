@@ -121,8 +121,11 @@ class DestroyedBaseIT {
             assertThat(cluster.queryLong("head", selectHolder)).isEqualTo(3);
           });
     }
-    Waits.waitUntilAsserted(
-        () -> assertThat(cluster.readAgentLog("depot-1")).contains("a token transfer waits"));
+    cluster.execute("head", "INSERT INTO item VALUES (8, 8)");
+    cluster.waitUntilValue("depot-1", selectAmount(8), 8);
+    assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM rate WHERE _token_holder = 3"))
+        .as("applied grants")
+        .isZero();
 
     cluster.restoreDisk("head", headDisk);
     cluster.restoreDisk("hub-1", hubDisk);
@@ -134,6 +137,7 @@ class DestroyedBaseIT {
     cluster.execute("depot-1", "CALL rowship.acquire_table_tokens('rate', 'true', '2 min')");
     cluster.execute("depot-1", "UPDATE rate SET price = 1");
     cluster.waitUntilValue("head", "SELECT sum(price) FROM rate", 20);
+    cluster.runCommand("wait").assertSuccess();
     assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM item WHERE id > 1000")).isZero();
   }
 

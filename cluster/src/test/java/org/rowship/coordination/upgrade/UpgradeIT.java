@@ -1,7 +1,7 @@
 package org.rowship.coordination.upgrade;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.cluster.ProcessKind.AGENT;
 import static org.rowship.cluster.ProcessKind.BOTH;
 import static org.rowship.testing.Waits.waitUntilAsserted;
@@ -45,9 +45,10 @@ class UpgradeIT {
       UNION ALL SELECT version || md5(encoded) || applied_at FROM rowship.migration ORDER BY 1
       """;
 
-  private static final String ACQUIRE_NEW_KEY = "CALL rowship.acquire_token('rate', '{\"code\": \"new\"}', '100s')";
+  private static final String ACQUIRE_NEW_KEY =
+      "CALL rowship.acquire_token('rate', '{\"code\": \"new\"}', '100s')";
 
-private static final String SCHEMA =
+  private static final String SCHEMA =
       LiveTraffic.SCHEMA
           + """
                   ; CREATE UNIQUE INDEX ON item (name);
@@ -153,7 +154,7 @@ private static final String SCHEMA =
   @Test
   @Order(2)
   void interruptedUpgradeContinuesWhileApplicationsWrite() throws Exception {
-cluster.execute("hub-1", ACQUIRE_NEW_KEY);
+    cluster.execute("hub-1", ACQUIRE_NEW_KEY);
     try (LiveTraffic traffic = new LiveTraffic(cluster, "head", "hub-1", "depot-1")) {
       try (Connection blocker = cluster.connect("hub-1")) {
         blocker.setAutoCommit(false);
@@ -285,14 +286,16 @@ cluster.execute("hub-1", ACQUIRE_NEW_KEY);
 
   /** A reader such as pg_dump keeps the tables at format 1, after the routines were replaced. */
   private static void assertReleasedSqlWorksDuringUpgrade(String office) throws Exception {
-    
+
     try (Connection reader = cluster.connect(office)) {
       Sql.execute(reader, "BEGIN; LOCK item, rate, event IN ACCESS SHARE MODE");
       cluster.kill(office, AGENT);
       cluster.start(office, AGENT);
       cluster.waitUntilValue(office, "SELECT format_version FROM rowship.local_state", 2);
       cluster.execute(office, ACQUIRE_NEW_KEY);
-      cluster.execute(office, """
+      cluster.execute(
+          office,
+          """
           BEGIN;
           INSERT INTO rate VALUES ('new', 1); UPDATE rate SET price = 2 WHERE code = 'new'; DELETE FROM rate WHERE code = 'new';
           SELECT rowship.get_token_status('rate', '{"code": "new"}'), rowship.get_row_status('item', '{"id": 1}'), rowship.get_row_status('item', '{"id": 4}');
@@ -300,7 +303,9 @@ cluster.execute("hub-1", ACQUIRE_NEW_KEY);
           SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict WHERE state = 'open';
           ROLLBACK
           """);
-      assertThatThrownBy(() -> cluster.execute(office, "UPDATE rate SET price = 9")).extracting("SQLState").isEqualTo("RS001");
+      assertThatThrownBy(() -> cluster.execute(office, "UPDATE rate SET price = 9"))
+          .extracting("SQLState")
+          .isEqualTo("RS001");
     }
   }
 

@@ -69,7 +69,9 @@ class SetAsideIT {
     assertEverywhere(cluster, "SELECT id FROM parcel ORDER BY id", "1", "3");
     assertEverywhere(
         cluster,
-        "SELECT losing_row ->> 'weight' FROM rowship.conflict WHERE table_name = 'parcel' AND state = 'open' ORDER BY 1", "0", "1");
+        "SELECT losing_row ->> 'weight' FROM rowship.conflict WHERE table_name = 'parcel' AND state = 'open' ORDER BY 1",
+        "0",
+        "1");
     assertEverywhere(
         cluster, "SELECT convalidated FROM pg_constraint WHERE conname = 'positive_weight'", "t");
   }

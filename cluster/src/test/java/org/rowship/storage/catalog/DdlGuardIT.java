@@ -1,6 +1,5 @@
 package org.rowship.storage.catalog;
 
-import org.rowship.testing.CommandResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.platform.database.Sql;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
 /** The DDL guard finds the tables that a statement affects, and refuses before any effect. */
@@ -119,8 +119,9 @@ final class DdlGuardIT {
   }
 
   @Test
-  void migrationAddsAnIndexWhoseFunctionHasAnUnqualifiedName() throws Exception { CommandResult result = cluster
-        .applyMigration(
+  void migrationAddsAnIndexWhoseFunctionHasAnUnqualifiedName() throws Exception {
+    CommandResult result =
+        cluster.applyMigration(
             """
         CREATE FUNCTION fold(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)';
         CREATE FUNCTION normalize_code(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT fold($1)';

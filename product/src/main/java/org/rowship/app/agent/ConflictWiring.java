@@ -7,7 +7,6 @@ import org.rowship.operations.conflict.SetAsideService;
 import org.rowship.operations.merge.Merger;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.routing.Rpc;
-import org.rowship.replication.apply.Applier;
 import org.rowship.replication.progress.Replication;
 
 /** Starts the periodic jobs for conflicts. */

@@ -1,8 +1,5 @@
 package org.rowship.app.agent;
 
-import org.rowship.replication.apply.ChannelTrial;
-import org.rowship.replication.apply.ApplyTrial;
-import org.rowship.core.segment.Mark;
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
@@ -15,6 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.LateEditSession;
+import org.rowship.core.segment.Mark;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.OfficeDirectory;
@@ -30,6 +28,8 @@ import org.rowship.platform.routing.Router;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.apply.Applier;
+import org.rowship.replication.apply.ApplyTrial;
+import org.rowship.replication.apply.ChannelTrial;
 import org.rowship.replication.capture.SegmentWriter;
 import org.rowship.replication.capture.UnloggedChanges;
 import org.rowship.replication.exchange.ShadowCleaner;
@@ -203,8 +203,12 @@ final class Engine implements Replication {
   List<ApplyTrial> createTrials() {
     Mark mark = office.marks.get(office.officeId);
     return Stream.concat(
-        apply.applier.getBlockedChannels().stream().map(blocked -> new ChannelTrial(office.log, blocked.officeId(), mark, office.applied)),
-        Stream.ofNullable(snapshots.receiver.createTrial())).toList();
+            apply.applier.getBlockedChannels().stream()
+                .map(
+                    blocked ->
+                        new ChannelTrial(office.log, blocked.officeId(), mark, office.applied)),
+            Stream.ofNullable(snapshots.receiver.createTrial()))
+        .toList();
   }
 
   Applier getApplier() {

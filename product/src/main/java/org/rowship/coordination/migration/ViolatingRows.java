@@ -42,7 +42,8 @@ public final class ViolatingRows {
       """;
 
   /** The replica role skips deferrable constraints too, so each new one gets an immediate copy. */
-  private static final String IMMEDIATE_CONSTRAINTS = """
+  private static final String IMMEDIATE_CONSTRAINTS =
+      """
       SELECT format('ALTER TABLE %s ADD %s', conrelid::regclass, regexp_replace(pg_get_constraintdef(oid), ' DEFERRABLE( INITIALLY DEFERRED)?$', ''))
       FROM pg_constraint WHERE conrelid IN (SELECT rowship.get_table_tree(?::regclass))
         AND contype IN ('u', 'x') AND condeferrable AND conparentid = 0 AND oid::text <> ALL (?)
@@ -120,8 +121,9 @@ public final class ViolatingRows {
   }
 
   private void insertValidRows(TableCopy copy) throws SQLException {
-    Sql.executeGenerated(connection, IMMEDIATE_CONSTRAINTS, copy.readCurrentTable().name(), copy.getConstraintIds());
-Sql.execute(connection, "CREATE INDEX ON " + copy.getName() + " (row_number)");
+    Sql.executeGenerated(
+        connection, IMMEDIATE_CONSTRAINTS, copy.readCurrentTable().name(), copy.getConstraintIds());
+    Sql.execute(connection, "CREATE INDEX ON " + copy.getName() + " (row_number)");
     long rowCount = Sql.queryLong(connection, "SELECT count(*) FROM " + copy.getName());
     String insert = copy.buildInsert();
     List<Long> rejected = new ArrayList<>();

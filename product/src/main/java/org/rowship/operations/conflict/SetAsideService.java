@@ -1,7 +1,5 @@
 package org.rowship.operations.conflict;
 
-import org.rowship.replication.apply.ApplyTrial;
-import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import java.sql.Connection;
@@ -10,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.rowship.coordination.migration.ViolatingRows;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.database.Database;
@@ -19,23 +18,16 @@ import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.replication.apply.Applier;
 import org.rowship.replication.apply.ApplyJob;
-
+import org.rowship.replication.apply.ApplyTrial;
 import org.rowship.replication.apply.ApplyTrial.Rejection;
 import org.rowship.replication.apply.SetAsideJob;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TableReader;
-import org.rowship.storage.log.AppliedVersionVector;
-import org.rowship.storage.log.ChannelCursor;
-import org.rowship.storage.log.ChannelStatus;
-import org.rowship.storage.log.Marks;
-import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.store.ChangeRelation;
 
 /** Moves the rows that block a channel, a snapshot or the next migration to the conflict log. */
 public record SetAsideService(
-    int officeId,
-    Database database,
-    Applier applier, Supplier<List<ApplyTrial>> trials) {
+    int officeId, Database database, Applier applier, Supplier<List<ApplyTrial>> trials) {
   public static final Endpoint<Request, Result> ENDPOINT =
       new Endpoint<>("conflict/set-aside", Request.class, Result.class);
   public static final Duration TIMEOUT = Duration.ofMinutes(30);

@@ -1,19 +1,19 @@
 package org.rowship.replication.apply;
 
-import java.util.Map;
-import java.util.Set;
-import java.sql.SQLException;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.rowship.platform.database.Sql;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.platform.database.RetryException;
-import java.util.LinkedHashMap;
-import com.google.common.collect.Lists;
-import java.util.regex.Pattern;
+import org.rowship.platform.database.Sql;
 
 /** Finds the changes that this office's tables reject, by applying them and rolling back. */
 public abstract class ApplyTrial implements LocalJob {
@@ -21,7 +21,8 @@ public abstract class ApplyTrial implements LocalJob {
   private static final String UNKNOWN_SCHEMA_VERSION = "42704";
 
   /** Failures of the server, of locks, privileges or a schema version say nothing about a row. */
-  private static final Pattern UNRELATED_STATES = Pattern.compile("(08|40|53|55|57|58)...|42501|" + UNKNOWN_SCHEMA_VERSION);
+  private static final Pattern UNRELATED_STATES =
+      Pattern.compile("(08|40|53|55|57|58)...|42501|" + UNKNOWN_SCHEMA_VERSION);
 
   /** The applier resolves a collision by an eviction. */
   private static final Pattern COLLISION_STATES = Pattern.compile("23505|23P01");
@@ -56,14 +57,16 @@ public abstract class ApplyTrial implements LocalJob {
   }
 
   /** Passes the unapplied changes to {@link #tryChanges}, in their current schema versions. */
-  protected abstract void tryAllChanges(ApplyTransaction transaction) throws SQLException, InterruptedException;
+  protected abstract void tryAllChanges(ApplyTransaction transaction)
+      throws SQLException, InterruptedException;
 
   /** Leaves later rejections of {@code keys} to a trial after their acceptable changes. */
   protected void acceptKeys(Set<RowKey> keys) {
     acceptedKeys.addAll(Sets.difference(keys, rejections.keySet()));
   }
 
-  protected void tryChanges(ApplyTransaction transaction, List<Change> changes) throws SQLException, InterruptedException {
+  protected void tryChanges(ApplyTransaction transaction, List<Change> changes)
+      throws SQLException, InterruptedException {
     if (changes.isEmpty()) {
       return;
     }
@@ -83,8 +86,10 @@ public abstract class ApplyTrial implements LocalJob {
         for (List<Change> half : Lists.partition(changes, (changes.size() + 1) / 2)) {
           tryChanges(transaction, half);
         }
-      } else if (!COLLISION_STATES.matcher(state).matches() && !acceptedKeys.contains(first.key())) {
-        Change stampOnly = new Change(first.key(), first.schemaVersionId(), null, first.stamp(), first.base());
+      } else if (!COLLISION_STATES.matcher(state).matches()
+          && !acceptedKeys.contains(first.key())) {
+        Change stampOnly =
+            new Change(first.key(), first.schemaVersionId(), null, first.stamp(), first.base());
         String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
         rejections.put(first.key(), new Rejection(stampOnly, cause));
       }

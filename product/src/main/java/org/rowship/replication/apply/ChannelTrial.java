@@ -1,18 +1,18 @@
 package org.rowship.replication.apply;
 
-import java.util.Set;
 import java.sql.SQLException;
-import org.rowship.core.segment.Segment;
-import org.rowship.storage.log.SegmentLog;
-import org.rowship.storage.log.AppliedVersionVector;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
-import org.rowship.storage.log.LogEntry;
-import org.rowship.storage.log.ChunkReader;
 import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.Segment;
+import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.ChunkReader;
+import org.rowship.storage.log.LogEntry;
+import org.rowship.storage.log.SegmentLog;
 
 /** Tries the next segments of a blocked channel. */
 public final class ChannelTrial extends ApplyTrial {
@@ -35,11 +35,16 @@ public final class ChannelTrial extends ApplyTrial {
   }
 
   @Override
-  protected void tryAllChanges(ApplyTransaction transaction) throws SQLException, InterruptedException {
+  protected void tryAllChanges(ApplyTransaction transaction)
+      throws SQLException, InterruptedException {
     ChannelCursor cursor = new ChannelCursor(log, channel, mark.getPosition(channel));
     long changeCount = 0;
     int segmentCount = 0;
-    for (LogEntry entry; changeCount < MAX_CHANGE_COUNT && segmentCount < MAX_SEGMENT_COUNT && (entry = cursor.peek()) != null; cursor.advance()) {
+    for (LogEntry entry;
+        changeCount < MAX_CHANGE_COUNT
+            && segmentCount < MAX_SEGMENT_COUNT
+            && (entry = cursor.peek()) != null;
+        cursor.advance()) {
       Set<RowKey> keys = trySegment(transaction, entry.segment());
       acceptKeys(keys);
       changeCount += keys.size();
@@ -48,7 +53,8 @@ public final class ChannelTrial extends ApplyTrial {
   }
 
   /** Returns the keys of the unapplied changes, up to about {@link #MAX_CHANGE_COUNT}. */
-  private Set<RowKey> trySegment(ApplyTransaction transaction, Segment segment) throws SQLException, InterruptedException {
+  private Set<RowKey> trySegment(ApplyTransaction transaction, Segment segment)
+      throws SQLException, InterruptedException {
     Set<RowKey> keys = new HashSet<>();
     tryBlock(transaction, segment.decodeBlock(), keys);
     if (segment.chunkedPayload() != null) {
@@ -60,8 +66,10 @@ public final class ChannelTrial extends ApplyTrial {
     return keys;
   }
 
-  private void tryBlock(ApplyTransaction transaction, List<Change> block, Set<RowKey> keys) throws SQLException, InterruptedException {
-    List<Change> changes = block.stream().filter(change -> !applied.get().contains(change.id())).toList();
+  private void tryBlock(ApplyTransaction transaction, List<Change> block, Set<RowKey> keys)
+      throws SQLException, InterruptedException {
+    List<Change> changes =
+        block.stream().filter(change -> !applied.get().contains(change.id())).toList();
     if (keys.size() < MAX_CHANGE_COUNT) {
       changes.forEach(change -> keys.add(change.key()));
     }

@@ -1,12 +1,8 @@
 package org.rowship.replication.snapshot;
 
-import java.sql.Connection;
-import org.rowship.storage.catalog.Catalog;
-import org.rowship.storage.catalog.TombstoneTable;
-import org.rowship.platform.database.Sql;
-import org.rowship.storage.catalog.Table;
 import static java.util.Objects.requireNonNull;
 
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,6 +15,7 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.SnapshotRole;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
 import org.rowship.replication.apply.ApplyTransaction;
 import org.rowship.replication.apply.ChunkPipeline;
 import org.rowship.replication.apply.FastPath;
@@ -27,7 +24,10 @@ import org.rowship.replication.apply.TriggerCheck;
 import org.rowship.replication.constraint.TransactionChecks;
 import org.rowship.replication.exchange.ExchangeSource;
 import org.rowship.replication.exchange.TableExchange;
+import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ConflictStore;
 
 /** Merges a snapshot into the live tables, in one transaction and in bounded memory. */
@@ -44,7 +44,7 @@ final class InPlaceMerge {
   void mergeSnapshot(ApplyTransaction transaction, TableExchange.BatchSource reader)
       throws SQLException, InterruptedException {
     forkedKeys.load(transaction.getConnection());
-isEmpty = isEmpty && !hasTombstones(transaction.getConnection(), transaction.getCatalog());
+    isEmpty = isEmpty && !hasTombstones(transaction.getConnection(), transaction.getCatalog());
     Predicate<ChangeId> isApplied = transaction.getKnownChanges();
     try (ChunkPipeline pipeline = new ChunkPipeline(transaction)) {
       for (List<Change> batch = reader.readBatch(); !batch.isEmpty(); batch = reader.readBatch()) {
@@ -126,7 +126,8 @@ isEmpty = isEmpty && !hasTombstones(transaction.getConnection(), transaction.get
       (isSingleHead ? singleHeads : merges).add(head);
     }
     merges.addAll(
-        isEmpty ? FastPath.appendRows(transaction, singleHeads)
+        isEmpty
+            ? FastPath.appendRows(transaction, singleHeads)
             // A head has no base, so those that replaced nothing are tried as inserts.
             : FastPath.writeChanges(
                 transaction, FastPath.replaceRows(transaction, singleHeads, covered)));

@@ -1,8 +1,5 @@
 package org.rowship.replication.snapshot;
 
-import org.rowship.platform.database.SqlStates;
-import org.rowship.replication.apply.ApplyTrial;
-import org.rowship.replication.apply.ApplyFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -11,8 +8,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.shipping.TransferProgress;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.text.Units;
+import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.apply.ApplyTransaction;
+import org.rowship.replication.apply.ApplyTrial;
 import org.rowship.replication.exchange.DiskSpace;
 import org.rowship.replication.exchange.ExchangeConditions;
 import org.rowship.replication.exchange.ExchangeRefusedException;
@@ -50,7 +50,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   private int exchangeFailureCount;
   private List<String> exchangedTables = List.of();
   private volatile @Nullable ChannelStatus failure;
-private volatile boolean hasRejectedRow;
+  private volatile boolean hasRejectedRow;
 
   SnapshotMerger(
       SnapshotContext context, int peerId, IncomingSnapshot snapshot, LocalActivity activity) {
@@ -82,7 +82,10 @@ private volatile boolean hasRejectedRow;
 
   @Override
   public @Nullable ApplyTrial createTrial() {
-    return hasRejectedRow ? new SnapshotTrial(connection -> createReader(connection, Duration.ZERO), context.applied().get()) : null;
+    return hasRejectedRow
+        ? new SnapshotTrial(
+            connection -> createReader(connection, Duration.ZERO), context.applied().get())
+        : null;
   }
 
   boolean isFinishing() {
@@ -121,8 +124,10 @@ private volatile boolean hasRejectedRow;
                 .isEmpty()) {
           return false;
         } else if (!snapshot.isAbandoned()) {
-          String cause = "merging its snapshot failed: " + new ApplyFailure(ApplyFailure.Kind.OTHER, e).describeCause();
-hasRejectedRow |= SqlStates.isRowRejection(e);
+          String cause =
+              "merging its snapshot failed: "
+                  + new ApplyFailure(ApplyFailure.Kind.OTHER, e).describeCause();
+          hasRejectedRow |= SqlStates.isRowRejection(e);
           if (failure == null) {
             LOG.warn("office {}: {}; retrying", source.peerId(), cause);
           }
@@ -143,7 +148,10 @@ hasRejectedRow |= SqlStates.isRowRejection(e);
     progress.setTableRowCount(context.pool().call(SnapshotEstimator::estimateTableRowCount));
     context.pool().run(activity::sampleCounter);
     inPlaceReason = progress.getCosts().findInPlaceReason(activity.getIdleSeconds());
-    if (source.isFirstCopy() && context.pool().call(connection -> InPlaceMerge.hasTombstones(connection, context.catalogs().get()))) {
+    if (source.isFirstCopy()
+        && context
+            .pool()
+            .call(connection -> InPlaceMerge.hasTombstones(connection, context.catalogs().get()))) {
       inPlaceReason = "rows were set aside";
     }
     try {

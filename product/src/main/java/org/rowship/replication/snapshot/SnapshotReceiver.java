@@ -1,6 +1,5 @@
 package org.rowship.replication.snapshot;
 
-import org.rowship.replication.apply.ApplyTrial;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,6 +8,7 @@ import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.TransferProgress;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
+import org.rowship.replication.apply.ApplyTrial;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.SegmentLog;

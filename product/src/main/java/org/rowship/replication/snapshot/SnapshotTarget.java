@@ -1,10 +1,10 @@
 package org.rowship.replication.snapshot;
 
-import org.rowship.replication.apply.ApplyTrial;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.TransferProgress;
+import org.rowship.replication.apply.ApplyTrial;
 import org.rowship.storage.log.ChannelStatus;
 
 /** The database into which a {@link SnapshotReceiver} merges snapshots. Thread-safe. */

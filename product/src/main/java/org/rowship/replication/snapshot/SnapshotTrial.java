@@ -1,19 +1,19 @@
 package org.rowship.replication.snapshot;
 
-import java.util.Map;
 import java.sql.SQLException;
-import org.rowship.platform.database.ConnectionPool;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.rowship.core.segment.SnapshotRole;
-import org.rowship.platform.database.Sql;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.segment.SnapshotRole;
 import org.rowship.core.version.VersionVector;
-import java.util.LinkedHashMap;
+import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.Sql;
 import org.rowship.replication.apply.ApplyTransaction;
-import java.util.Comparator;
 import org.rowship.replication.apply.ApplyTrial;
-import java.util.function.BinaryOperator;
 
 /** Tries the winner of each row of a snapshot whose merge keeps failing. */
 final class SnapshotTrial extends ApplyTrial {
@@ -26,19 +26,22 @@ final class SnapshotTrial extends ApplyTrial {
   }
 
   @Override
-  protected void tryAllChanges(ApplyTransaction transaction) throws SQLException, InterruptedException {
+  protected void tryAllChanges(ApplyTransaction transaction)
+      throws SQLException, InterruptedException {
     SnapshotReader reader = readerFactory.run(transaction.getConnection());
     for (List<Change> batch = reader.readBatch(); !batch.isEmpty(); batch = reader.readBatch()) {
       Map<RowKey, Change> winners = new LinkedHashMap<>();
       for (Change change : batch) {
         if (SnapshotRole.of(change) == SnapshotRole.HEAD) {
-          winners.merge(change.key(), change, BinaryOperator.maxBy(Comparator.comparing(Change::stamp)));
+          winners.merge(
+              change.key(), change, BinaryOperator.maxBy(Comparator.comparing(Change::stamp)));
         }
       }
       winners.values().removeIf(winner -> applied.contains(winner.id()));
       // Batches share no row, so each releases its locks at once.
       Sql.execute(transaction.getConnection(), "SAVEPOINT batch");
-      tryChanges(transaction, transaction.getCatalog().upgradeChanges(List.copyOf(winners.values())));
+      tryChanges(
+          transaction, transaction.getCatalog().upgradeChanges(List.copyOf(winners.values())));
       Sql.execute(transaction.getConnection(), "ROLLBACK TO batch; RELEASE batch");
     }
   }

@@ -63,7 +63,8 @@ public final class StampColumns {
         SELECT sum(CASE WHEN attlen > 0 THEN attlen + 8 WHEN attstorage = 'p' THEN 8192 ELSE 32 END) > ?
         FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0
         """,
-        MAX_UNCHECKED_ROW_BYTES, tableName);
+        MAX_UNCHECKED_ROW_BYTES,
+        tableName);
   }
 
   /** Refuses a table with a row that no longer fits a heap page once its stamp is stored. */
