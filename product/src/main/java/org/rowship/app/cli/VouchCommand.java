@@ -8,7 +8,7 @@ import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.storage.catalog.LocalState;
-import org.rowship.storage.catalog.TokenSql;
+import org.rowship.storage.catalog.TokenResumption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -52,9 +52,9 @@ final class VouchCommand extends ReportCommand {
           LocalState.hasRows(connection),
           "%s does not have its first copy of the rows, so its disk is not current",
           name);
-      boolean wasSuspended = !TokenSql.areTokensResumed(connection);
+      boolean wasSuspended = !TokenResumption.areTokensResumed(connection);
       if (!isDryRun) {
-        TokenSql.resumeTokens(connection);
+        TokenResumption.resumeTokens(connection);
       }
       Result result = new Result(name, wasSuspended, wasSuspended && isDryRun);
       json.print(result, result::formatText);

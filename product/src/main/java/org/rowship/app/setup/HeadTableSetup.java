@@ -10,7 +10,7 @@ import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.ObstacleFinder;
-import org.rowship.storage.catalog.TokenSql;
+import org.rowship.storage.catalog.TokenResumption;
 import org.rowship.storage.log.VersionVectorStore;
 
 /** Starts a new network. The rows in the tables become the first copy. */
@@ -25,7 +25,7 @@ public record HeadTableSetup(NetworkConfig network) implements Installer.TableSe
     ObstacleFinder.findObstacles(connection, network.tables()).requireNoObstacles();
     ExistingTables.enableTables(connection, network.tables(), seed);
     Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = true");
-    TokenSql.resumeTokens(connection);
+    TokenResumption.resumeTokens(connection);
     for (Office office : network.topology().offices()) {
       Sql.update(
           connection,

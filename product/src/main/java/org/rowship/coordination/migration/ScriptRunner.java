@@ -6,9 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.postgresql.util.PSQLException;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 
 /** Runs a migration's script as the tables' owner, inside the caller's transaction. */
 final class ScriptRunner {
@@ -48,7 +48,7 @@ final class ScriptRunner {
             + Sql.quoteIdentifier(role)
             + "; SET search_path = public; SET row_security = on; SET check_function_bodies = off");
     try {
-      Sql.query(connection, "SELECT rowship.run_script(?)", row -> true, change.script());
+      Sql.call(connection, "SELECT rowship.run_script(?)", change.script());
     } catch (SQLException e) {
       throw describeFailure(e);
     }
@@ -74,7 +74,7 @@ final class ScriptRunner {
 
   /** The context of the server's message would repeat the whole script. */
   private static SQLException describeFailure(SQLException failure) {
-    var error = failure instanceof PSQLException server ? server.getServerErrorMessage() : null;
+    var error = SqlStates.getServerError(failure);
     if (error == null) {
       return failure;
     }

@@ -37,19 +37,17 @@ public record Halt(
 
   static Optional<Halt> read(Connection connection) throws SQLException {
     // Of several halts, a rollback needs the more thorough recovery.
-    return Sql.query(
-            connection,
-            "SELECT kind, message, origin, delivered, peer_id, forked_office_id, common FROM rowship.halt ORDER BY kind DESC",
-            row ->
-                new Halt(
-                    Kind.valueOf(row.getString(1)),
-                    row.getString(2),
-                    row.getLong(3),
-                    VersionVectorStore.decode(row.getBytes(4)),
-                    row.getInt(5),
-                    new Fork(row.getInt(6), VersionVectorStore.decode(row.getBytes(7)))))
-        .stream()
-        .findFirst();
+    return Sql.queryFirst(
+        connection,
+        "SELECT kind, message, origin, delivered, peer_id, forked_office_id, common FROM rowship.halt ORDER BY kind DESC",
+        row ->
+            new Halt(
+                Kind.valueOf(row.getString(1)),
+                row.getString(2),
+                row.getLong(3),
+                VersionVectorStore.decode(row.getBytes(4)),
+                row.getInt(5),
+                new Fork(row.getInt(6), VersionVectorStore.decode(row.getBytes(7)))));
   }
 
   void write(Connection connection) throws SQLException {

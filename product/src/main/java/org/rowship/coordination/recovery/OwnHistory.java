@@ -14,13 +14,11 @@ enum OwnHistory {
   DISCARDED;
 
   VersionVector readChanges(Connection connection) throws SQLException {
-    return Sql.query(
+    return Sql.queryFirst(
             connection,
             "SELECT encoded FROM rowship.own_history WHERE kind = ?",
             row -> VersionVectorStore.decode(row.getBytes(1)),
             name())
-        .stream()
-        .findFirst()
         .orElse(VersionVector.EMPTY);
   }
 

@@ -11,7 +11,7 @@ import org.rowship.core.token.TokenMessage;
 import org.rowship.core.topology.OfficeMove;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.database.Sql;
-import org.rowship.storage.catalog.TokenSql;
+import org.rowship.storage.catalog.TokenResumption;
 import org.rowship.storage.log.LogFlusher;
 
 /** The tables that the token guard reads. {@code origin} is the database's current one. */
@@ -25,13 +25,11 @@ public record PostgresResumptionStore(Connection connection, long origin)
 
   @Override
   public ResumptionState readState() throws SQLException {
-    return Sql.query(
+    return Sql.queryFirst(
             connection,
             "SELECT is_caught_up FROM rowship.token_resumption WHERE origin = ? AND pending_ids = '{}'",
             row -> row.getBoolean(1) ? ResumptionState.CAUGHT_UP : ResumptionState.RESUMED,
             origin)
-        .stream()
-        .findFirst()
         .orElse(ResumptionState.SUSPENDED);
   }
 
@@ -47,7 +45,7 @@ public record PostgresResumptionStore(Connection connection, long origin)
 
   @Override
   public void writeCaughtUp() throws SQLException {
-    TokenSql.resumeTokens(connection);
+    TokenResumption.resumeTokens(connection);
   }
 
   @Override

@@ -129,7 +129,7 @@ final class TokenTable {
         ROW_TRANSFER.formatted(
             getKeySource(relation),
             schemaVersion.tableName(),
-            TokenSql.getKeyMatch(schemaVersion),
+            schemaVersion.getKeyMatch("k"),
             waitsForLocks ? "" : "SKIP LOCKED",
             schemaVersion.getKeyImage("t"),
             schemaVersion.getValuesImage("t"),

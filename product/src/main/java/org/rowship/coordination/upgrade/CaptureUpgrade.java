@@ -12,15 +12,17 @@ import org.rowship.storage.catalog.TombstoneTable;
  * Copies a table's tombstones from the shared table of format 1. An insert whose MVCC snapshot is
  * older than the copy gets a serialization failure if its key has one.
  */
-final class CaptureUpgrade implements UpgradeStep {
+final class CaptureUpgrade {
   private static final String IS_TOMBSTONE = " WHERE table_id = ? AND placeholder_counter IS NULL";
   private static final String CHANGED_KEYS =
       "FROM rowship.changed_tombstone c WHERE c.table_id = ?";
 
-  @Override
-  public void prepareTable(Connection connection, Table table) throws SQLException {
+  private CaptureUpgrade() {}
+
+  /** Does the long part while the table is not locked. It can be repeated. */
+  static void prepareTable(Connection connection, Table table) throws SQLException {
     TombstoneTable tombstones = new TombstoneTable(table.schemaVersion());
-    if (Sql.queryBoolean(connection, "SELECT to_regclass(?) IS NULL", tombstones.getName())) {
+    if (!Sql.hasRelation(connection, tombstones.getName())) {
       tombstones.create(connection);
       Sql.update(
           connection,
@@ -29,8 +31,8 @@ final class CaptureUpgrade implements UpgradeStep {
     }
   }
 
-  @Override
-  public void upgradeTable(Connection connection, Table table) throws SQLException {
+  /** Runs while the table is locked, before its triggers are generated again. */
+  static void upgradeTable(Connection connection, Table table) throws SQLException {
     TombstoneTable tombstones = new TombstoneTable(table.schemaVersion());
     Sql.update(
         connection,

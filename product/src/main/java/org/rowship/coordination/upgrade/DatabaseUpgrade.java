@@ -26,6 +26,23 @@ import org.rowship.storage.catalog.TableInstaller;
  * Converts a database of format 1 while applications write. One transaction replaces the shared
  * objects, one for each table replaces its triggers, and the last drops what the old triggers used.
  * The table {@code rowship.pending_upgrade} exists in between, so an interrupted upgrade continues.
+ *
+ * <p>The scripts of each directory in {@code sql} run in the order of their names:
+ *
+ * <ul>
+ *   <li>{@code tables}: each file once in a database. A new table needs only a new file, and a
+ *       changed one also needs an {@code ALTER} in {@code upgrade}.
+ *   <li>{@code routines}: in each installation and upgrade, so they must be repeatable.
+ *   <li>{@code superuser}: in each installation and {@code rowship upgrade}. The first line states
+ *       what is missing without the script.
+ *   <li>{@code upgrade/before} and {@code upgrade/after}: before and after the tables get their new
+ *       triggers. The old triggers must work in between.
+ * </ul>
+ *
+ * <p>The segment encoding and the link version are those of format 1. An agent states its format in
+ * a field of its hello that format 1 ignores, and sends new link messages only to peers that have
+ * stated it. Other support for format 1 is in the files with {@code Format1} or {@code format1} in
+ * their names.
  */
 public final class DatabaseUpgrade {
   /** A transaction that waits for its first lock cannot be part of a deadlock. */
@@ -34,11 +51,6 @@ public final class DatabaseUpgrade {
   private final Connection connection;
   private final int officeId;
   private final Consumer<String> progress;
-
-  @FunctionalInterface
-  private interface Transaction {
-    void run() throws SQLException;
-  }
 
   /** {@code connection} must exclude all agents, and is not usable for other work afterwards. */
   public DatabaseUpgrade(Connection connection, int officeId, Consumer<String> progress) {
@@ -57,10 +69,8 @@ public final class DatabaseUpgrade {
     }
     Catalog catalog = CatalogReader.readCatalog(connection);
     for (Table table : catalog.getTables()) {
-      for (UpgradeStep step : UpgradeStep.listSteps()) {
-        runTransaction(
-            LockBackoff.DEADLOCK_SAFE_TIMEOUT, () -> step.prepareTable(connection, table));
-      }
+      runTransaction(
+          LockBackoff.DEADLOCK_SAFE_TIMEOUT, () -> CaptureUpgrade.prepareTable(connection, table));
       runTransaction(MAX_TABLE_LOCK_TIMEOUT, () -> upgradeTable(table));
     }
     runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::finishUpgrade);
@@ -85,9 +95,6 @@ public final class DatabaseUpgrade {
     SchemaScripts.runNewScripts(connection, SchemaScripts.TABLES, officeId);
     SchemaScripts.runNewScripts(connection, "upgrade/before", officeId);
     SchemaScripts.replaceRoutines(connection, officeId);
-    for (UpgradeStep step : UpgradeStep.listSteps()) {
-      step.upgradeDatabase(connection);
-    }
   }
 
   private void upgradeTable(Table table) throws SQLException {
@@ -97,9 +104,7 @@ public final class DatabaseUpgrade {
     }
     Sql.execute(connection, "LOCK TABLE " + table.name());
     new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(connection);
-    for (UpgradeStep step : UpgradeStep.listSteps()) {
-      step.upgradeTable(connection, table);
-    }
+    CaptureUpgrade.upgradeTable(connection, table);
     CaptureTriggers.install(connection, table, officeId);
     AgentRole.grantAccess(connection, table.name());
     // The upgrade changes no partitions or indexes, so it accepts no change that a refused command
@@ -124,12 +129,12 @@ public final class DatabaseUpgrade {
       }
     }
     Sql.execute(connection, "DROP TABLE rowship.pending_upgrade");
-    if (Sql.queryBoolean(connection, "SELECT current_setting('is_superuser')::bool")) {
+    if (AgentRole.isSuperuser(connection)) {
       SchemaScripts.runSuperuserScripts(connection, officeId);
     }
   }
 
-  private void runTransaction(Duration maxLockTimeout, Transaction transaction)
+  private void runTransaction(Duration maxLockTimeout, Sql.Action transaction)
       throws SQLException, InterruptedException {
     for (LockBackoff backoff = new LockBackoff(maxLockTimeout);
         !tryTransaction(backoff, transaction);
@@ -138,7 +143,7 @@ public final class DatabaseUpgrade {
     }
   }
 
-  private boolean tryTransaction(LockBackoff backoff, Transaction transaction) throws SQLException {
+  private boolean tryTransaction(LockBackoff backoff, Sql.Action transaction) throws SQLException {
     connection.setAutoCommit(false);
     boolean isCommitted = false;
     try {

@@ -53,7 +53,7 @@ public record KeyRange(Index index, @Nullable List<String> after, @Nullable List
                   + table.tableId()
                   + ")";
         };
-    return Sql.query(
+    return Sql.queryFirst(
             connection,
             "SELECT ARRAY[%1$s] FROM (SELECT %2$s FROM %3$s t WHERE %4$s ORDER BY %2$s OFFSET %5$s LIMIT 1) t"
                 .formatted(
@@ -65,8 +65,6 @@ public record KeyRange(Index index, @Nullable List<String> after, @Nullable List
                     rest.getCondition(table, index),
                     entryCount - 1),
             row -> new KeyRange(index, after, Sql.getStrings(row, 1)))
-        .stream()
-        .findFirst()
         .orElse(rest);
   }
 

@@ -82,28 +82,27 @@ public final class ConflictReader {
         @Nullable String loser,
         boolean isHistorical,
         @Nullable String differingColumns) {}
-    List<Rows> matches =
-        Sql.query(
-            connection,
-            "SELECT nullif(coalesce(resolved_winning_row, winning_row), 'null'), losing_row, resolved_winning_row IS NOT NULL,"
-                + " CASE WHEN resolved_winning_row IS NULL THEN differing_columns::text END, "
-                + Conflict.COLUMNS
-                + " FROM "
-                + Conflict.SOURCE
-                + " WHERE conflict_id = ?",
-            row ->
-                new Rows(
-                    Conflict.read(row),
-                    row.getString(1),
-                    row.getString(2),
-                    row.getBoolean(3),
-                    row.getString(4)),
-            conflictId);
-    if (matches.isEmpty()) {
-      throw new IllegalArgumentException(
-          "conflict " + conflictId + " does not exist at this office");
-    }
-    Rows rows = matches.get(0);
+    Rows rows =
+        Sql.queryFirst(
+                connection,
+                "SELECT nullif(coalesce(resolved_winning_row, winning_row), 'null'), losing_row, resolved_winning_row IS NOT NULL,"
+                    + " CASE WHEN resolved_winning_row IS NULL THEN differing_columns::text END, "
+                    + Conflict.COLUMNS
+                    + " FROM "
+                    + Conflict.SOURCE
+                    + " WHERE conflict_id = ?",
+                row ->
+                    new Rows(
+                        Conflict.read(row),
+                        row.getString(1),
+                        row.getString(2),
+                        row.getBoolean(3),
+                        row.getString(4)),
+                conflictId)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "conflict " + conflictId + " does not exist at this office"));
     List<Conflict.Column> columns =
         Sql.query(
             connection,

@@ -60,7 +60,7 @@ final class StatusStore {
   }
 
   private static List<Aged> readReports(Connection connection) throws SQLException {
-    return Sql.query(
+    return Sql.queryFirst(
             connection,
             """
             SELECT reports, greatest(0, extract(epoch FROM now() - updated_at) * 1000)::bigint
@@ -72,8 +72,6 @@ final class StatusStore {
                   .map(aged -> new Aged(aged.ageMillis() + snapshotAgeMillis, aged.report()))
                   .toList();
             })
-        .stream()
-        .findAny()
         .orElse(List.of());
   }
 

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** JDBC calls with positional parameters, and SQL quoting. */
@@ -77,6 +78,13 @@ public final class Sql {
     List<T> rows = new ArrayList<>();
     forEachRow(connection, sql, row -> rows.add(mapper.map(row)), parameters);
     return rows;
+  }
+
+  /** Returns the first row, if there is one. */
+  public static <T> Optional<T> queryFirst(
+      Connection connection, String sql, RowMapper<T> mapper, @Nullable Object... parameters)
+      throws SQLException {
+    return query(connection, sql, mapper, parameters).stream().findFirst();
   }
 
   /** Runs a query that returns exactly one row. */

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
-import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLSocket;
 import org.rowship.core.topology.Office;
 import org.rowship.platform.pki.Certificates;
@@ -42,7 +41,7 @@ public final class AdmissionProbe {
       DataInputStream input = new DataInputStream(tls.getInputStream());
       input.skipNBytes(Integer.BYTES);
       return input.readByte() == Frames.HELLO
-          && Certificates.getOfficeId((X509Certificate) tls.getSession().getPeerCertificates()[0])
+          && Certificates.getOfficeId(Certificates.getPeerCertificate(tls.getSession()))
               == candidate.id();
     } catch (IOException e) {
       return false;

@@ -13,7 +13,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -176,7 +175,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       return;
     }
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
-    var certificate = (X509Certificate) tlsHandler.engine().getSession().getPeerCertificates()[0];
+    var certificate = Certificates.getPeerCertificate(tlsHandler.engine().getSession());
     isAuthenticated = true;
     if (!isDialed && Certificates.isInvitation(certificate)) {
       EnrolmentChannel enrolment =

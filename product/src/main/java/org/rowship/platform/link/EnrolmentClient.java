@@ -7,7 +7,6 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLSocket;
 import org.rowship.platform.pki.Certificates;
 import org.rowship.platform.pki.OfficeCredentials;
@@ -33,7 +32,7 @@ public final class EnrolmentClient {
       socket.setSoTimeout((int) Connection.HANDSHAKE_TIMEOUT.toMillis());
       socket.startHandshake();
       int certifiedId =
-          Certificates.getOfficeId((X509Certificate) socket.getSession().getPeerCertificates()[0]);
+          Certificates.getOfficeId(Certificates.getPeerCertificate(socket.getSession()));
       if (certifiedId != parentId) {
         throw new IOException(
             "it is served by office " + certifiedId + ", expected office " + parentId);

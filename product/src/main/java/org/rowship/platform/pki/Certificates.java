@@ -21,6 +21,8 @@ import java.security.spec.X509EncodedKeySpec;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.rowship.platform.config.PrivateFiles;
@@ -56,6 +58,11 @@ public final class Certificates {
       throw new IllegalArgumentException("certificate subject " + subject + " is not an office");
     }
     return Integer.parseInt(matcher.group(1));
+  }
+
+  public static X509Certificate getPeerCertificate(SSLSession session)
+      throws SSLPeerUnverifiedException {
+    return (X509Certificate) session.getPeerCertificates()[0];
   }
 
   static X500Principal getSubject(int officeId) {

@@ -7,6 +7,7 @@ import java.util.List;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.log.SegmentLog;
 
 /**
@@ -52,7 +53,7 @@ public final class CaptureMaintenance {
 
   /** Truncates before it switches, so a table is idle for a whole pass before it is truncated. */
   private void rotateOutbox(Connection connection) throws SQLException {
-    int activeIndex = Sql.queryInt(connection, "SELECT last_value FROM rowship.outbox_index");
+    int activeIndex = LocalState.readOutboxIndex(connection);
     int emptyIndex = -1;
     for (int index = 0; index < OUTBOX_COUNT; index++) {
       if (index != activeIndex

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.GapRule;
-import org.rowship.storage.catalog.TokenSql;
+import org.rowship.storage.catalog.TokenResumption;
 import org.rowship.storage.log.LogWriter;
 import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.store.OutboxStore;
@@ -51,7 +51,7 @@ public final class GapCloser {
     }
     // Until the tokens resume, an earlier incarnation's gap may be a change that a neighbor has.
     boolean checksIncarnations =
-        ++runCount >= nextIncarnationRun && TokenSql.areTokensResumed(connection);
+        ++runCount >= nextIncarnationRun && TokenResumption.areTokensResumed(connection);
     if (checksIncarnations) {
       nextIncarnationRun = runCount + RUNS_PER_INCARNATION_CHECK;
     }

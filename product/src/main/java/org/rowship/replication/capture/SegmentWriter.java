@@ -17,6 +17,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.constraint.Constraints;
 import org.rowship.storage.log.LogWriter;
@@ -113,7 +114,7 @@ public final class SegmentWriter {
   /** Excludes a lost connection, a lack of resources, a shutdown and a slot that is in use. */
   private static boolean isSlotFailure(PSQLException failure) {
     return failure.getServerErrorMessage() != null
-        && !String.valueOf(failure.getSQLState()).matches("(08|53|57).*|55006");
+        && !SqlStates.hasState(failure, "(08|53|57).*|55006");
   }
 
   /**

@@ -29,7 +29,7 @@ import org.rowship.platform.link.LinkListener;
 import org.rowship.platform.link.StopReason;
 import org.rowship.platform.routing.TreeRouter;
 import org.rowship.platform.task.TaskStarter;
-import org.rowship.storage.catalog.TokenSql;
+import org.rowship.storage.catalog.TokenResumption;
 
 /** Runs a session on each open link, and reports on the neighbors. */
 public final class Peers implements LinkAcceptor {
@@ -106,7 +106,7 @@ public final class Peers implements LinkAcceptor {
   /** Reads whether this incarnation has caught up before, or an operator has vouched for it. */
   public void refreshResumption(Connection connection) throws SQLException {
     if (!areTokensResumed) {
-      areTokensResumed = TokenSql.areTokensResumed(connection);
+      areTokensResumed = TokenResumption.areTokensResumed(connection);
     }
   }
 

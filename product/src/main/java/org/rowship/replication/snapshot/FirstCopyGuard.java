@@ -59,15 +59,12 @@ public final class FirstCopyGuard {
    * exempts.
    */
   public static void admitReaders(Connection connection) throws SQLException {
-    for (String ddl :
-        Sql.queryStrings(
-            connection,
-            """
+    Sql.executeGenerated(
+        connection,
+        """
             SELECT format('ALTER POLICY rowship_first_copy_permissive ON %s TO %s USING (%L)', relation, relowner::regrole, NOT was_forced)
             FROM rowship.guarded_table JOIN pg_class c ON c.oid = relation WHERE had_row_security
-            """)) {
-      Sql.execute(connection, ddl);
-    }
+            """);
   }
 
   /**

@@ -3,7 +3,6 @@ package org.rowship.replication.snapshot;
 import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -82,14 +81,13 @@ public final class KeyCounter {
   /** A compact key starts with the bytes of the bigint, which sort like positive keys. */
   private static long findMaxDeletedKey(Connection connection, Table table, long firstKey)
       throws SQLException {
-    List<byte[]> keys =
-        Sql.query(
+    return Sql.queryFirst(
             connection,
             "SELECT compact_key FROM %s WHERE compact_key BETWEEN int8send(?) AND int8send(?) ORDER BY 1 DESC LIMIT 1"
                 .formatted(new TombstoneTable(table.schemaVersion()).getName()),
-            row -> row.getBytes(1),
+            row -> Longs.fromByteArray(row.getBytes(1)),
             firstKey,
-            firstKey + MAX_FOLLOWED_COUNTER);
-    return keys.isEmpty() ? 0 : Longs.fromByteArray(keys.get(0));
+            firstKey + MAX_FOLLOWED_COUNTER)
+        .orElse(0L);
   }
 }

@@ -175,12 +175,10 @@ public final class TableInstaller {
   }
 
   private static void checkColumnNames(Connection connection, String name) throws SQLException {
-    if (!Sql.query(
-            connection,
-            "SELECT FROM rowship.replicated_table WHERE relation = ?::regclass",
-            row -> true,
-            name)
-        .isEmpty()) {
+    if (Sql.queryBoolean(
+        connection,
+        "SELECT EXISTS (SELECT FROM rowship.replicated_table WHERE relation = ?::regclass)",
+        name)) {
       throw new IllegalArgumentException("table " + name + " is already replicated");
     }
     List<String> clashes =

@@ -61,7 +61,7 @@ public final class TokenSql {
     return TOKEN_QUERY.formatted(
         getHomeKey(schemaVersion, "k"),
         schemaVersion.tableName(),
-        getKeyMatch(schemaVersion),
+        schemaVersion.getKeyMatch("k"),
         tombstones.getName(),
         tombstones.getCompactKey("k"),
         schemaVersion.tableId());
@@ -74,12 +74,6 @@ public final class TokenSql {
             schemaVersion.getKeyImage("t"),
             schemaVersion.tableName(),
             new TombstoneTable(schemaVersion).getSubquery());
-  }
-
-  /** Returns the condition that the aliases {@code t} and {@code k} have the same key. */
-  public static String getKeyMatch(SchemaVersion schemaVersion) {
-    return joinKeyColumns(
-        schemaVersion, " AND ", column -> "t.%1$s = k.%1$s".formatted(column.getQuotedName()));
   }
 
   /** Returns SQL for the key of {@code row} as JSON, without running any cast of a user. */
@@ -223,18 +217,6 @@ public final class TokenSql {
               .formatted(table.tokenCondition(), table.name(), e.getMessage()),
           e);
     }
-  }
-
-  public static boolean areTokensResumed(Connection connection) throws SQLException {
-    return Sql.queryBoolean(connection, "SELECT rowship.are_tokens_resumed()");
-  }
-
-  /** Stores that the current incarnation's tokens are usable. */
-  public static void resumeTokens(Connection connection) throws SQLException {
-    Sql.execute(
-        connection,
-        "INSERT INTO rowship.token_resumption VALUES (rowship.get_origin(), '{}')"
-            + " ON CONFLICT (origin) DO UPDATE SET pending_ids = '{}', is_caught_up = true");
   }
 
   private static String getHomeKey(SchemaVersion schemaVersion, String row) {
