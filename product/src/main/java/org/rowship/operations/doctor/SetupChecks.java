@@ -53,7 +53,7 @@ final class SetupChecks {
               false,
               "measurable",
               "the database's host is not accessible from here",
-              "monitor it there; give shared_buffers a quarter of its memory, and max_wal_size two fifths of its free space"));
+              "monitor it there; give shared_buffers two fifths of its memory, and max_wal_size two fifths of its free space"));
     }
     List<Check> checks = new ArrayList<>();
     checks.add(FileChecks.checkFreeSpace(name, host.freeDiskBytes()));

@@ -24,7 +24,8 @@ public record HostResources(long memoryBytes, long freeDiskBytes) {
 
   /** Returns the size in MiB for each setting that depends on the host. */
   public ImmutableMap<String, Long> computeSizesMib() {
-    long bufferMib = Longs.constrainToRange((memoryBytes >> 20) / 4, 16, MAX_BUFFER_MIB);
+    // A catch-up's WAL displaces the tables from the kernel's cache, but not from these buffers.
+    long bufferMib = Longs.constrainToRange((memoryBytes >> 20) * 2 / 5, 16, MAX_BUFFER_MIB);
     long walMib = Longs.constrainToRange((freeDiskBytes >> 20) * 2 / 5, 96, MAX_WAL_MIB);
     // Recycled WAL files spare the commits during a catch-up the creation of new ones.
     return ImmutableMap.of(
