@@ -18,6 +18,9 @@ BEGIN
     IF ${has_hot_row} THEN
       UPDATE rate SET revision = revision + 1 WHERE id = 1;
     END IF;
+    IF ${updates_customer} THEN
+      UPDATE customer SET revision = revision + 1 WHERE id = (SELECT 1 + abs(hashint8(t) % max(id)) FROM customer);
+    END IF;
     COMMIT;
     t := t + 1;
   END LOOP;

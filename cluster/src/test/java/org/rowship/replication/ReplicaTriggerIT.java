@@ -23,10 +23,11 @@ class ReplicaTriggerIT {
   static final TestCluster cluster =
       new TestCluster(
               "head: {id: 1}\ndepot: {id: 2, parent: head}\nother: {id: 3, parent: head}",
-              "parcel: {}\nscan: {}\nlabel: {}",
+              "parcel: {}\nscan: {}\nlabel: {}\nroute: {}",
               """
               CREATE TABLE parcel (id int PRIMARY KEY, code int UNIQUE, value text);
               CREATE TABLE label (LIKE parcel INCLUDING ALL);
+              CREATE TABLE route (LIKE parcel INCLUDING ALL);
               CREATE TABLE scan (id int PRIMARY KEY, code int, value text) PARTITION BY HASH (id);
               CREATE TABLE scan_0 PARTITION OF scan FOR VALUES WITH (MODULUS 2, REMAINDER 0);
               CREATE TABLE scan_1 PARTITION OF scan FOR VALUES WITH (MODULUS 2, REMAINDER 1);
@@ -36,10 +37,12 @@ class ReplicaTriggerIT {
                 -- The position is right only if the trigger sees what all earlier ones wrote.
                 INSERT INTO public.audit VALUES ((SELECT coalesce(max(position), 0) + 1 FROM public.audit), concat_ws(' ', TG_TABLE_NAME, TG_OP,
                   OLD.id, OLD.code, md5(OLD.value), NEW.id, NEW.code, md5(NEW.value)));
-                RETURN NULL;
+                RETURN coalesce(NEW, OLD);
               END $$;
               CREATE TRIGGER record_change AFTER INSERT OR UPDATE OR DELETE ON parcel FOR EACH ROW EXECUTE FUNCTION record_change();
               CREATE TRIGGER record_change AFTER INSERT OR UPDATE OR DELETE ON scan FOR EACH ROW EXECUTE FUNCTION record_change();
+              CREATE TRIGGER record_change BEFORE INSERT OR UPDATE OR DELETE ON route FOR EACH ROW EXECUTE FUNCTION record_change();
+              ALTER TABLE route ENABLE ALWAYS TRIGGER record_change;
               ALTER TABLE parcel ENABLE ALWAYS TRIGGER record_change;
               ALTER TABLE scan ENABLE ALWAYS TRIGGER record_change;
               """)
@@ -47,7 +50,7 @@ class ReplicaTriggerIT {
 
   @BeforeEach
   void clearTables() throws SQLException {
-    cluster.execute("head", "DELETE FROM parcel; DELETE FROM scan");
+    cluster.execute("head", "DELETE FROM parcel; DELETE FROM scan; DELETE FROM route");
     cluster.waitUntilConverged();
     for (String office : cluster.getOfficeNames()) {
       cluster.execute(office, "TRUNCATE audit");
@@ -73,6 +76,25 @@ class ReplicaTriggerIT {
         """
             .formatted(scanShare, keyCount));
     cluster.healLink("depot");
+    assertAuditsEqual();
+  }
+
+  /** A repeated key selects the loop, and distinct keys one statement for each run. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "n"})
+  void beforeTriggerKeepsItsPositionAmongAfterTriggers(String key) throws Exception {
+    cluster.execute("depot", "INSERT INTO route SELECT generate_series(1, 40)");
+    cluster.waitUntilConverged();
+    cluster.execute(
+        "depot",
+        """
+        DO $$ BEGIN FOR n IN 1..40 LOOP
+          INSERT INTO parcel SELECT generate_series(200 * n, 200 * n + 3 * %1$s);
+          INSERT INTO scan VALUES (n);
+          UPDATE route SET value = n WHERE id = %1$s;
+        END LOOP; END $$
+        """
+            .formatted(key));
     assertAuditsEqual();
   }
 

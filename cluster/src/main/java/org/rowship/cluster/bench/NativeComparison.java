@@ -26,7 +26,8 @@ public final class NativeComparison {
       """
       SELECT count(*) || ' rows, hash ' || sum(hashtextextended((id, customer_id, tracking_code, origin_depot,
         destination_depot, status, weight_kg, price, note, updated_at, revision)::text, 0))
-        || ', rate revisions ' || (SELECT sum(revision) FROM rate) FROM shipment
+        || ', rate revisions ' || (SELECT sum(revision) FROM rate)
+        || ', customer revisions ' || (SELECT sum(revision) FROM customer) FROM shipment
       """;
 
   private final Deployment deployment;

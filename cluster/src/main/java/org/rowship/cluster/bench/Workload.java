@@ -34,6 +34,8 @@ public enum Workload {
       """),
   /** A replica trigger records each change. */
   AUDIT(createAuditTrigger("shipment")),
+  /** Each transaction also updates a random customer, and both tables have a replica trigger. */
+  TWO_AUDITS(createAuditTrigger("shipment") + createAuditTrigger("customer")),
   /** Each transaction also updates one row of {@code rate}. */
   HOT_ROW(""),
   /** Like {@link #HOT_ROW}, with replica triggers on both tables. */
@@ -59,7 +61,7 @@ public enum Workload {
    * Returns whether depots can write it beside live traffic. Otherwise only the head office can.
    */
   public boolean supportsScenario() {
-    return !hasHotRow() && this != UUID_KEY && this != PROTECTED;
+    return !hasHotRow() && this != TWO_AUDITS && this != UUID_KEY && this != PROTECTED;
   }
 
   /** Returns how many of a backlog's changes are deletes. As many are inserts. */
@@ -85,6 +87,7 @@ public enum Workload {
         (this == LIGHT ? "" : ", destination_depot = (destination_depot + 1) % 40")
             + (this == WIDE ? ", note = " + variables.get("note") : ""));
     variables.put("has_hot_row", hasHotRow());
+    variables.put("updates_customer", this == TWO_AUDITS);
     return SqlTemplate.render(name, variables);
   }
 

@@ -46,6 +46,7 @@ public final class Applier {
   private record ExclusiveJob(ApplyJob job, CompletableFuture<Void> result) {}
 
   private final int officeId;
+  private final CatalogCache catalogs;
   private final SegmentLog log;
   private final AppliedVersionVector applied;
   private final Marks marks;
@@ -78,6 +79,7 @@ public final class Applier {
       Marks marks,
       TaskGroup tasks) {
     officeId = ChangeId.getOfficeId(origin);
+    this.catalogs = catalogs;
     this.log = log;
     this.applied = applied;
     this.marks = marks;
@@ -148,6 +150,7 @@ public final class Applier {
       long nowNanos = System.nanoTime();
       long delayNanos = scheduler.getLiveDelayNanos(nowNanos);
       if (!isExclusiveJobRunning && exclusiveJobs.isEmpty()) {
+        scheduler.setHasReplicaTriggers(catalogs.get().observesEachChange());
         scheduler.scheduleBatches(applied.get(), nowNanos).forEach(this::startBatch);
       } else if (!isExclusiveJobRunning && running.isEmpty()) {
         startExclusiveJob(exclusiveJobs.remove());

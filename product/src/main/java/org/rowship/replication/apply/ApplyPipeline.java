@@ -72,7 +72,9 @@ final class ApplyPipeline {
     transaction.beginSequence(unobserved);
     ObservedWriter observedWriter = new ObservedWriter(transaction, observed);
     order.releaseEdits(
-        edits, released -> writeEdits(transaction, released, observedWriter), observedWriter);
+        edits,
+        released -> writeEdits(transaction, released, observedWriter),
+        observed.isEmpty() ? null : observedWriter);
     if (!observed.isEmpty()) {
       transaction.beginSequence(observed);
       observedWriter.writeRemaining();

@@ -53,11 +53,17 @@ public final class ApplyScheduler {
   private final Set<ApplyChannel> roundRobin = new LinkedHashSet<>();
 
   private final List<ScheduledBatch> running = new ArrayList<>();
+  private int batchRowCount = BATCH_ROW_COUNT;
 
   public ApplyScheduler(int maxBacklogBatchCount, SegmentGate gate, long nowNanos) {
     this.maxBacklogBatchCount = maxBacklogBatchCount;
     this.gate = gate;
     rateLimiter = new RateLimiter(this::isCatchingUp, nowNanos);
+  }
+
+  /** Smaller batches share fewer keys, and a shared key ends {@link ObservedWriter#writeAhead}. */
+  void setHasReplicaTriggers(boolean hasReplicaTriggers) {
+    batchRowCount = hasReplicaTriggers ? BATCH_ROW_COUNT / 2 : BATCH_ROW_COUNT;
   }
 
   public boolean hasChannel(int channel) {
@@ -168,7 +174,7 @@ public final class ApplyScheduler {
       // Smaller batches isolate a failing transaction. A lock that took a wait serves a full one.
       int shift = policy.isQueued() ? 0 : Math.min(30, 2 * channel.getFailureCount());
       List<LogEntry> entries =
-          channel.takeEntries(applied, Math.max(1, BATCH_ROW_COUNT >> shift), BATCH_IMAGE_BYTES);
+          channel.takeEntries(applied, Math.max(1, batchRowCount >> shift), BATCH_IMAGE_BYTES);
       running.add(new ScheduledBatch(entries, false, policy));
       roundRobin.remove(channel);
       roundRobin.add(channel);

@@ -23,6 +23,11 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
   private static final int MIN_RELEASED_EDIT_COUNT = 32;
 
   /**
+   * Writing ahead stops at the first shared key, so it starts when only this many batches precede.
+   */
+  private static final int MAX_WRITE_AHEAD_DISTANCE = 2;
+
+  /**
    * A batch that must end before this one commits, and the indexes of the edits that wait for it.
    */
   private record Blocker(BatchOrder batch, BitSet sharedEdits) {}
@@ -69,20 +74,24 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
     BitSet pending = new BitSet(edits.size());
     pending.set(0, edits.size());
     int minEditCount = 1;
+    boolean hasWrittenAhead = false;
     for (int index = 0; index < blockers.size(); index++) {
       BatchOrder next = blockers.get(index).batch();
       if (!next.hasEnded()) {
+        List<Blocker> remaining = blockers.subList(index, blockers.size());
         BitSet ready = (BitSet) pending.clone();
-        blockers
-            .subList(index, blockers.size())
-            .forEach(blocker -> ready.andNot(blocker.sharedEdits()));
-        if (ready.cardinality() >= minEditCount) {
+        remaining.forEach(blocker -> ready.andNot(blocker.sharedEdits()));
+        boolean writesAhead =
+            !hasWrittenAhead
+                && (remaining.size() <= MAX_WRITE_AHEAD_DISTANCE || ready.equals(pending));
+        if (ready.cardinality() >= minEditCount || (writesAhead && earlyWriter != null)) {
           writer.writeEdits(selectEdits(edits, ready));
           pending.andNot(ready);
-          if (minEditCount == 1 && earlyWriter != null) {
-            writeAhead(blockers, earlyWriter);
-          }
           minEditCount = MIN_RELEASED_EDIT_COUNT;
+        }
+        if (writesAhead && earlyWriter != null) {
+          writeAhead(blockers, earlyWriter);
+          hasWrittenAhead = true;
         }
       }
       awaitPredecessor(next);

@@ -75,7 +75,7 @@ public final class FastPath {
       skipped.addAll(skippedDeletes);
     }
     if (!updates.isEmpty()) {
-      skipped.addAll(rows.updateRows(updates, transaction.getArrivals()));
+      skipped.addAll(rows.forSuccessors(updates).updateRows(updates, transaction.getArrivals()));
     }
     if (!inserts.isEmpty()) {
       boolean isAppended =

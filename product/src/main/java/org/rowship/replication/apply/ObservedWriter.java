@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,24 +15,29 @@ import org.rowship.core.change.Change;
 import org.rowship.core.change.RowEdit;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
-import org.rowship.platform.database.RetryException;
 import org.rowship.storage.catalog.SchemaVersion;
-import org.rowship.storage.catalog.WriteTraits;
+import org.rowship.storage.catalog.Table;
 import org.rowship.storage.store.CommitLock;
+import org.rowship.storage.store.RowLoop;
+import org.rowship.storage.store.RowRun;
 import org.rowship.storage.store.RowStore;
+import org.rowship.storage.store.RowWrite;
 import org.rowship.storage.store.TombstoneStore;
 import org.rowship.storage.store.UniqueColumns;
 
 /**
  * Writes each change of the tables that have a replica trigger, in order. A trigger's effect cannot
  * be undone, so the rows are first locked and compared with their bases, beside earlier batches.
- * Each run of consecutive changes of one table with distinct keys is one statement. The first run
- * is written beside earlier batches too, and only its AFTER triggers wait for their commits. A
- * change of a row that did not match goes through the {@link SlowPath} alone.
+ * Each {@link RowRun} is one statement. The first run is written beside earlier batches too, and
+ * only its AFTER triggers wait for their commits. Many short runs share a {@link RowLoop}. A change
+ * of a row that did not match goes through the {@link SlowPath} alone.
  */
 final class ObservedWriter {
-  private static final Set<RowStore.Operation> UPDATES =
-      Set.of(RowStore.Operation.UPDATE, RowStore.Operation.UPDATE_UNIQUE);
+  /** Planning a {@link RowLoop} takes as long as starting this many runs. */
+  private static final int LOOP_COST_IN_RUNS = 8;
+
+  /** A shorter run is slower than its changes in a {@link RowLoop}. */
+  private static final int BREAK_EVEN_RUN_LENGTH = 16;
 
   private final ApplyTransaction transaction;
 
@@ -45,10 +48,6 @@ final class ObservedWriter {
   private final Map<RowKey, ByteBuffer> uniqueImages = new HashMap<>();
 
   private final Map<Integer, UniqueColumns> uniqueColumnsByTableId = new HashMap<>();
-
-  private final List<Change> run = new ArrayList<>();
-  private final Set<RowKey> runKeys = new HashSet<>();
-  private final Set<RowStore.Operation> runOperations = EnumSet.noneOf(RowStore.Operation.class);
 
   private final List<Change> changes;
   private final TriggerCheck triggerCheck;
@@ -82,17 +81,22 @@ final class ObservedWriter {
    * Writes the first run, as far as its rows are locked, before the holder of {@code lock} commits.
    */
   void writeAhead(CommitLock lock) throws SQLException {
-    if (!changes.isEmpty() && !getWriteTraits(changes.get(0)).hasEarlyTrigger()) {
-      writeRun(lock);
+    RowRun run = new RowRun();
+    while (isNextKeyMatched()
+        && !getTable(changes.get(nextIndex)).writeTraits().hasEarlyTrigger()
+        && tryExtendRun(run, changes.get(nextIndex))) {
+      nextIndex++;
     }
+    triggerCheck.expectWrites(run.getWrites().size());
+    run.executeWrites(transaction.getConnection(), transaction.getArrivals(), lock);
   }
 
   /** Writes the remaining changes, once {@link #lockRows} was given all their edits. */
   void writeRemaining() throws SQLException {
     while (nextIndex < changes.size()) {
       Change change = changes.get(nextIndex);
-      if (matchedKeys.contains(change.key())) {
-        writeRun(null);
+      if (isNextKeyMatched()) {
+        writeMatchedChanges();
       } else {
         transaction.setSequencePosition(change);
         SlowPath.applyChanges(transaction, List.of(change), key -> List.of(change));
@@ -141,75 +145,66 @@ final class ObservedWriter {
     tombstones.writeTombstones(matches.stream().filter(Change::isDelete).toList());
   }
 
-  /** Returns false if {@code change} must start a new run. */
-  private boolean tryExtendRun(Change change) throws SQLException {
-    RowKey key = change.key();
-    if (!matchedKeys.contains(key) || runKeys.contains(key)) {
-      return false;
+  /** Writes the changes up to the next one whose key has not matched. */
+  private void writeMatchedChanges() throws SQLException {
+    List<RowRun> runs = new ArrayList<>();
+    List<RowWrite> writes = new ArrayList<>();
+    while (isNextKeyMatched()) {
+      RowRun run = takeRun();
+      runs.add(run);
+      writes.addAll(run.getWrites());
     }
+    triggerCheck.expectWrites(writes.size());
+    if ((runs.size() - LOOP_COST_IN_RUNS) * BREAK_EVEN_RUN_LENGTH > writes.size()) {
+      new RowLoop(writes).executeWrites(transaction.getConnection(), transaction.getArrivals());
+    } else {
+      for (RowRun run : runs) {
+        run.executeWrites(transaction.getConnection(), transaction.getArrivals(), null);
+      }
+    }
+  }
+
+  private boolean isNextKeyMatched() {
+    return nextIndex < changes.size() && matchedKeys.contains(changes.get(nextIndex).key());
+  }
+
+  private RowRun takeRun() throws SQLException {
+    RowRun run = new RowRun();
+    while (isNextKeyMatched() && tryExtendRun(run, changes.get(nextIndex))) {
+      nextIndex++;
+    }
+    return run;
+  }
+
+  /** Returns false if {@code change} must start a new run. */
+  private boolean tryExtendRun(RowRun run, Change change) throws SQLException {
+    RowKey key = change.key();
     ByteBuffer replaced = uniqueImages.get(key);
     ByteBuffer image =
         change.values() == null
             ? null
             : requireNonNull(uniqueColumnsByTableId.get(key.tableId()))
                 .projectImage(change.values());
-    if (replaced == null && image == null) {
-      return true;
-    }
-    RowStore.Operation operation = chooseOperation(replaced, image);
-    if (!run.isEmpty()
-        && (change.schemaVersionId() != run.get(0).schemaVersionId()
-            || !(runOperations.contains(operation) || canJoinRun(operation)))) {
+    if ((replaced != null || image != null)
+        && !run.tryAddWrite(
+            new RowWrite(getTable(change), change, chooseOperation(replaced, image)))) {
       return false;
     }
     uniqueImages.compute(key, (unusedKey, unusedImage) -> image);
-    run.add(change);
-    runKeys.add(key);
-    runOperations.add(operation);
     return true;
   }
 
-  private static RowStore.Operation chooseOperation(
+  private static RowWrite.Operation chooseOperation(
       @Nullable ByteBuffer replacedImage, @Nullable ByteBuffer newImage) {
     if (replacedImage == null || newImage == null) {
-      return newImage == null ? RowStore.Operation.DELETE : RowStore.Operation.INSERT;
+      return newImage == null ? RowWrite.Operation.DELETE : RowWrite.Operation.INSERT;
     }
     return newImage.equals(replacedImage)
-        ? RowStore.Operation.UPDATE
-        : RowStore.Operation.UPDATE_UNIQUE;
+        ? RowWrite.Operation.UPDATE
+        : RowWrite.Operation.UPDATE_UNIQUE;
   }
 
-  private WriteTraits getWriteTraits(Change change) throws SQLException {
-    return transaction.getCatalog().getTable(change.key().tableId()).writeTraits();
-  }
-
-  /**
-   * One statement has one lock mode for its updates, and a statement trigger would see its
-   * operations in a fixed order.
-   */
-  private boolean canJoinRun(RowStore.Operation newOperation) throws SQLException {
-    return (!UPDATES.contains(newOperation) || Collections.disjoint(UPDATES, runOperations))
-        && !getWriteTraits(run.get(0)).hasStatementTrigger();
-  }
-
-  private void writeRun(@Nullable CommitLock awaitedLock) throws SQLException {
-    while (nextIndex < changes.size() && tryExtendRun(changes.get(nextIndex))) {
-      nextIndex++;
-    }
-    for (SchemaVersion schemaVersion : transaction.groupBySchemaVersion(run).keySet()) {
-      triggerCheck.expectWrites(run.size());
-      int rowCount =
-          transaction
-              .getRowStore(schemaVersion)
-              .writeInOrder(run, runOperations, transaction.getArrivals(), awaitedLock);
-      if (rowCount != run.size()) {
-        throw new RetryException(
-            "%s of %s changes of %s were written: a key was taken meanwhile, or a trigger skipped it"
-                .formatted(rowCount, run.size(), schemaVersion.tableName()));
-      }
-    }
-    run.clear();
-    runKeys.clear();
-    runOperations.clear();
+  private Table getTable(Change change) throws SQLException {
+    return transaction.getCatalog().getTable(change.key().tableId());
   }
 }

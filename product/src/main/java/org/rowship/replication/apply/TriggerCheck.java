@@ -41,7 +41,7 @@ public final class TriggerCheck {
 
   /** Records that a statement is about to write {@code rowCount} of the changes. */
   void expectWrites(int rowCount) throws SQLException {
-    if (tables.isEmpty()) {
+    if (tables.isEmpty() && rowCount > 0) {
       for (SchemaVersion schemaVersion : transaction.groupBySchemaVersion(changes).keySet()) {
         tables.add(transaction.getCatalog().getTable(schemaVersion.tableId()));
       }

@@ -32,13 +32,12 @@ public final class ChangeRelation {
       " WHERE t.table_id = ANY (ARRAY[u.table_id]) AND t.key = u.key";
 
   private final List<Change> changes;
-  private final BinaryArray indexes;
   private final List<String> names = new ArrayList<>();
   private final List<Object> parameters = new ArrayList<>();
 
   public ChangeRelation(List<Change> changes) {
     this.changes = changes;
-    indexes = addColumn("n", WireType.INT4);
+    BinaryArray indexes = addColumn("n", WireType.INT4);
     for (int index = 0; index < changes.size(); index++) {
       indexes.addNumber(index);
     }
@@ -61,12 +60,6 @@ public final class ChangeRelation {
       items.add(column.fromWire("u.k" + items.size()) + " AS " + column.getQuotedName());
     }
     return String.join(", ", items);
-  }
-
-  /** Adds a last row, in which {@code n} is -1 and all other columns are null. */
-  ChangeRelation withEndMarker() {
-    indexes.addNumber(-1);
-    return this;
   }
 
   public ChangeRelation withNumber(String name, WireType type, ToLongFunction<Change> getter) {

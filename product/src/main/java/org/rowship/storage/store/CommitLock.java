@@ -18,16 +18,15 @@ public record CommitLock(long key) {
   }
 
   /**
-   * Returns the rows of {@code relation}, and waits for the lock whose key is the next parameter
-   * after the last of them. The holder's own lock timeout bounds that wait.
+   * Returns a query for the result of {@code countQuery}, which then waits for the lock whose key
+   * is the next parameter. The holder's own lock timeout bounds that wait.
    */
-  static String waitAfterRows(ChangeRelation relation) {
+  static String waitAfterCount(String countQuery) {
     return """
-        (SELECT u.* FROM (SELECT *, (SELECT current_setting('lock_timeout')) AS timeout FROM %s OFFSET 0) u
-          WHERE CASE WHEN n >= 0 THEN true
-            WHEN set_config('lock_timeout', '0', true) IS NULL THEN false
-            WHEN pg_advisory_xact_lock_shared(?) IS NULL THEN false
-            ELSE set_config('lock_timeout', timeout, true) IS NULL END OFFSET 0) u"""
-        .formatted(relation.withEndMarker().toSql());
+        SELECT CASE WHEN set_config('lock_timeout', '0', true) IS NULL THEN NULL
+          WHEN pg_advisory_xact_lock_shared(lock_key) IS NULL THEN NULL
+          WHEN set_config('lock_timeout', timeout, true) IS NOT NULL THEN count END
+        FROM (SELECT (%s), current_setting('lock_timeout'), ? OFFSET 0) counted (count, timeout, lock_key)"""
+        .formatted(countQuery);
   }
 }

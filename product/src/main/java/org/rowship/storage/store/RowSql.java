@@ -5,41 +5,68 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.Table;
 
 /**
  * The text of {@link RowStore}'s writes, from a {@link ChangeRelation} {@code u} to a table {@code
  * t}.
+ *
+ * @param keepsEpoch whether updates leave the token epoch unassigned. An assignment makes each
+ *     statement parse and evaluate the conditions of {@code restamp_triggers.sql}.
  */
-record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns) {
+record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean keepsEpoch) {
+  static RowSql forSuccessors(Table table, List<Change> changes) {
+    return new RowSql(table.schemaVersion(), UniqueColumns.of(table), keepsEpoch(changes));
+  }
+
+  /**
+   * Returns whether each change certainly has the token epoch of its base, which is never higher.
+   */
+  static boolean keepsEpoch(List<Change> changes) {
+    for (Change change : changes) {
+      if (change.stamp().tokenEpoch() != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the condition that joins {@code t} to the key columns of {@code u}. */
   String getKeyMatch() {
+    return getKeyMatch(true);
+  }
+
+  private String getKeyMatch(boolean isJoin) {
     List<String> comparisons = new ArrayList<>();
     for (Column column : schemaVersion.keyColumns()) {
       String value = column.fromWire("u.k" + comparisons.size());
       // ANY forces an index probe for each change, as in ChangeRelation.KEY_MATCH.
       String operand =
-          comparisons.isEmpty() && column.isScalar() ? "ANY (ARRAY[" + value + "])" : value;
+          isJoin && comparisons.isEmpty() && column.isScalar()
+              ? "ANY (ARRAY[" + value + "])"
+              : value;
       comparisons.add("t." + column.getQuotedName() + " = " + operand);
     }
     return String.join(" AND ", comparisons);
   }
 
-  String getInsert(ChangeRelation relation) {
+  String getInsert(@Nullable ChangeRelation relation) {
     Map<String, String> values = getInsertValues();
-    return "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s"
+    return "INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE SELECT %s%s"
         .formatted(
             schemaVersion.tableName(),
             String.join(", ", values.keySet()),
             String.join(", ", values.values()),
-            relation.toSql());
+            formatSource(" FROM ", relation));
   }
 
   /** With {@code keepsUniqueValues}, it skips the rows in which a unique column would change. */
   String getUpdate(ChangeRelation relation, String condition, boolean keepsUniqueValues) {
-    Map<String, String> assignments = getAssignments();
+    Map<String, String> assignments = getUpdateAssignments(true);
     String uniqueCondition =
         keepsUniqueValues ? " AND " + uniqueColumns.removeAssignments(assignments) : "";
     return selectWritten(
@@ -53,34 +80,36 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns) {
         "DELETE FROM " + schemaVersion.tableName() + " t USING ", relation, condition);
   }
 
-  /** {@code source} also has the column {@code is_delete}. */
-  String getMerge(String source, Set<RowStore.Operation> operations) {
-    StringBuilder sql =
-        new StringBuilder(
-            "MERGE INTO "
-                + schemaVersion.tableName()
-                + " t USING "
-                + source
-                + " ON "
-                + getKeyMatch());
-    if (operations.contains(RowStore.Operation.DELETE)) {
-      sql.append(" WHEN MATCHED AND u.is_delete = 1 THEN DELETE");
+  /** Returns an unconditional write of {@code relation}, or else of a PL/pgSQL record {@code u}. */
+  String getWrite(RowWrite.Operation operation, @Nullable ChangeRelation relation) {
+    String table = schemaVersion.tableName() + " t";
+    String condition = " WHERE " + getKeyMatch(relation != null);
+    return switch (operation) {
+      case INSERT -> getInsert(relation);
+      case DELETE -> "DELETE FROM " + table + formatSource(" USING ", relation) + condition;
+      case UPDATE, UPDATE_UNIQUE ->
+          "UPDATE "
+              + table
+              + " SET "
+              + joinAssignments(getUpdateAssignments(operation == RowWrite.Operation.UPDATE_UNIQUE))
+              + formatSource(" FROM ", relation)
+              + condition;
+    };
+  }
+
+  private static String formatSource(String keyword, @Nullable ChangeRelation relation) {
+    return relation == null ? "" : keyword + relation.toSql();
+  }
+
+  private Map<String, String> getUpdateAssignments(boolean assignsUniqueColumns) {
+    Map<String, String> assignments = getAssignments();
+    if (keepsEpoch) {
+      assignments.remove("_token_epoch");
     }
-    boolean changesUniqueValues = operations.contains(RowStore.Operation.UPDATE_UNIQUE);
-    if (changesUniqueValues || operations.contains(RowStore.Operation.UPDATE)) {
-      Map<String, String> assignments = getAssignments();
-      if (!changesUniqueValues) {
-        uniqueColumns.removeAssignments(assignments);
-      }
-      sql.append(" WHEN MATCHED THEN UPDATE SET ").append(joinAssignments(assignments));
+    if (!assignsUniqueColumns) {
+      uniqueColumns.removeAssignments(assignments);
     }
-    if (operations.contains(RowStore.Operation.INSERT)) {
-      Map<String, String> values = getInsertValues();
-      sql.append(
-          " WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)"
-              .formatted(String.join(", ", values.keySet()), String.join(", ", values.values())));
-    }
-    return sql.toString();
+    return assignments;
   }
 
   /** Completes {@code write} to a query for the array of the indexes that it wrote. */

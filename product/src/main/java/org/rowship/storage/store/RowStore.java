@@ -1,6 +1,5 @@
 package org.rowship.storage.store;
 
-import com.google.common.collect.ObjectArrays;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -9,11 +8,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
@@ -33,15 +30,6 @@ public final class RowStore {
   private static final String IS_BASE =
       "t._origin = u.base_origin AND t._origin_counter = u.base_counter";
 
-  /** What a change does to the table. */
-  public enum Operation {
-    INSERT,
-    /** Changes none of the {@link UniqueColumns}. */
-    UPDATE,
-    UPDATE_UNIQUE,
-    DELETE
-  }
-
   /** A stored row, with its unique columns as from {@link UniqueColumns#projectImage}. */
   public record LockedRow(ChangeId id, ByteBuffer uniqueImage) {}
 
@@ -53,21 +41,32 @@ public final class RowStore {
 
   /** Creates a store whose updates assign all columns. */
   public RowStore(Connection connection, SchemaVersion schemaVersion) {
-    this(() -> connection, schemaVersion, UniqueColumns.NONE);
+    this(() -> connection, schemaVersion, UniqueColumns.NONE, false);
   }
 
   /** Asks for the connection only when a statement's parameters are ready. */
   public RowStore(Supplier<Connection> connection, Table table) {
-    this(connection, table.schemaVersion(), UniqueColumns.of(table));
+    this(connection, table.schemaVersion(), UniqueColumns.of(table), false);
   }
 
   private RowStore(
-      Supplier<Connection> connection, SchemaVersion schemaVersion, UniqueColumns uniqueColumns) {
+      Supplier<Connection> connection,
+      SchemaVersion schemaVersion,
+      UniqueColumns uniqueColumns,
+      boolean keepsEpoch) {
     this.connection = connection;
     this.schemaVersion = schemaVersion;
     this.uniqueColumns = uniqueColumns;
-    rowSql = new RowSql(schemaVersion, uniqueColumns);
+    rowSql = new RowSql(schemaVersion, uniqueColumns, keepsEpoch);
     keyMatch = rowSql.getKeyMatch();
+  }
+
+  /**
+   * Returns a faster store for {@code changes}, each of which descends from the row that it
+   * replaces.
+   */
+  public RowStore forSuccessors(List<Change> changes) {
+    return new RowStore(connection, schemaVersion, uniqueColumns, RowSql.keepsEpoch(changes));
   }
 
   /** Returns the condition that joins the table {@code t} to the key columns of {@code u}. */
@@ -139,29 +138,6 @@ public final class RowStore {
     }
     return updateWhere(
         remaining, createRowRelation(remaining, arrivals).withBase(), IS_BASE, false);
-  }
-
-  /**
-   * Writes locked keys in list order, in one statement without a comparison of bases, and returns
-   * the number of rows written. A change is an insert if its key has no row.
-   *
-   * @param awaitedLock if not null, AFTER triggers fire only once its transaction has ended
-   */
-  public int writeInOrder(
-      List<Change> changes,
-      Set<Operation> operations,
-      Function<Change, Arrival> arrivals,
-      @Nullable CommitLock awaitedLock)
-      throws SQLException {
-    ChangeRelation relation =
-        createRowRelation(changes, arrivals)
-            .withNumber("is_delete", WireType.INT4, change -> change.isDelete() ? 1 : 0);
-    String source = awaitedLock == null ? relation.toSql() : CommitLock.waitAfterRows(relation);
-    Object[] parameters = relation.getParameters();
-    return Sql.update(
-        connection.get(),
-        rowSql.getMerge(source, operations),
-        awaitedLock == null ? parameters : ObjectArrays.concat(parameters, awaitedLock.key()));
   }
 
   /** Like {@link #updateRows}, but replaces each stored row whose change is in {@code replaced}. */
@@ -249,7 +225,7 @@ public final class RowStore {
     return findSkipped(changes, relation, rowSql.getDelete(relation, IS_BASE));
   }
 
-  private ChangeRelation createRowRelation(List<Change> changes, Function<Change, Arrival> arrivals)
+  ChangeRelation createRowRelation(List<Change> changes, Function<Change, Arrival> arrivals)
       throws SQLException {
     ChangeRelation relation =
         new ChangeRelation(changes)
