@@ -9,6 +9,7 @@ DECLARE
   epoch int;
   holder int;
   deleted_key bytea;
+  old_key record;
 BEGIN
   SELECT n.origin, n.counter, n.version + 1, clock_timestamp(), n.token_epoch, n.token_holder, n.compact_key, ${is_bulk}
   INTO base_origin, base_counter, new_version, deleted_at, epoch, holder, deleted_key, is_bulk FROM ${rows} n;
@@ -26,12 +27,16 @@ BEGIN
     IF NOT FOUND THEN
       ${replace_single}
     END IF;
+    ${append_marker}
+    -- With the key as parameters, only its own partition is opened.
+    SELECT ${key_columns} INTO old_key FROM ${rows} n;
+    EXIT deletes WHEN NOT EXISTS (SELECT FROM ${table} t WHERE ${old_key_match});
   ELSIF NOT may_have_written THEN
     ${append_bulk}
     EXIT deletes;
   ELSE
     ${append_bulk_with_links}
+    ${append_marker}
   END IF;
-  ${append_marker}
   ${restamp}
 END;

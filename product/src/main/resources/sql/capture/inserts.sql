@@ -57,8 +57,8 @@ BEGIN
     END IF;
   END IF;
   DELETE FROM ${tombstones} d WHERE d.ctid = ANY (placeholder_tids);
-  ${token_guard}
   IF tombstone_tids IS NOT NULL THEN
+    ${token_guard}
     PERFORM rowship.extend_lookup_limit();
     ${append_with_bases}
     DELETE FROM ${tombstones} t WHERE t.ctid = ANY (ARRAY(SELECT CASE WHEN ${outranks_tombstone} THEN d.tid END FROM ${pairs}));
@@ -66,7 +66,10 @@ BEGIN
     IF row_count < cardinality(tombstone_tids) THEN
       ${restamp}
     END IF;
-  ELSIF is_bulk THEN
+    EXIT inserts;
+  END IF;
+  ${new_key_token_guard}
+  IF is_bulk THEN
     ${append_bulk}
   ELSE
     ${append_single}

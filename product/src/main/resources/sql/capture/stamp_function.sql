@@ -36,12 +36,13 @@ CREATE OR REPLACE FUNCTION rowship.stamp_${table_id}() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER ${stamp_settings} AS $rowship$
 DECLARE
   drawn_counter bigint;
+  unused_result bigint;
 BEGIN
   -- OLD is null in an insert.
   IF ${is_same_key} THEN
     IF ${has_same_values} THEN
       IF pg_catalog.texteq(pg_catalog.current_setting('rowship.force_edit', true), 'on') IS NOT TRUE THEN
-        IF ${captures_rows} AND OLD._counter OPERATOR(pg_catalog.=) OLD._origin_counter THEN
+        IF rowship.captures_rows(${is_partitioned}) AND OLD._counter OPERATOR(pg_catalog.=) OLD._origin_counter THEN
           OLD._counter := OLD._counter OPERATOR(pg_catalog.+) 1;
         END IF;
         RETURN OLD;
@@ -51,7 +52,7 @@ BEGIN
     NEW._token_holder := OLD._token_holder;
     NEW._token_epoch := OLD._token_epoch;
     ${draw_counter}
-    NEW._counter := CASE WHEN ${captures_rows} THEN drawn_counter OPERATOR(pg_catalog.+) 1 ELSE drawn_counter END;
+    NEW._counter := CASE WHEN rowship.captures_rows(${is_partitioned}) THEN drawn_counter OPERATOR(pg_catalog.+) 1 ELSE drawn_counter END;
     -- A backfill keeps the edit time, so that any concurrent edit outranks it.
     NEW._edited_at := CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('rowship.backfill', true), 'on')
       THEN OLD._edited_at ELSE pg_catalog.clock_timestamp() END;
@@ -60,16 +61,19 @@ BEGIN
       PERFORM rowship.check_first_copy(TG_RELID);
     END IF;
     ${position_guard}
-    ${start_row_capture}
+    IF ${is_partitioned} AND OLD._version IS NOT NULL THEN
+      unused_result := pg_catalog.setval('rowship.row_capture_owner', pg_catalog.txid_current());
+    END IF;
     NEW._version := 1;
     NEW._token_holder := ${first_token_holder};
     NEW._token_epoch := ${first_token_epoch};
     ${draw_counter}
-    NEW._counter := CASE WHEN OLD._version IS NULL AND NOT ${captures_rows} THEN drawn_counter ELSE drawn_counter OPERATOR(pg_catalog.+) 1 END;
+    NEW._counter := CASE WHEN OLD._version IS NULL AND NOT rowship.captures_rows(${is_partitioned}) THEN drawn_counter ELSE drawn_counter OPERATOR(pg_catalog.+) 1 END;
     NEW._edited_at := pg_catalog.clock_timestamp();
     -- The lookup only saves a restamp, which resets the session's plans, takes predicate locks and fires replica triggers.
     -- A row trigger would restamp each row separately.
-    IF ${captures_rows} OR rowship.has_replica_triggers(${relations}) OR rowship.is_lookup_useful(drawn_counter) THEN
+    IF ${is_partitioned} AND NEW._counter OPERATOR(pg_catalog.<>) drawn_counter
+        OR rowship.has_replica_triggers(${relations}) OR rowship.is_lookup_useful(drawn_counter) THEN
       NEW := rowship.look_up_base_${table_id}(NEW);
     END IF;
   END IF;

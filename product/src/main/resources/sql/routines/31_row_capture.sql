@@ -11,14 +11,14 @@ EXCEPTION WHEN object_not_in_prerequisite_state THEN
 END $$;
 
 -- Once true, it stays so until the transaction ends. The planner inlines it.
-CREATE OR REPLACE FUNCTION rowship.captures_rows() RETURNS boolean LANGUAGE sql
-RETURN (NOT rowship.has_statistics() OR pg_stat_get_xact_blocks_fetched('rowship.row_capture_owner'::regclass) > 0)
+CREATE OR REPLACE FUNCTION rowship.captures_rows(is_partitioned boolean) RETURNS boolean LANGUAGE sql
+RETURN is_partitioned AND (NOT rowship.has_statistics() OR pg_stat_get_xact_blocks_fetched('rowship.row_capture_owner'::regclass) > 0)
   AND rowship.owns_row_capture();
 
 -- For a trigger's WHEN clause, which each statement plans again, with the application's privileges.
 CREATE OR REPLACE FUNCTION rowship.is_row_trigger_due() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
-  RETURN rowship.captures_rows();
+  RETURN rowship.captures_rows(true);
 END $$;
 
 -- Returns false if the delete of this row version was claimed before. An upsert takes no predicate lock.

@@ -46,16 +46,26 @@ public final class WriteBenchmark {
           UPDATE + " = ?",
           DELETE + " = ?");
 
-  public record Measurement(String name, double plainRowsPerSecond, double rowsPerSecond) {
+  /**
+   * The WAL sender's times are CPU microseconds for each row. It also reads the plain table's WAL.
+   */
+  public record Measurement(
+      String name,
+      double plainRowsPerSecond,
+      double rowsPerSecond,
+      double plainWalSenderMicros,
+      double walSenderMicros) {
     String formatText() {
       return String.format(
           Locale.ROOT,
-          "%-15s %,9.0f rows/s, plain %,9.0f: %3.0f%%, or %4.1f times as long",
+          "%-15s %,9.0f rows/s, plain %,9.0f: %3.0f%%, or %4.1f times as long; WAL sender %4.1f us, plain %4.1f",
           name,
           rowsPerSecond,
           plainRowsPerSecond,
           100 * rowsPerSecond / plainRowsPerSecond,
-          plainRowsPerSecond / rowsPerSecond);
+          plainRowsPerSecond / rowsPerSecond,
+          walSenderMicros,
+          plainWalSenderMicros);
     }
   }
 
@@ -65,6 +75,8 @@ public final class WriteBenchmark {
       return measurements.stream().map(Measurement::formatText).collect(Collectors.joining("\n"));
     }
   }
+
+  private record Cost(double elapsedSeconds, double walSenderSeconds) {}
 
   @FunctionalInterface
   private interface Write {
@@ -76,6 +88,7 @@ public final class WriteBenchmark {
   private final int bulkRowCount;
   private final int keysPerClient;
   private final List<Measurement> measurements = new ArrayList<>();
+  private int probeCount;
 
   /** Each bulk statement writes as many rows as {@code options} seeds. */
   public WriteBenchmark(Deployment deployment, ScenarioOptions options, int keysPerClient) {
@@ -158,12 +171,31 @@ public final class WriteBenchmark {
   private void measureWrites(String name, int connectionCount, long rowsPerConnection, Write write)
       throws IOException, SQLException {
     double rowCount = (double) connectionCount * rowsPerConnection;
+    Cost plain = measureCost(PLAIN_SCHEMA, connectionCount, write);
+    Cost replicated = measureCost("public", connectionCount, write);
     measurements.add(
         new Measurement(
             name,
-            rowCount / measureSeconds(PLAIN_SCHEMA, connectionCount, write),
-            rowCount / measureSeconds("public", connectionCount, write)));
-    waitUntilReplicated(measurements.size());
+            rowCount / plain.elapsedSeconds,
+            rowCount / replicated.elapsedSeconds,
+            1e6 * plain.walSenderSeconds / rowCount,
+            1e6 * replicated.walSenderSeconds / rowCount));
+  }
+
+  private Cost measureCost(String schema, int connectionCount, Write write)
+      throws IOException, SQLException {
+    try (OfficeMonitor monitor = new OfficeMonitor(deployment.getHead())) {
+      OfficeSample start = monitor.takeSample();
+      double elapsedSeconds = measureSeconds(schema, connectionCount, write);
+      waitUntilReplicated(++probeCount);
+      return new Cost(
+          elapsedSeconds,
+          monitor
+              .takeSample()
+              .computeUsageSince(start)
+              .cpuSeconds()
+              .getOrDefault("wal_sender", Double.NaN));
+    }
   }
 
   /** Returns the time of the slowest client, without that for connecting. */

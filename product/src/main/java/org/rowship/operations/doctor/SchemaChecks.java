@@ -86,7 +86,7 @@ final class SchemaChecks {
             CASE WHEN g.oid IS NULL THEN 'rebuild the office with ''rowship join'''
               ELSE format('ALTER TABLE %s ENABLE TRIGGER %I, then run ''rowship verify''', part, name) END AS fix
           FROM member CROSS JOIN unnest(ARRAY['~rowship_stamp', '!rowship_capture', '!rowship_capture_update', '!rowship_capture_delete']
-              || CASE WHEN pg_partition_root(part) IS NOT NULL THEN ARRAY['!rowship_capture_row'] END) name
+              || CASE WHEN pg_partition_root(part) IS NOT NULL THEN ARRAY['!rowship_capture_row', '!rowship_capture_row_delete'] END) name
             LEFT JOIN pg_trigger g ON g.tgrelid = part AND g.tgname = name
           WHERE g.oid IS NULL OR g.tgenabled NOT IN ('O', 'A')
           UNION ALL

@@ -77,6 +77,10 @@ final class CaptureSql {
     variables.put("outranks_tombstone", OUTRANKS_TOMBSTONE);
     variables.put("has_tokens", String.valueOf(table.token()));
     variables.put("token_guard", TokenSql.getInsertGuard(table, pairs));
+    variables.put(
+        "new_key_token_guard",
+        TokenSql.getInsertGuard(
+            table, "%s n, (SELECT (NULL::%s).*) d".formatted(rows, tombstones.getName())));
     // Without CASE, the first condition would get a plan node of its own.
     variables.put(
         "append_single_new_key",
@@ -156,9 +160,9 @@ final class CaptureSql {
         "(VALUES %s) n (origin, counter, version, edited_at, token_epoch, token_holder, compact_key)"
             .formatted(tombstone);
     Map<String, String> variables = new HashMap<>();
-    variables.put("is_partitioned", String.valueOf(isPartitioned));
     variables.put("token_guard", TokenSql.getWriteGuard(table, rows));
     variables.put("tombstone", tombstone);
+    variables.put("old_key_match", joinKeyColumns("t.%s = old_key.k%s", " AND "));
     variables.put(
         "claim_single",
         isPartitioned
@@ -186,7 +190,7 @@ final class CaptureSql {
 
   private String claimDelete(String arguments) {
     return isPartitioned
-        ? "(NOT rowship.captures_rows() OR rowship.claim_delete(%s, %s))"
+        ? "(NOT rowship.captures_rows(true) OR rowship.claim_delete(%s, %s))"
             .formatted(table.id(), arguments)
         : "true";
   }
@@ -208,7 +212,6 @@ final class CaptureSql {
         "restamp",
         rows,
         Map.of(
-            "key_columns", joinKeyColumns("n.k%2$s", ", "),
             // ANY leaves the planner only an index probe for each key.
             "key_match", joinKeyColumns("t.%s = ANY (ARRAY[d.k%s])", " AND "),
             "stored_pair", storedPair,
@@ -312,6 +315,7 @@ final class CaptureSql {
     Map<String, Object> variables = new HashMap<>(tableVariables);
     variables.putAll(fragmentVariables);
     variables.put("rows", rows);
+    variables.put("key_columns", joinKeyColumns("n.k%2$s", ", "));
     variables.put("is_bulk", getBulkCondition(rows));
     variables.put("append_marker", OutboxSql.APPEND_MARKER);
     return SqlTemplate.render("capture/" + name + ".sql", variables);

@@ -26,13 +26,6 @@ public final class CaptureTriggers {
 
   private static final long MIN_BLOCK_OFFSET = Long.MIN_VALUE / 2;
 
-  /** See {@code 31_row_capture.sql}. */
-  private static final String START_ROW_CAPTURE =
-      """
-      IF OLD._version IS NOT NULL THEN
-        PERFORM pg_catalog.setval('rowship.row_capture_owner', pg_catalog.txid_current());
-      END IF;""";
-
   /** Triggers fire in the byte order of their names. */
   private static final String STAMP_TRIGGERS =
       """
@@ -53,9 +46,12 @@ public final class CaptureTriggers {
         REFERENCING OLD TABLE old_rows EXECUTE FUNCTION rowship.capture_delete_%2$s();
       """;
 
-  private static final String ROW_TRIGGER =
+  /** See {@code 31_row_capture.sql}. */
+  private static final String ROW_TRIGGERS =
       """
-      CREATE OR REPLACE TRIGGER "!rowship_capture_row" AFTER INSERT OR UPDATE OR DELETE ON %1$s
+      CREATE OR REPLACE TRIGGER "!rowship_capture_row" AFTER INSERT OR UPDATE ON %1$s
+        FOR EACH ROW WHEN (NEW._counter <> NEW._origin_counter) EXECUTE FUNCTION rowship.capture_row_%2$s();
+      CREATE OR REPLACE TRIGGER "!rowship_capture_row_delete" AFTER DELETE ON %1$s
         FOR EACH ROW WHEN (rowship.is_row_trigger_due()) EXECUTE FUNCTION rowship.capture_row_%2$s();
       """;
 
@@ -102,8 +98,7 @@ public final class CaptureTriggers {
     List<String> members = DdlGuard.getTableTree(connection, table.name());
     Map<String, Object> variables = readTableVariables(connection, table, members);
     variables.put("office_id", officeId);
-    variables.put("captures_rows", isPartitioned ? "rowship.captures_rows()" : "false");
-    variables.put("start_row_capture", isPartitioned ? START_ROW_CAPTURE : "");
+    variables.put("is_partitioned", isPartitioned);
     variables.putAll(TokenSql.install(connection, table, officeId, variables));
     StringBuilder script =
         new StringBuilder(SqlTemplate.render("capture/stamp_function.sql", variables));
@@ -125,7 +120,7 @@ public final class CaptureTriggers {
     Sql.execute(connection, script.toString());
     DdlGuard.installStatementTriggers(connection, table.name());
     if (isPartitioned) {
-      Sql.execute(connection, ROW_TRIGGER.formatted(table.name(), table.id()));
+      Sql.execute(connection, ROW_TRIGGERS.formatted(table.name(), table.id()));
       grantFunctionsToPartitionOwner(connection, table);
     }
   }
