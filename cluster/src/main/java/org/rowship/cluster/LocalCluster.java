@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.rowship.cluster.process.Commands;
@@ -20,7 +21,9 @@ import org.rowship.cluster.proxy.LinkConditions;
 import org.rowship.cluster.proxy.LinkControl;
 import org.rowship.cluster.proxy.LinkProxy;
 import org.rowship.cluster.proxy.LinkTraffic;
+import org.rowship.operations.convergence.Convergence;
 import org.rowship.platform.config.NetworkConfig;
+import org.rowship.platform.config.OfficeDirectory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,8 +99,10 @@ public final class LocalCluster {
     return layout.root();
   }
 
-  public Path getLogDirectory() {
-    return layout.getLogDirectory();
+  /** Waits until every office has applied every change that is committed now. */
+  public void waitUntilConverged(Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    Convergence.awaitConvergence(OfficeDirectory.open(getHead().getDirectory()), timeout);
   }
 
   /** Returns the network that the cluster was created with, before any membership change. */

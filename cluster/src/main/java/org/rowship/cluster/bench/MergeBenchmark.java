@@ -9,8 +9,6 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.TimeoutException;
 import org.rowship.cluster.process.Polling;
-import org.rowship.operations.convergence.Convergence;
-import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
 
@@ -35,13 +33,12 @@ public record MergeBenchmark(LocalDeployment deployment, int conflictCount, Dura
 
   public Result run() throws IOException, SQLException, InterruptedException, TimeoutException {
     BenchOffice depotOffice = deployment.getOffices().get(1);
-    OfficeDirectory headDirectory =
-        OfficeDirectory.open(deployment.cluster().getHead().getDirectory());
+
     try (Connection head = deployment.getHead().connect();
         Connection depot = depotOffice.connect();
         TaskGroup tasks = new TaskGroup()) {
       Sql.update(head, "INSERT INTO parcel SELECT generate_series(1, ?)", conflictCount);
-      Convergence.awaitConvergence(headDirectory, timeout);
+      deployment.cluster().waitUntilConverged(timeout);
       deployment.setLinkCut(depotOffice.name(), true);
       Sql.execute(depot, "UPDATE parcel SET delivered_at = clock_timestamp()");
       Sql.execute(head, "UPDATE parcel SET paid_at = clock_timestamp()");
@@ -57,7 +54,7 @@ public record MergeBenchmark(LocalDeployment deployment, int conflictCount, Dura
         Thread.sleep(50);
       }
       probe.start(deployment.getHead(), depotOffice, tasks);
-      Convergence.awaitConvergence(headDirectory, timeout);
+      deployment.cluster().waitUntilConverged(timeout);
       long endNanos = System.nanoTime();
       probe.stopWriting();
       Polling.waitUntil("the probes", timeout, () -> probe.hasArrived(endNanos));

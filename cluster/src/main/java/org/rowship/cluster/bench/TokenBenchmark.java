@@ -29,8 +29,6 @@ import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.LocalOffice;
-import org.rowship.operations.convergence.Convergence;
-import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
 
 /**
@@ -127,11 +125,11 @@ public final class TokenBenchmark {
           "INSERT INTO rate SELECT n, 0, 0, 1 FROM generate_series(?, ?) n",
           FreightNetwork.RATE_COUNT + 1,
           options.keyCount());
-      waitUntilConverged();
+      cluster.waitUntilConverged(TIMEOUT);
       spreadTokens();
       Histogram loaded = new ConcurrentHistogram(3);
       double handoffsPerSecond = runLoad(head, loaded);
-      waitUntilConverged();
+      cluster.waitUntilConverged(TIMEOUT);
       Histogram uncontended = runUncontended();
       checkIncrements();
       return new Result(
@@ -285,11 +283,11 @@ public final class TokenBenchmark {
 
   private void checkIncrements()
       throws IOException, InterruptedException, SQLException, TimeoutException {
-    waitUntilConverged();
+    cluster.waitUntilConverged(TIMEOUT);
     for (LocalOffice office : cluster.getOffices()) {
       try (Connection connection = office.connect()) {
-        long total = queryLong(connection, "SELECT sum(revision) FROM rate");
-        long conflictCount = queryLong(connection, "SELECT count(*) FROM rowship.conflict");
+        long total = Sql.queryLong(connection, "SELECT sum(revision) FROM rate");
+        long conflictCount = Sql.queryLong(connection, "SELECT count(*) FROM rowship.conflict");
         checkState(
             total == increments.size() && conflictCount == 0,
             "%s has %s increments and %s conflicts, expected %s and none",
@@ -299,13 +297,5 @@ public final class TokenBenchmark {
             increments.size());
       }
     }
-  }
-
-  private void waitUntilConverged() throws IOException, InterruptedException, TimeoutException {
-    Convergence.awaitConvergence(OfficeDirectory.open(cluster.getHead().getDirectory()), TIMEOUT);
-  }
-
-  private static long queryLong(Connection connection, String sql) throws SQLException {
-    return Sql.queryLong(connection, sql);
   }
 }

@@ -9,7 +9,6 @@ import java.util.concurrent.TimeoutException;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.bench.Deployment;
 import org.rowship.cluster.bench.LocalDeployment;
-import org.rowship.operations.convergence.Convergence;
 import org.rowship.operations.verify.Verifier;
 import org.rowship.operations.verify.VerifyReport;
 import org.rowship.platform.config.OfficeDirectory;
@@ -61,12 +60,12 @@ public final class DemoCommand extends ScenarioCommand {
       LocalCluster cluster, PrintStream log, Duration timeout)
       throws IOException, InterruptedException, SQLException, TimeoutException {
     Deployment deployment = new LocalDeployment(cluster);
-    OfficeDirectory headDirectory = OfficeDirectory.open(cluster.getHead().getDirectory());
+
     String depotName = "depot-1";
     try (Connection head = cluster.getHead().connect();
         Connection depot = cluster.getOffice(depotName).connect()) {
       long id = Sql.queryLong(head, "INSERT INTO parcel VALUES (rowship.next_key()) RETURNING id");
-      Convergence.awaitConvergence(headDirectory, timeout);
+      cluster.waitUntilConverged(timeout);
       log.println(
           "Cut off again, "
               + depotName
@@ -75,7 +74,7 @@ public final class DemoCommand extends ScenarioCommand {
       Sql.update(depot, "UPDATE parcel SET delivered_at = now() WHERE id = ?", id);
       Sql.update(head, "UPDATE parcel SET paid_at = now() WHERE id = ?", id);
       deployment.setLinkCut(depotName, false);
-      Convergence.awaitConvergence(headDirectory, timeout);
+      cluster.waitUntilConverged(timeout);
       log.println(
           Sql.<String>queryOne(
               depot,

@@ -53,11 +53,6 @@ public final class ManagedProcess {
     return getProcess().pid();
   }
 
-  /** Returns the largest resident set size that the running process has had. */
-  public long getPeakRssBytes() throws IOException {
-    return readProcBytes(Path.of("/proc/" + getPid() + "/status"), "VmHWM:");
-  }
-
   /**
    * Starts {@code command} in a session of its own, so that it outlives this process. It inherits
    * no environment variable that starts with PG or one of {@code removedPrefixes}.

@@ -69,7 +69,7 @@ public final class Agent {
             operations.getAdmin().setUnavailableCause(state);
           });
       Session session = new Session(directory, operations.getAdmin(), continuity, tasks);
-      operations.attachSession(session, session.getTokens());
+      operations.attachSession(session);
       return tasks.awaitFailure();
     } catch (InterruptedException e) {
       throw e;

@@ -1,7 +1,6 @@
 package org.rowship.app.agent;
 
 import java.io.IOException;
-import java.sql.SQLException;
 import org.rowship.app.console.ConflictEndpoints;
 import org.rowship.app.console.ConsoleSite;
 import org.rowship.app.console.OverviewEndpoint;
@@ -20,6 +19,7 @@ import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.progress.Replication;
 
@@ -58,25 +58,27 @@ final class Operations implements AutoCloseable {
   }
 
   /** Starts the services that end with {@code session}. */
-  void attachSession(Session session, TokenService tokens) throws SQLException {
-    TaskGroup tasks = session.getTasks();
+  void attachSession(Session session) {
+    OfficeContext office = session.getContext();
+    TokenService tokens = session.getTokens();
+    Rpc rpc = session.getRpc();
+    TaskGroup tasks = office.tasks;
     Replication replication = session.getReplication();
-    ReleaseExchange releases = new ReleaseExchange(replication, session.getRpc());
-    ConnectionPool pool = session.getContext().pool;
+    ReleaseExchange releases = new ReleaseExchange(replication, rpc);
+    ConnectionPool pool = office.pool;
     tasks.startPeriodic(
         "releases", ReleaseExchange.INTERVAL, () -> pool.run(releases::synchronizeReleases));
-    AntiEntropy antiEntropy =
-        EntropyWiring.startAntiEntropy(session.getContext(), replication, session.getRpc());
+    AntiEntropy antiEntropy = EntropyWiring.startAntiEntropy(office, replication, rpc);
     StatusService status =
         new StatusService(
             replication,
-            session.getRpc(),
+            rpc,
             tokens::getSuspendingIds,
             tokens::getWaitingCalls,
             releases::getReleases,
             antiEntropy::getStatus);
-    Merger merger = ConflictWiring.startMerger(session.getContext(), replication);
-    status.start(pool, session.getDirectory().getTlsDirectory(), merger::getFailures, tasks);
+    Merger merger = ConflictWiring.startMerger(office, replication);
+    status.start(pool, office.directory.getTlsDirectory(), merger::getFailures, tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
     tasks.register(monitoring.attachSession(status, replication));
@@ -84,7 +86,7 @@ final class Operations implements AutoCloseable {
     ProbeService probes =
         new ProbeService(
             replication,
-            session.getRpc(),
+            rpc,
             lossDetector::requestCheck,
             merger::requestDrain,
             () -> antiEntropy.expediteUrgentWork() || tokens.isRestoringEdits(),

@@ -179,7 +179,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
       throw e;
     } catch (SQLException e) {
       // An unknown table or schema version only means that its migration is still in transit.
-      if ("42704".equals(e.getSQLState())
+      if (SqlStates.hasState(e, SqlStates.UNDEFINED_OBJECT)
           || catalogVersion != readCatalogVersion()
           || (++exchangeFailureCount < MAX_EXCHANGE_FAILURE_COUNT
               && !DISK_FULL.equals(e.getSQLState()))) {
