@@ -143,6 +143,24 @@ class HaltIT {
         .containsExactly("clone", "original");
   }
 
+  /** The neighbor's newest witnesses are all of a later incarnation. */
+  @Test
+  void provesABackupThatHasAllOfItsIncarnation() throws Exception {
+    cluster.kill(DEPOT, ProcessKind.AGENT);
+    cluster.execute(DEPOT, "UPDATE item SET name = 'backup' WHERE id = 500");
+    Path backup = cluster.copyDisk(DEPOT);
+    cluster.start(DEPOT, ProcessKind.BOTH);
+    for (int index = 0; index < 10; index++) {
+      cluster.execute(DEPOT, "UPDATE item SET name = " + index + " WHERE id = 500");
+      cluster.waitUntilValue("head", "SELECT name FROM item WHERE id = 500", index);
+    }
+
+    cluster.restoreDisk(DEPOT, backup);
+    cluster.start(DEPOT, ProcessKind.BOTH);
+    cluster.waitUntilConverged();
+    UncheckedRollbackIT.assertValues(cluster, 500, "9");
+  }
+
   /** Makes the origin survive a restart, and returns the statement that undoes this. */
   static String pinOrigin(TestCluster cluster, String office) throws Exception {
     String definition =

@@ -3,10 +3,12 @@ package org.rowship.coordination.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.sql.Connection;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
 /** A rollback to a point whose segments the neighbor has deleted looks like a restored backup. */
@@ -133,8 +135,14 @@ class UncheckedRollbackIT {
     cluster.execute(DEPOT, sharedEdit);
     Path snapshot = cluster.copyDisk(DEPOT);
     cluster.start(DEPOT, ProcessKind.BOTH);
-    long counter = cluster.queryLong(DEPOT, firstEdit + " RETURNING _origin_counter");
-    cluster.execute(DEPOT, laterEdit);
+    long counter;
+    try (Connection connection = cluster.connect(DEPOT)) {
+      // The neighbor remembers only the last change of a deleted segment, which is not reused.
+      connection.setAutoCommit(false);
+      counter = Sql.queryLong(connection, firstEdit + " RETURNING _origin_counter");
+      Sql.execute(connection, laterEdit + "; UPDATE item SET name = md5(name) WHERE id = 3");
+      connection.commit();
+    }
     cluster.waitUntilConverged();
     long position =
         cluster.queryLong("head", "SELECT max(position) FROM rowship.segment WHERE lane = 3");

@@ -113,6 +113,7 @@ public final class HistoryGuard implements HistoryCheck {
       throws SQLException {
     Connection connection = history.connection();
     connection.setAutoCommit(false);
+    VersionVector requested = history.readChanges();
     VersionVector unproven =
         proof
             .getWrittenChanges()
@@ -122,10 +123,9 @@ public final class HistoryGuard implements HistoryCheck {
             .subtract(OwnHistory.CHECKED.readChanges(connection))
             .union(history.withdrawRequests(proof::hasMatchIn))
             .subtract(proof.getProvenChanges());
-    boolean isNew = history.recordChanges(unproven);
+    history.recordChanges(unproven);
     VersionVector own = log.getLogged().filterOffice(officeId);
-    boolean hasLostChanges = !own.containsAll(claimed);
-    if (hasLostChanges) {
+    if (!own.containsAll(claimed)) {
       // This peer has the history that went on, so the other neighbors can prove nothing more.
       OwnHistory.CHECKED.addChanges(connection, claimed);
     }
@@ -133,7 +133,7 @@ public final class HistoryGuard implements HistoryCheck {
         claimed, own.union(VersionVector.of(origin, CounterSet.ofRange(1, Long.MAX_VALUE - 1))));
     connection.commit();
     connection.setAutoCommit(true);
-    return isNew && !hasLostChanges;
+    return !requested.containsAll(unproven);
   }
 
   /** A new neighbor has got this office's changes through the others. */

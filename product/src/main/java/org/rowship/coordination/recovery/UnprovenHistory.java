@@ -45,8 +45,7 @@ record UnprovenHistory(Connection connection, int peerId) {
         .reduce(VersionVector.EMPTY, VersionVector::union);
   }
 
-  /** Returns whether any of {@code changes} were not recorded before. */
-  boolean recordChanges(VersionVector changes) throws SQLException {
+  void recordChanges(VersionVector changes) throws SQLException {
     VersionVector newChanges = changes.subtract(readChanges());
     if (!newChanges.isEmpty()) {
       Sql.update(
@@ -55,7 +54,6 @@ record UnprovenHistory(Connection connection, int peerId) {
           peerId,
           VersionVectorStore.encode(newChanges));
     }
-    return !newChanges.isEmpty();
   }
 
   /**
