@@ -155,6 +155,9 @@ public final class PeerSession implements LinkListener {
 
   public void sendHello() throws SQLException, InterruptedException, ExecutionException {
     local.log().subscribe(signal);
+    if (!isChild.getAsBoolean()) {
+      local.log().subscribeToCommits(signal);
+    }
     Handshake handshake = new Handshake(local, link.getPeerId(), frames);
     Message.Hello hello = handshake.getOwnHello();
     handlers =
@@ -185,7 +188,7 @@ public final class PeerSession implements LinkListener {
     if (shipper != null) {
       Objects.requireNonNull(snapshots).update();
       report(current.reporter());
-      hasMoreWork |= shipper.ship(peerHasRows, ticker.read() + TIME_SLICE.toNanos());
+      hasMoreWork |= shipper.ship(peerHasRows, isChild.getAsBoolean(), ticker.read() + TIME_SLICE.toNanos());
       markTracker.update(shipper, frames.getWindow());
     }
     frames.flush();

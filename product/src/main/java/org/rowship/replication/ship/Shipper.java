@@ -124,11 +124,11 @@ final class Shipper {
    * @return whether it stopped because {@code deadlineNanos} passed
    */
   @SuppressWarnings("ReferenceEquality") // The channel ends are replaced at each commit.
-  boolean ship(boolean replays, long deadlineNanos) throws SQLException {
+  boolean ship(boolean replays, boolean isChild, long deadlineNanos) throws SQLException {
     this.deadlineNanos = deadlineNanos;
     isLate = false;
     List<ChannelCursor> backlogs = new ArrayList<>();
-    Map<Integer, ChannelPosition> channelEnds = log.getChannelEnds();
+    Map<Integer, ChannelPosition> channelEnds = isChild ? log.getRoundEnds() : log.getChannelEnds();
     if (replays && channelEnds != shippedEnds) {
       channelEnds
           .keySet()
@@ -213,6 +213,7 @@ final class Shipper {
     VersionVector logStart = log.getLogStart();
     if (logStart != checkedLogStart) {
       pausedChannels = peerVersionVector.getChannelsBelowLogStart(logStart.union(withheld));
+      peer.largeTransactions.keySet().removeAll(pausedChannels);
       checkedLogStart = logStart;
     }
     return pausedChannels.contains(channel);

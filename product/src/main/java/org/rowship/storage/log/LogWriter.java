@@ -109,17 +109,19 @@ public final class LogWriter {
     // The previous agent can have ended between a durable append and its flush.
     appender.flushCommits();
     for (int pollMillis = 0; ; ) {
-      commitRequests(appender, takeRequests(pollMillis));
+      Request first = awaitRequest(pollMillis);
+      boolean endsRound = timer.beginCommit();
+      commitRequests(appender, drainRequests(first), endsRound);
       pollMillis = invisible.isEmpty() ? 0 : Math.min(pollMillis + 1, MAX_VISIBILITY_POLL_MILLIS);
     }
   }
 
   /** Runs one iteration of {@link #run} without waiting for a request or the commit time. */
   public void commitQueuedRequests(LogAppender appender) throws SQLException {
-    commitRequests(appender, drainRequests(requests.poll()));
+    commitRequests(appender, drainRequests(requests.poll()), true);
   }
 
-  private void commitRequests(LogAppender appender, List<Request> taken) throws SQLException {
+  private void commitRequests(LogAppender appender, List<Request> taken, boolean endsRound) throws SQLException {
     List<Request> batch = new ArrayList<>();
     for (Request request : taken) {
       if (request.decodedIds() == null) {
@@ -132,7 +134,10 @@ public final class LogWriter {
         invisible.takeVisible(
             invisible.hasTransactions() ? appender.readMvccSnapshot()::hasEnded : id -> false));
     writeChunks(appender, batch);
-    writeSegments(appender, batch);
+    timer.recordCommit(writeSegments(appender, batch), endsRound);
+    if (endsRound) {
+      log.endRound();
+    }
     batch.forEach(request -> request.logged().complete(null));
     if (requests.isEmpty() && invisible.isEmpty()) {
       // The batch can include the request that was to start the commit of later changes.
@@ -141,17 +146,14 @@ public final class LogWriter {
   }
 
   /** While captured requests are held back, this waits only {@code pollMillis} and adds no more. */
-  private List<Request> takeRequests(int pollMillis) throws InterruptedException {
-    Request next;
-    if (invisible.isEmpty()) {
-      timer.awaitCommitTime();
-      next = requests.take();
-      beforeCommit.run();
-    } else {
-      next = requests.poll(pollMillis, TimeUnit.MILLISECONDS);
+  private @Nullable Request awaitRequest(int pollMillis) throws InterruptedException {
+    if (!invisible.isEmpty()) {
+      return requests.poll(pollMillis, TimeUnit.MILLISECONDS);
     }
-    timer.reset();
-    return drainRequests(next);
+    timer.awaitCommitTime();
+    Request next = timer.hasIntermediateCommit() ? requests.poll() : requests.take();
+    beforeCommit.run();
+    return next;
   }
 
   private List<Request> drainRequests(@Nullable Request first) {
@@ -179,7 +181,7 @@ public final class LogWriter {
     }
   }
 
-  private void writeSegments(LogAppender appender, List<Request> batch) throws SQLException {
+  private List<LogEntry> writeSegments(LogAppender appender, List<Request> batch) throws SQLException {
     VersionVector.Builder logged = log.getLogged().toBuilder();
     VersionVector.Builder captured = new VersionVector.Builder();
     Map<Integer, ChannelPosition> ends = new HashMap<>(log.getChannelEnds());
@@ -207,7 +209,6 @@ public final class LogWriter {
       }
     }
     if (!entries.isEmpty()) {
-      timer.recordCommit(entries.stream().mapToLong(entry -> entry.segment().rowCount()).sum());
       appender.insertEntries(entries, captured.build());
 
       if (needsFlush) {
@@ -216,5 +217,6 @@ public final class LogWriter {
       applied.add(captured.build());
       log.publish(entries, logged.build());
     }
+    return entries;
   }
 }

@@ -30,6 +30,7 @@ public final class SegmentLog implements ChannelCursor.Source {
 
   private final SegmentStore store;
   private final List<Signal> signals = new CopyOnWriteArrayList<>();
+  private final List<Signal> commitSignals = new CopyOnWriteArrayList<>();
   private final Map<Integer, NavigableMap<Long, LogEntry>> tailByChannel = new HashMap<>();
   private final Deque<LogEntry> tail = new ArrayDeque<>();
 
@@ -38,6 +39,7 @@ public final class SegmentLog implements ChannelCursor.Source {
 
   private long tailBytes;
   private volatile Map<Integer, ChannelPosition> channelEnds;
+  private volatile Map<Integer, ChannelPosition> roundEnds;
   private volatile VersionVector logged;
   private volatile VersionVector logStart;
 
@@ -51,6 +53,7 @@ public final class SegmentLog implements ChannelCursor.Source {
     this.store = store;
     this.logStart = logStart;
     channelEnds = Map.copyOf(store.readChannelEnds());
+    roundEnds = channelEnds;
     channelEnds.forEach((channel, end) -> tailStarts.put(channel, end.position()));
     VersionVector.Builder versionVector = applied.toBuilder();
     for (Map.Entry<Integer, ChannelPosition> channel : channelEnds.entrySet()) {
@@ -75,6 +78,11 @@ public final class SegmentLog implements ChannelCursor.Source {
     return channelEnds;
   }
 
+  /** Returns the channel ends after the last round of the {@link CommitTimer}. */
+  public Map<Integer, ChannelPosition> getRoundEnds() {
+    return roundEnds;
+  }
+
   public VersionVector getLogged() {
     return logged;
   }
@@ -84,12 +92,18 @@ public final class SegmentLog implements ChannelCursor.Source {
     return logStart;
   }
 
-  /** Notifies {@code signal} whenever the log changes. */
+  /** Notifies {@code signal} after each round, and when the log start grows. */
   public void subscribe(Signal signal) {
     signals.add(signal);
   }
 
+  /** Also notifies {@code signal} of the commits within a round. */
+  public void subscribeToCommits(Signal signal) {
+    commitSignals.add(signal);
+  }
+
   public void unsubscribe(Signal signal) {
+    commitSignals.remove(signal);
     signals.remove(signal);
   }
 
@@ -129,7 +143,15 @@ public final class SegmentLog implements ChannelCursor.Source {
       logged = logged.union(addition);
       channelEnds = ends;
     }
-    signals.forEach(Signal::notifyWaiter);
+    commitSignals.forEach(Signal::notifyWaiter);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The channel ends are replaced at each commit.
+  void endRound() {
+    if (roundEnds != channelEnds) {
+      roundEnds = channelEnds;
+      signals.forEach(Signal::notifyWaiter);
+    }
   }
 
   @Override
