@@ -83,6 +83,14 @@ public final class Encoder {
     return size;
   }
 
+  /** Empties the encoder, and keeps at most {@code maxCapacity} bytes of its memory. */
+  public void reset(int maxCapacity) {
+    size = 0;
+    if (buffer.length > maxCapacity) {
+      buffer = new byte[maxCapacity];
+    }
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(buffer, size);
   }

@@ -167,6 +167,11 @@ public record Segment(
     DependencyVectorCodec.encode(dependencyVector, output);
   }
 
+  /** Adds the change IDs of an encoded segment to {@code target}. They precede its block. */
+  public static void decodeChangeIds(Decoder input, VersionVector.Builder target) {
+    target.add(input.readLong("an origin", Long.MAX_VALUE), input.readCounters());
+  }
+
   public static Segment decode(Decoder input) {
     return new Segment(
         input.readLong("an origin", Long.MAX_VALUE),

@@ -11,13 +11,14 @@ import org.rowship.core.shipping.SendWindow;
 /** Packs messages into frames, and accounts for them in the link's window. */
 final class FrameWriter implements AutoCloseable {
   private static final int TARGET_FRAME_BYTES = 16 << 10;
+  private static final int MAX_BUFFER_BYTES = 96 << 10;
 
   private final Consumer<byte[]> frameSender;
   private final Acknowledger acknowledger;
   private final Ticker ticker;
   private final SendWindow window = new SendWindow();
   private final FrameCompressor compressor = new FrameCompressor();
-  private Encoder frame = new Encoder();
+  private final Encoder frame = new Encoder();
 
   /** The pending acknowledgement of {@code acknowledger} shares a packet with each frame. */
   FrameWriter(Consumer<byte[]> frameSender, Acknowledger acknowledger, Ticker ticker) {
@@ -47,7 +48,7 @@ final class FrameWriter implements AutoCloseable {
       window.recordSend(bytes.length, ticker.read());
       acknowledger.sendPending();
       frameSender.accept(bytes);
-      frame = new Encoder();
+      frame.reset(MAX_BUFFER_BYTES);
     }
   }
 

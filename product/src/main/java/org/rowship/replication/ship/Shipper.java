@@ -32,6 +32,9 @@ final class Shipper {
   private static final int LIVE_EXTRA_WINDOW_BYTES = 128 << 10;
   private static final int MIN_CONCATENATED_COUNT = 4;
 
+  /** A larger segment compresses nearly as well alone. */
+  private static final int MAX_CONCATENATED_IMAGE_BYTES = 16 << 10;
+
   /** The channel ID under which a snapshot transfer takes its turn. */
   private static final int SNAPSHOT_TURN = 0;
 
@@ -240,7 +243,7 @@ final class Shipper {
       peer.largeTransactions.remove(cursor.getChannel());
     }
     // Encoding again costs each relay CPU, which only a channel that waits for the link repays.
-    if (isLive(cursor)) {
+    if (isLive(cursor) || !isSmall(first)) {
       cursor.advance();
       sendSegment(first);
       return;
@@ -248,6 +251,10 @@ final class Shipper {
     List<Segment> segments = takeSegments(cursor, first);
     (segments.size() < MIN_CONCATENATED_COUNT ? segments : Segment.concatenate(segments))
         .forEach(this::sendSegment);
+  }
+
+  private static boolean isSmall(Segment segment) {
+    return segment.chunkedPayload() == null && segment.imageBytes() <= MAX_CONCATENATED_IMAGE_BYTES;
   }
 
   private void sendSegment(Segment segment) {
@@ -266,11 +273,11 @@ final class Shipper {
     long maxImageBytes = Math.min(BlockCodec.TARGET_BYTES, frames.getWindow().getLimitBytes());
 
     for (Segment next = peekUnsent(cursor);
-        first.chunkedPayload() == null && next != null;
+        next != null;
         next = peekUnsent(cursor)) {
       imageBytes += next.imageBytes();
 
-      if (next.chunkedPayload() != null
+      if (!isSmall(next)
           || next.origin() != first.origin()
           || imageBytes > maxImageBytes) {
         break;

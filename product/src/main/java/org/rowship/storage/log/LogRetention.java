@@ -27,11 +27,13 @@ public final class LogRetention {
   private static final long MIN_DELETE_BYTES = 4 << 20;
   private static final long MAX_DELETE_BYTES = 32 << 20;
 
+  /** The result omits each inline block's length from the end, which leaves at least the header. */
   private static final String DELETE =
       """
-      WITH deleted AS (DELETE FROM rowship.segment WHERE lane = ? AND position > ? AND position <= ? RETURNING parcel_id, encoded),
+      WITH deleted AS (DELETE FROM rowship.segment WHERE lane = ? AND position > ? AND position <= ? RETURNING *),
         deleted_parts AS (DELETE FROM rowship.part WHERE parcel_id = ANY (ARRAY(SELECT parcel_id FROM deleted WHERE parcel_id IS NOT NULL)))
-      SELECT encoded FROM deleted
+      SELECT substr(encoded, 1, length(encoded)
+        - coalesce(CASE WHEN parcel_id IS NULL THEN byte_total - lag(byte_total) OVER (ORDER BY position) END, 0)::int) FROM deleted
       """;
 
   private static final String CLEAR =
@@ -200,10 +202,7 @@ public final class LogRetention {
     Sql.forEachRow(
         connection,
         sql,
-        row -> {
-          Segment segment = Segment.decode(new Decoder(row.getBytes(1)));
-          deleted.add(segment.origin(), segment.counters());
-        },
+        row -> Segment.decodeChangeIds(new Decoder(row.getBytes(1)), deleted),
         parameters);
     if (channel.id() == officeId
         && channel.peerPositions().stream().anyMatch(position -> position < endPosition)) {
