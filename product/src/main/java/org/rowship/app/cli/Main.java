@@ -45,6 +45,9 @@ public final class Main {
           SchemaCommand.class,
           CompletionCommand.class);
 
+  /** These depend on the commands that an {@link Extension} adds. */
+  private static final List<Class<?>> EXTENDED_SUBCOMMANDS = List.of(TokenCommand.class, CompletionCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -53,15 +56,24 @@ public final class Main {
     System.setOut(new PrintStream(System.out, true, StandardCharsets.UTF_8));
     System.setErr(new PrintStream(System.err, true, StandardCharsets.UTF_8));
     CommandLine commandLine = new CommandLine(new Main());
-    if (arguments.length > 0 && arguments[0].equals(RunCommand.NAME)) {
+    String name = arguments.length > 0 ? arguments[0] : "";
+    if (name.equals(RunCommand.NAME)) {
       WarmUp.startLibraries();
-      // Picocli inspects every registered subcommand, which would delay the agent's start.
-      commandLine.addSubcommand(RunCommand.class);
-    } else {
-      SUBCOMMANDS.forEach(commandLine::addSubcommand);
-      Extension.loadExtensions().forEach(extension -> extension.addCommands(commandLine));
     }
+    addSubcommands(commandLine, name);
     System.exit(configureCommandLine(commandLine).execute(arguments));
+  }
+
+  /** Picocli inspects each subcommand, which would be half of the start, so {@code name} selects one. */
+  private static void addSubcommands(CommandLine commandLine, String name) {
+    for (Class<?> subcommand : SUBCOMMANDS) {
+      if (subcommand.getAnnotation(Command.class).name().equals(name) && !EXTENDED_SUBCOMMANDS.contains(subcommand)) {
+        commandLine.addSubcommand(subcommand);
+        return;
+      }
+    }
+    SUBCOMMANDS.forEach(commandLine::addSubcommand);
+    Extension.loadExtensions().forEach(extension -> extension.addCommands(commandLine));
   }
 
   private static CommandLine configureCommandLine(CommandLine commandLine) {
