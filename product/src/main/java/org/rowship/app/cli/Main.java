@@ -55,6 +55,9 @@ public final class Main {
     Locale.setDefault(Locale.ROOT);
     System.setOut(new PrintStream(System.out, true, StandardCharsets.UTF_8));
     System.setErr(new PrintStream(System.err, true, StandardCharsets.UTF_8));
+    // Picocli would search all jars for Groovy, and load converters that no option needs.
+    System.setProperty("picocli.disable.closures", "true");
+    System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
     CommandLine commandLine = new CommandLine(new Main());
     String name = arguments.length > 0 ? arguments[0] : "";
     if (name.equals(RunCommand.NAME)) {

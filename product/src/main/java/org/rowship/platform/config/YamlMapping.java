@@ -1,4 +1,9 @@
 package org.rowship.platform.config;
+import org.yaml.snakeyaml.resolver.Resolver;
+import org.yaml.snakeyaml.composer.Composer;
+import org.yaml.snakeyaml.reader.StreamReader;
+import org.yaml.snakeyaml.parser.ParserImpl;
+import org.yaml.snakeyaml.LoaderOptions;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Doubles;
@@ -54,8 +59,9 @@ final class YamlMapping {
 
   static YamlMapping read(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      Yaml yaml = new Yaml();
-      return new YamlMapping(file, 1, "the file", yaml.compose(new UnicodeReader(input)));
+      LoaderOptions options = new LoaderOptions();
+      ParserImpl parser = new ParserImpl(new StreamReader(new UnicodeReader(input)), options);
+      return new YamlMapping(file, 1, "the file", new Composer(parser, new Resolver(), options).getSingleNode());
     } catch (MarkedYAMLException e) {
       // The exception's own message quotes the line, which may hold a password.
       throw new IllegalArgumentException(

@@ -31,7 +31,6 @@ public final class Database {
           "array_nulls", "on",
           "xmloption", "content");
 
-  private static final Logger LOG = LoggerFactory.getLogger(Database.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
 
   private static final String SESSION_SETTINGS =
@@ -128,7 +127,7 @@ public final class Database {
   public Connection connect(TaskGroup tasks) throws SQLException {
     Connection connection = tryConnect(tasks);
     if (connection == null) {
-      LOG.warn(
+      LoggerFactory.getLogger(Database.class).warn(
           "task {} waits for a database connection: max_connections is used up",
           Thread.currentThread().getName());
     }

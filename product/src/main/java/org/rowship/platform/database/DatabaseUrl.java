@@ -28,7 +28,6 @@ import org.slf4j.LoggerFactory;
  * @param properties the driver's properties, including the login
  */
 record DatabaseUrl(String address, List<String> rawParameters, Map<String, String> properties) {
-  private static final Logger LOG = LoggerFactory.getLogger(DatabaseUrl.class);
 
   private static final ImmutableMap<String, String> SERVER_TYPES =
       ImmutableMap.of(
@@ -110,7 +109,7 @@ record DatabaseUrl(String address, List<String> rawParameters, Map<String, Strin
         if (PGProperty.forName(name) != null) {
           yield Map.of(name, value);
         }
-        LOG.warn("the database URL's parameter {} is not supported and has no effect", name);
+        LoggerFactory.getLogger(DatabaseUrl.class).warn("the database URL's parameter {} is not supported and has no effect", name);
         yield Map.of();
       }
     };
