@@ -15,7 +15,7 @@ public final class RateLimiter {
   static final long CATCH_UP_INTERVAL_NANOS = 24_000_000;
 
   /** Most of a small transaction's cost is fixed, so heavier traffic is collected for longer. */
-  static final long MAX_LOADED_INTERVAL_NANOS = Long.getLong("x.round", 32) * 1_000_000;
+  static final long MAX_LOADED_INTERVAL_NANOS = 32_000_000;
 
   /** The row rate at which the interval has grown to its maximum. */
   static final int FULL_LOAD_ROWS_PER_SECOND = 2_500;

@@ -20,7 +20,7 @@ import org.rowship.platform.task.Signal;
  * table.
  */
 public final class SegmentLog implements ChannelCursor.Source {
-  private static final int TAIL_BYTES = Integer.getInteger("x.tail", 4) << 20;
+  private static final int TAIL_BYTES = 2 << 20;
 
   /** Entries that outlive a few young collections make each of them pause the agent for longer. */
   private static final int MAX_TAIL_COUNT = 2000;

@@ -1,4 +1,11 @@
 package org.rowship.storage.log;
+import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.segment.Segment;
+import org.rowship.platform.task.Signal;
+import org.junit.jupiter.api.Timeout;
+import com.google.common.base.Defaults;
+import java.sql.SQLException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,25 +21,38 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.task.TaskGroup;
 
 class LogWriterTest {
+  private final Connection connection = (Connection) createEmptyDatabase(Connection.class);
+  private final SegmentLog log;
+
+  LogWriterTest() throws SQLException {
+    log = new SegmentLog(new PostgresSegmentStore(connection), VersionVector.EMPTY, Mark.START, VersionVector.EMPTY);
+  }
+
+  /** A catch-up makes the interval long enough for intermediate commits. */
+  @Test
+  @Timeout(60)
+  void roundEndsWhileTheParentSendsNothing() throws Exception {
+    LogWriter writer = createWriter(new CommitTimer(() -> true, () -> 2));
+    Signal signal = new Signal();
+    log.subscribe(signal);
+    try (TaskGroup tasks = new TaskGroup()) {
+      tasks.start("log-writer", () -> writer.run(new PostgresLogAppender(connection)));
+      for (long counter = 1; counter <= 20; counter++) {
+        Segment segment = Segment.ofChanges(3L << ChangeId.INCARNATION_BITS, CounterSet.of(counter), List.of());
+        writer.append(3, List.of(), List.of(segment)).get();
+        signal.await(Duration.ofHours(1));
+        assertThat(log.getRoundEnds()).isNotEmpty().isEqualTo(log.getChannelEnds());
+      }
+    }
+  }
+
   /**
    * The segment writer can ask for a commit just after the writer has taken what the segment writer
    * had.
    */
   @Test
   void requestThatJoinsARunningBatchIsFollowedByTheAction() throws Exception {
-    Connection connection = (Connection) createEmptyDatabase(Connection.class);
-    SegmentLog log =
-        new SegmentLog(
-            new PostgresSegmentStore(connection),
-            VersionVector.EMPTY,
-            Mark.START,
-            VersionVector.EMPTY);
-    LogWriter writer =
-        new LogWriter(
-            1,
-            log,
-            new AppliedVersionVector(VersionVector.EMPTY, true),
-            new CommitTimer(() -> false, () -> 0));
+    LogWriter writer = createWriter(new CommitTimer(() -> false, () -> 0));
     AtomicReference<CompletableFuture<Void>> lateRequest = new AtomicReference<>();
     CompletableFuture<Boolean> repeated = new CompletableFuture<>();
     writer.setBeforeCommit(
@@ -50,6 +70,10 @@ class LogWriterTest {
     }
   }
 
+  private LogWriter createWriter(CommitTimer timer) {
+    return new LogWriter(1, log, new AppliedVersionVector(VersionVector.EMPTY, true), timer);
+  }
+
   /** Returns a JDBC object whose queries have no rows. */
   private static Object createEmptyDatabase(Class<?> type) {
     return Proxy.newProxyInstance(
@@ -58,6 +82,6 @@ class LogWriterTest {
         (proxy, method, arguments) ->
             method.getReturnType().isInterface()
                 ? createEmptyDatabase(method.getReturnType())
-                : (Object) false);
+                : Defaults.defaultValue(method.getReturnType()));
   }
 }
