@@ -46,7 +46,8 @@ public final class Main {
           CompletionCommand.class);
 
   /** These depend on the commands that an {@link Extension} adds. */
-  private static final List<Class<?>> EXTENDED_SUBCOMMANDS = List.of(TokenCommand.class, CompletionCommand.class);
+  private static final List<Class<?>> EXTENDED_SUBCOMMANDS =
+      List.of(TokenCommand.class, CompletionCommand.class);
 
   private Main() {}
 
@@ -67,10 +68,14 @@ public final class Main {
     System.exit(configureCommandLine(commandLine).execute(arguments));
   }
 
-  /** Picocli inspects each subcommand, which would be half of the start, so {@code name} selects one. */
+  /**
+   * Picocli inspects each subcommand, which would be half of the start, so {@code name} selects
+   * one.
+   */
   private static void addSubcommands(CommandLine commandLine, String name) {
     for (Class<?> subcommand : SUBCOMMANDS) {
-      if (subcommand.getAnnotation(Command.class).name().equals(name) && !EXTENDED_SUBCOMMANDS.contains(subcommand)) {
+      if (subcommand.getAnnotation(Command.class).name().equals(name)
+          && !EXTENDED_SUBCOMMANDS.contains(subcommand)) {
         commandLine.addSubcommand(subcommand);
         return;
       }

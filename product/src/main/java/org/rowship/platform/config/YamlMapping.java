@@ -1,9 +1,4 @@
 package org.rowship.platform.config;
-import org.yaml.snakeyaml.resolver.Resolver;
-import org.yaml.snakeyaml.composer.Composer;
-import org.yaml.snakeyaml.reader.StreamReader;
-import org.yaml.snakeyaml.parser.ParserImpl;
-import org.yaml.snakeyaml.LoaderOptions;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Doubles;
@@ -19,7 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Database;
-import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.LoaderOptions;
+import org.yaml.snakeyaml.composer.Composer;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.nodes.MappingNode;
@@ -27,7 +23,10 @@ import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.Tag;
+import org.yaml.snakeyaml.parser.ParserImpl;
+import org.yaml.snakeyaml.reader.StreamReader;
 import org.yaml.snakeyaml.reader.UnicodeReader;
+import org.yaml.snakeyaml.resolver.Resolver;
 
 /** A YAML mapping whose errors name the file and the line. */
 final class YamlMapping {
@@ -61,7 +60,8 @@ final class YamlMapping {
     try (InputStream input = Files.newInputStream(file)) {
       LoaderOptions options = new LoaderOptions();
       ParserImpl parser = new ParserImpl(new StreamReader(new UnicodeReader(input)), options);
-      return new YamlMapping(file, 1, "the file", new Composer(parser, new Resolver(), options).getSingleNode());
+      return new YamlMapping(
+          file, 1, "the file", new Composer(parser, new Resolver(), options).getSingleNode());
     } catch (MarkedYAMLException e) {
       // The exception's own message quotes the line, which may hold a password.
       throw new IllegalArgumentException(

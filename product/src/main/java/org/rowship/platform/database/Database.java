@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
 import org.rowship.platform.task.TaskGroup;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Opens connections to one office's database. */
@@ -127,9 +126,10 @@ public final class Database {
   public Connection connect(TaskGroup tasks) throws SQLException {
     Connection connection = tryConnect(tasks);
     if (connection == null) {
-      LoggerFactory.getLogger(Database.class).warn(
-          "task {} waits for a database connection: max_connections is used up",
-          Thread.currentThread().getName());
+      LoggerFactory.getLogger(Database.class)
+          .warn(
+              "task {} waits for a database connection: max_connections is used up",
+              Thread.currentThread().getName());
     }
     for (; connection == null; connection = tryConnect(tasks)) {
       try {

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -109,7 +108,8 @@ record DatabaseUrl(String address, List<String> rawParameters, Map<String, Strin
         if (PGProperty.forName(name) != null) {
           yield Map.of(name, value);
         }
-        LoggerFactory.getLogger(DatabaseUrl.class).warn("the database URL's parameter {} is not supported and has no effect", name);
+        LoggerFactory.getLogger(DatabaseUrl.class)
+            .warn("the database URL's parameter {} is not supported and has no effect", name);
         yield Map.of();
       }
     };

@@ -188,7 +188,8 @@ public final class PeerSession implements LinkListener {
     if (shipper != null) {
       Objects.requireNonNull(snapshots).update();
       report(current.reporter());
-      hasMoreWork |= shipper.ship(peerHasRows, isChild.getAsBoolean(), ticker.read() + TIME_SLICE.toNanos());
+      hasMoreWork |=
+          shipper.ship(peerHasRows, isChild.getAsBoolean(), ticker.read() + TIME_SLICE.toNanos());
       markTracker.update(shipper, frames.getWindow());
     }
     frames.flush();

@@ -272,14 +272,10 @@ final class Shipper {
     // On a slow link, live changes wait behind all that one turn sends.
     long maxImageBytes = Math.min(BlockCodec.TARGET_BYTES, frames.getWindow().getLimitBytes());
 
-    for (Segment next = peekUnsent(cursor);
-        next != null;
-        next = peekUnsent(cursor)) {
+    for (Segment next = peekUnsent(cursor); next != null; next = peekUnsent(cursor)) {
       imageBytes += next.imageBytes();
 
-      if (!isSmall(next)
-          || next.origin() != first.origin()
-          || imageBytes > maxImageBytes) {
+      if (!isSmall(next) || next.origin() != first.origin() || imageBytes > maxImageBytes) {
         break;
       }
       segments.add(next);

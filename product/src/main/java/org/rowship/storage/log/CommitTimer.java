@@ -1,7 +1,7 @@
 package org.rowship.storage.log;
-import java.util.List;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -10,9 +10,11 @@ import org.rowship.platform.task.RateLimiter;
 import org.rowship.platform.task.Signal;
 
 /**
- * Decides when the log commits, and which commits end a round, after which the applier and the children get the new entries. The head office
- * has one round in each interval, and every other office when its parent's rows arrive. So a change waits on its way up the tree, and
- * not again on its way down. An intermediate commit, which only the parent gets, halves a long wait on the way up.
+ * Decides when the log commits, and which commits end a round, after which the applier and the
+ * children get the new entries. The head office has one round in each interval, and every other
+ * office when its parent's rows arrive. So a change waits on its way up the tree, and not again on
+ * its way down. An intermediate commit, which only the parent gets, halves a long wait on the way
+ * up.
  */
 public final class CommitTimer {
   /** A commit of this size costs little for each row, so it waits for nothing. */
@@ -57,7 +59,8 @@ public final class CommitTimer {
   /** Records an iteration of the writer, which may have had no entry to commit. */
   void recordCommit(List<LogEntry> entries, boolean endsRound) {
     long nowNanos = System.nanoTime();
-    rateLimiter.recordRows(entries.stream().mapToLong(entry -> entry.segment().rowCount()).sum(), nowNanos);
+    rateLimiter.recordRows(
+        entries.stream().mapToLong(entry -> entry.segment().rowCount()).sum(), nowNanos);
     boolean hasEntries = hasIntermediateCommit || !entries.isEmpty();
     if (hasEntries && endsRound) {
       rateLimiter.recordStart(nowNanos);
@@ -88,8 +91,11 @@ public final class CommitTimer {
   /** Forgets the arrivals that the next commit takes, and returns whether it ends the round. */
   boolean beginCommit() {
     signal.clear();
-    boolean endsRound = hasParentRows || queuedBytes.get() >= FULL_BATCH_BYTES || !allowsIntermediateCommit()
-        || rateLimiter.getRemainingNanos(CHILD_INTERVAL_COUNT, System.nanoTime()) <= 0;
+    boolean endsRound =
+        hasParentRows
+            || queuedBytes.get() >= FULL_BATCH_BYTES
+            || !allowsIntermediateCommit()
+            || rateLimiter.getRemainingNanos(CHILD_INTERVAL_COUNT, System.nanoTime()) <= 0;
     if (endsRound) {
       hasParentRows = false;
     }
@@ -97,6 +103,8 @@ public final class CommitTimer {
   }
 
   private boolean allowsIntermediateCommit() {
-    return !hasIntermediateCommit && parentId.getAsInt() != Office.NONE && rateLimiter.getIntervalNanos() >= MIN_SPLIT_INTERVAL_NANOS;
+    return !hasIntermediateCommit
+        && parentId.getAsInt() != Office.NONE
+        && rateLimiter.getIntervalNanos() >= MIN_SPLIT_INTERVAL_NANOS;
   }
 }

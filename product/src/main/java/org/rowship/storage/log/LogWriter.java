@@ -121,7 +121,8 @@ public final class LogWriter {
     commitRequests(appender, drainRequests(requests.poll()), true);
   }
 
-  private void commitRequests(LogAppender appender, List<Request> taken, boolean endsRound) throws SQLException {
+  private void commitRequests(LogAppender appender, List<Request> taken, boolean endsRound)
+      throws SQLException {
     List<Request> batch = new ArrayList<>();
     for (Request request : taken) {
       if (request.decodedIds() == null) {
@@ -181,7 +182,8 @@ public final class LogWriter {
     }
   }
 
-  private List<LogEntry> writeSegments(LogAppender appender, List<Request> batch) throws SQLException {
+  private List<LogEntry> writeSegments(LogAppender appender, List<Request> batch)
+      throws SQLException {
     VersionVector.Builder logged = log.getLogged().toBuilder();
     VersionVector.Builder captured = new VersionVector.Builder();
     Map<Integer, ChannelPosition> ends = new HashMap<>(log.getChannelEnds());

@@ -1,23 +1,23 @@
 package org.rowship.storage.log;
-import org.rowship.core.version.CounterSet;
-import org.rowship.core.version.ChangeId;
-import org.rowship.core.segment.Segment;
-import org.rowship.platform.task.Signal;
-import org.junit.jupiter.api.Timeout;
-import com.google.common.base.Defaults;
-import java.sql.SQLException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Defaults;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.task.Signal;
 import org.rowship.platform.task.TaskGroup;
 
 class LogWriterTest {
@@ -25,7 +25,12 @@ class LogWriterTest {
   private final SegmentLog log;
 
   LogWriterTest() throws SQLException {
-    log = new SegmentLog(new PostgresSegmentStore(connection), VersionVector.EMPTY, Mark.START, VersionVector.EMPTY);
+    log =
+        new SegmentLog(
+            new PostgresSegmentStore(connection),
+            VersionVector.EMPTY,
+            Mark.START,
+            VersionVector.EMPTY);
   }
 
   /** A catch-up makes the interval long enough for intermediate commits. */
@@ -38,7 +43,8 @@ class LogWriterTest {
     try (TaskGroup tasks = new TaskGroup()) {
       tasks.start("log-writer", () -> writer.run(new PostgresLogAppender(connection)));
       for (long counter = 1; counter <= 20; counter++) {
-        Segment segment = Segment.ofChanges(3L << ChangeId.INCARNATION_BITS, CounterSet.of(counter), List.of());
+        Segment segment =
+            Segment.ofChanges(3L << ChangeId.INCARNATION_BITS, CounterSet.of(counter), List.of());
         writer.append(3, List.of(), List.of(segment)).get();
         signal.await(Duration.ofHours(1));
         assertThat(log.getRoundEnds()).isNotEmpty().isEqualTo(log.getChannelEnds());
