@@ -11,6 +11,10 @@ CREATE UNLOGGED TABLE rowship_shadow.saved_version (table_id int NOT NULL, key b
   WITH (autovacuum_enabled = off);
 CREATE INDEX ON rowship_shadow.saved_version (table_id, key);
 
+-- The snapshot's superseded losers.
+CREATE UNLOGGED TABLE rowship_shadow.received_loser (LIKE rowship.conflict_entry INCLUDING DEFAULTS) WITH (autovacuum_enabled = off);
+CREATE INDEX ON rowship_shadow.received_loser (table_id, key);
+
 -- The Unix time until which writers mirror their changes. It expires if the agent stops.
 CREATE SEQUENCE rowship_shadow.mirror_deadline;
 SELECT setval('rowship_shadow.mirror_deadline', 1);

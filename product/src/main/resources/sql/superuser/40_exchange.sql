@@ -138,5 +138,13 @@ BEGIN
 END $$;
 -- Locking the tables causes hundreds of expected lock timeouts.
 GRANT SET ON PARAMETER log_min_messages TO ${agent};
+DO $rowship$
+DECLARE
+  tablespace_name name;
+BEGIN
+  FOR tablespace_name IN SELECT spcname FROM pg_tablespace WHERE oid IN (SELECT reltablespace FROM pg_class WHERE NOT relisshared) LOOP
+    EXECUTE format('GRANT CREATE ON TABLESPACE %I TO %I', tablespace_name, ${agent_name});
+  END LOOP;
+END $rowship$;
 GRANT ALL ON SCHEMA rowship_shadow TO ${agent};
 GRANT EXECUTE ON FUNCTION rowship.exchange_files, rowship.get_shadow_name, rowship.describe_indexes TO ${agent};

@@ -23,7 +23,6 @@ import picocli.CommandLine.Option;
     },
     footer = "  rowship bench native --workload audit --rows 1000000 --backlog-rows 500000")
 public final class NativeBenchCommand extends BenchmarkCommand {
-  private static final int TRANSACTION_ROW_COUNT = 5;
 
   @Option(
       names = "--workload",
@@ -46,6 +45,13 @@ public final class NativeBenchCommand extends BenchmarkCommand {
   private @Nullable Integer backlogRowCount;
 
   @Option(
+      names = "--transaction-rows",
+      paramLabel = "N",
+      defaultValue = "5",
+      description = "Rows in each transaction. Default: ${DEFAULT-VALUE}.")
+  private int transactionRowCount;
+
+  @Option(
       names = "--runs",
       paramLabel = "N",
       defaultValue = "3",
@@ -62,7 +68,7 @@ public final class NativeBenchCommand extends BenchmarkCommand {
         workload,
         rowCount,
         Objects.requireNonNullElse(backlogRowCount, rowCount / 2),
-        TRANSACTION_ROW_COUNT);
+        transactionRowCount);
   }
 
   @Override

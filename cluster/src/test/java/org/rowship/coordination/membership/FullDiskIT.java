@@ -1,7 +1,6 @@
 package org.rowship.coordination.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Commands;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Tmpfs;
 import org.rowship.testing.Waits;
 
 /** Fills a tmpfs under a hub's files while all offices write. It needs the privilege to mount. */
@@ -38,12 +38,12 @@ class FullDiskIT {
     cluster.waitUntilConverged();
     cluster.kill(HUB, ProcessKind.BOTH);
     copyDirectory(directory, copy);
-    mountTmpfs(directory);
+    Tmpfs tmpfs = Tmpfs.mount(directory);
     try (LiveTraffic traffic = new LiveTraffic(cluster, "head", "depot-1")) {
       copyDirectory(copy, directory);
       cluster.start(HUB, ProcessKind.BOTH);
       long logOffset = readServerLog().length();
-      resizeTmpfs(directory, getUsedBytes(directory) + (1 << 20));
+      tmpfs.setFreeBytes(1 << 20);
 
       List<String> savedKeys = insertUntilFailure();
       cluster.execute(
@@ -52,7 +52,7 @@ class FullDiskIT {
           () -> assertThat(readServerLog().substring((int) logOffset)).contains(expectedError));
       cluster.runCommand("wait", "--timeout", "3s").assertFailure("not converged");
 
-      resizeTmpfs(directory, 1L << 30);
+      tmpfs.setFreeBytes(1L << 30);
       cluster.start(HUB, ProcessKind.DATABASE);
       traffic.assertDelivered();
       assertThat(cluster.queryStrings("depot-1", "SELECT id FROM item WHERE id > 0"))
@@ -64,7 +64,7 @@ class FullDiskIT {
     } finally {
       cluster.kill(HUB, ProcessKind.BOTH);
       copyDirectory(directory, copy);
-      Commands.runCommand("umount", "--lazy", directory.toString());
+      tmpfs.unmount();
       copyDirectory(copy, directory);
     }
   }
@@ -86,23 +86,6 @@ class FullDiskIT {
 
   private static String readServerLog() throws IOException {
     return cluster.getOffice(HUB).getServer().process().readLogTail(Integer.MAX_VALUE);
-  }
-
-  private static void mountTmpfs(Path directory) {
-    try {
-      Commands.runCommand("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", directory.toString());
-    } catch (IOException e) {
-      abort("cannot mount a tmpfs: " + e.getMessage());
-    }
-  }
-
-  private static void resizeTmpfs(Path directory, long byteCount) throws IOException {
-    Commands.runCommand("mount", "-o", "remount,size=" + byteCount, directory.toString());
-  }
-
-  private static long getUsedBytes(Path directory) throws IOException {
-    var store = Files.getFileStore(directory);
-    return store.getTotalSpace() - store.getUnallocatedSpace();
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {

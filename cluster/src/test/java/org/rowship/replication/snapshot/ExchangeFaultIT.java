@@ -2,17 +2,20 @@ package org.rowship.replication.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.coordination.membership.Backups;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Tmpfs;
 
 /** Faults, DDL and dumps at each step of a table exchange. */
 class ExchangeFaultIT {
@@ -53,6 +56,8 @@ class ExchangeFaultIT {
   private static final String COPYING = "INSERT INTO rowship_shadow.*ctid";
   private static final String INDEXING = "CREATE INDEX ON rowship_shadow";
   private static final String COMMITTING = "INSERT INTO rowship.knowledge";
+  private static final String MOVE_FILES =
+      "ALTER TABLE public.account SET TABLESPACE %1$s; ALTER INDEX public.reserve_0_pkey SET TABLESPACE %1$s";
   private static final String BALANCE = "SELECT balance FROM account WHERE id = 5000";
 
   @RegisterExtension
@@ -107,6 +112,53 @@ class ExchangeFaultIT {
     cluster.start("depot", ProcessKind.AGENT);
     assertThat(SnapshotFixtures.waitUntilMerged(cluster)).contains("in place", "injected failure");
     cluster.execute("depot", "DELETE FROM fault");
+  }
+
+  @Test
+  void exchangesInTablespaceUntilItsSpaceRunsOut(@TempDir Path directory) throws Exception {
+    Tmpfs tmpfs = Tmpfs.mount(directory);
+    try {
+      Files.setOwner(
+          directory, Files.getOwner(cluster.getOffice("depot").getDirectory().resolve("postgres")));
+      cluster.executeAsAdmin("depot", "CREATE TABLESPACE small LOCATION '" + directory + "'");
+      cluster.executeAsAdmin("depot", MOVE_FILES.formatted("small"));
+      cluster.executeAsAdmin("depot", "GRANT CREATE ON TABLESPACE small TO PUBLIC");
+      cluster.start("depot", ProcessKind.AGENT);
+      assertThat(SnapshotFixtures.waitUntilMerged(cluster)).contains("by a table exchange");
+      SnapshotFixtures.checkStorage(cluster);
+
+      withholdTransfer();
+      pauseAt(INDEXING);
+      tmpfs.setFreeBytes(50 << 20);
+      cluster.waitUntilValue(
+          "depot", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'", 0);
+      cluster.execute("depot", "DELETE FROM fault");
+      assertThat(SnapshotFixtures.waitUntilMerged(cluster))
+          .contains("in place", "would leave less");
+      cluster.executeAsAdmin("depot", MOVE_FILES.formatted("pg_default"));
+      cluster.executeAsAdmin("depot", "DROP TABLESPACE small");
+    } finally {
+      tmpfs.unmount();
+    }
+  }
+
+  /** The paused statement never ends, so only the watchdog can start the exchange again. */
+  @Test
+  void startsAgainAfterEachMigration() throws Exception {
+    pauseAt(LOADING);
+    for (String column : List.of("zone", "dock")) {
+      cluster
+          .applyMigration("ALTER TABLE account ADD " + column + " int", "--assume-current")
+          .assertSuccess();
+      cluster.waitUntilValue(
+          "depot",
+          "SELECT count(*) FROM pg_attribute WHERE attrelid = to_regclass(rowship.get_shadow_name('account'::regclass)) AND attname = '"
+              + column
+              + "'",
+          1);
+    }
+    cluster.execute("depot", "DELETE FROM fault");
+    assertThat(SnapshotFixtures.waitUntilMerged(cluster)).contains("by a table exchange");
   }
 
   @Test

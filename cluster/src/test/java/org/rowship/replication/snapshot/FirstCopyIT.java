@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.StringReader;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.postgresql.PGConnection;
@@ -26,7 +29,13 @@ class FirstCopyIT {
       COMMENT ON INDEX scan_commented IS 'kept';
       CREATE TABLE label (shelf smallint, code code, color color, padded char(4), raw json, weight numeric(6,2),
         doubled numeric GENERATED ALWAYS AS (weight * 2) STORED, PRIMARY KEY (shelf, code));
-      CREATE TABLE document (id bigint PRIMARY KEY, body jsonb, tags text[]);
+      CREATE TABLE document (id bigint PRIMARY KEY, body jsonb, tags text[]) PARTITION BY HASH (id);
+      DO $$ BEGIN
+        FOR i IN 0..39 LOOP
+          EXECUTE format('CREATE TABLE document_%s PARTITION OF document FOR VALUES WITH (MODULUS 40, REMAINDER %1$s)', i);
+        END LOOP;
+      END $$;
+      CREATE TABLE parcel (id int PRIMARY KEY, digest bytea);
       """;
 
   private static final String SEED =
@@ -48,8 +57,56 @@ class FirstCopyIT {
 
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(TestCluster.CHAIN, "scan: {}\nlabel: {}\ndocument: {}", SCHEMA)
-          .withSeed(SEED);
+      new TestCluster(TestCluster.CHAIN, "scan: {}\nlabel: {}\ndocument: {}\nparcel: {}", SCHEMA)
+          .withSeed(SEED)
+          // The partitions leave a first copy too few connections for barriers.
+          .withPostgresSetting("max_connections", "55");
+
+  /** The values of all but the first of these losers are merged apart from their stamps. */
+  @BeforeAll
+  static void createLargeLosers() throws Exception {
+    for (int count = 1; count <= 4; count++) {
+      String update =
+          "UPDATE scan SET image = repeat(gen_random_uuid()::text, 1000)::bytea WHERE id = 2";
+      try (Connection first = cluster.connect("head");
+          Connection second = cluster.connect("hub-1")) {
+        for (String sql : List.of("BEGIN; " + update, "COMMIT")) {
+          Sql.execute(first, sql);
+          Sql.execute(second, sql);
+        }
+      }
+      for (String office : List.of("head", "hub-1")) {
+        cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.conflict", count);
+      }
+    }
+  }
+
+  @AfterEach
+  void checkLosers() throws Exception {
+    String query =
+        "SELECT md5(losing_row::text) FROM rowship.conflict WHERE state = 'open' ORDER BY conflict_id";
+    assertThat(cluster.queryStrings("depot-1", query))
+        .hasSize(4)
+        .isEqualTo(cluster.queryStrings("head", query));
+  }
+
+  @Test
+  void hubRelaysCatchUpWhileItArrivesAndAfterCut() throws Exception {
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    SnapshotFixtures.raiseLogStart(
+        cluster,
+        "INSERT INTO parcel SELECT i, sha512(int4send(i)) FROM generate_series(1, 120000) i");
+    cluster.slowLink("hub-1", 0, 1);
+    cluster.start("hub-1", ProcessKind.AGENT);
+    cluster.waitUntilValue("depot-1", SHADOW_FILE.replace("scan", "parcel") + " IS NOT NULL", "t");
+    cluster.cutLink("hub-1");
+    assertThat(cluster.queryLong("hub-1", "SELECT count(*) FROM parcel")).isZero();
+    cluster.execute("hub-1", "INSERT INTO label VALUES (5, 'cut')");
+    cluster.waitUntilValue("depot-1", "SELECT count(*) FROM label WHERE shelf = 5", 1);
+    cluster.execute("depot-1", "DELETE FROM label WHERE shelf = 5");
+    cluster.healLink("hub-1");
+    cluster.waitUntilConverged();
+  }
 
   @Test
   void keepsShadowWhileLinkIsCut() throws Exception {
@@ -91,7 +148,7 @@ class FirstCopyIT {
     cluster.execute("depot-1", "UPDATE label SET color = 'red'; DELETE FROM scan WHERE id = 1");
     cluster.waitUntilValue("head", "SELECT count(*) FROM label WHERE color = 'red'", 2);
     cluster.waitUntilConverged();
-    assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.conflict")).isZero();
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.conflict")).isEqualTo(4);
   }
 
   @Test
@@ -115,6 +172,28 @@ class FirstCopyIT {
           .hasMessageContaining("first copy");
     }
     cluster.waitUntilValue("depot-1", "SELECT count(*) FROM pg_statistic_ext", 0);
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void superuserNeverReadsEmptyAndThenFullTable() throws Exception {
+    cluster.deleteDisk("depot-1");
+    cluster.start("depot-1", ProcessKind.BOTH);
+    List<Boolean> areReadsEqual = new ArrayList<>();
+    String hasRows = "SELECT EXISTS (TABLE public.scan)";
+    try (Connection reader = cluster.connectAsAdmin("depot-1")) {
+      Waits.waitUntilAsserted(
+          () -> {
+            Sql.execute(
+                reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT first_read");
+            boolean wasFull = Sql.queryBoolean(reader, hasRows);
+            Sql.execute(reader, "ROLLBACK TO first_read; SELECT pg_sleep(0.1)");
+            areReadsEqual.add(Sql.queryBoolean(reader, hasRows) == wasFull);
+            Sql.execute(reader, "COMMIT");
+            assertThat(wasFull).isTrue();
+          });
+    }
+    assertThat(areReadsEqual).containsOnly(true);
     cluster.waitUntilConverged();
   }
 

@@ -20,6 +20,10 @@ final class SnapshotFixtures {
    */
   static void withholdChanges(TestCluster cluster, String script) throws Exception {
     cluster.kill("depot", ProcessKind.AGENT);
+    raiseLogStart(cluster, script);
+  }
+
+  static void raiseLogStart(TestCluster cluster, String script) throws Exception {
     String loggedRowCount =
         "SELECT coalesce(max(row_total), 0) FROM rowship.segment WHERE lane = 1";
     long previousRowCount = cluster.queryLong("head", loggedRowCount);

@@ -1,15 +1,25 @@
 package org.rowship.core.codec;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Writes bytes as their size and a zstd frame. If they are few, as 0 and the bytes themselves. */
 public final class Compression {
   private static final int MIN_COMPRESSED_BYTES = 400;
   private static final int COMPRESSION_LEVEL = 1;
+
+  /**
+   * Each zstd block has its own Huffman table, so one with few columns is smaller
+   * (journal/table-exchange.md).
+   */
+  private static final int ZSTD_BLOCK_BYTES = 8 << 10;
 
   private static final ContextPool<ZstdCompressCtx> COMPRESSORS =
       new ContextPool<>(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
@@ -29,12 +39,24 @@ public final class Compression {
     int capacity = (int) Zstd.compressBound(size);
     Encoder output = new Encoder(capacity + 10).writeUnsigned(size);
     int start = output.reserve(capacity);
-    int length =
-        COMPRESSORS.useContext(
-            context ->
-                context.compressByteArray(
-                    output.getBuffer(), start, capacity, plain.getBuffer(), 0, size));
-    return Arrays.copyOf(output.getBuffer(), start + length);
+    ByteBuffer frame = ByteBuffer.wrap(output.getBuffer(), start, capacity);
+    int end = COMPRESSORS.useContext(context -> writeFrame(context, plain, frame));
+    return Arrays.copyOf(output.getBuffer(), end);
+  }
+
+  /** Returns the position of {@code frame} afterwards. */
+  private static int writeFrame(ZstdCompressCtx context, Encoder plain, ByteBuffer frame) {
+    context.setPledgedSrcSize(plain.getSize());
+    for (int start = 0, end; start < plain.getSize(); start = end) {
+      end = Math.min(plain.getSize(), start + ZSTD_BLOCK_BYTES);
+      checkState(
+          context.compressByteBufferStream(
+              frame,
+              ByteBuffer.wrap(plain.getBuffer(), start, end - start),
+              end < plain.getSize() ? EndDirective.FLUSH : EndDirective.END),
+          "a zstd frame exceeds its bound");
+    }
+    return frame.position();
   }
 
   /** Refuses a block that decompresses to more than {@code maxBytes}. */

@@ -69,6 +69,7 @@ record ChangedKeys(Catalog catalog, KeyMerger merger) {
       queries.add(
           "SELECT table_id, key FROM rowship.missing_base WHERE table_id = " + live.tableId());
     }
+    Sql.execute(control, KeyMerger.COPY_RECEIVED_LOSERS + " ON CONFLICT DO NOTHING");
     // Unlike a cursor, this statement can use parallel workers.
     Sql.execute(
         control,

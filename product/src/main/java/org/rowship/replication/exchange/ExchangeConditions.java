@@ -26,6 +26,9 @@ public final class ExchangeConditions {
         OR EXISTS (SELECT FROM pg_publication_rel WHERE (prpubid, prrelid) = (p.oid, c.oid))
         OR EXISTS (SELECT FROM pg_publication_namespace WHERE (pnpubid, pnnspid) = (p.oid, c.relnamespace)))
       UNION ALL SELECT format('the index %s is not valid', indexrelid::regclass) FROM m JOIN pg_index ON indrelid = member WHERE NOT indisvalid
+      UNION ALL SELECT format('the role %I lacks the CREATE privilege on the tablespace %I', current_user, spcname)
+      FROM pg_class c JOIN pg_tablespace s ON s.oid = reltablespace WHERE NOT has_tablespace_privilege(s.oid, 'CREATE')
+        AND c.oid IN (TABLE m UNION SELECT indexrelid FROM m JOIN pg_index ON indrelid = member)
       UNION ALL SELECT format('%s uses the access method %I', member, amname)
       FROM m JOIN pg_class c ON c.oid = member JOIN pg_am a ON a.oid = relam WHERE amname <> 'heap'
       """;

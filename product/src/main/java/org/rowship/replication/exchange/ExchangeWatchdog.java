@@ -8,6 +8,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 import org.rowship.platform.text.Units;
 
 /**
@@ -38,8 +39,13 @@ final class ExchangeWatchdog implements AutoCloseable {
       abortCause = findAbortCause();
       if (abortCause != null) {
         for (Connection connection : connections) {
-          // The backend notices that within client_connection_check_interval.
-          connection.abort(Runnable::run);
+          try {
+            connection.unwrap(PGConnection.class).cancelQuery();
+            connection.abort(Runnable::run);
+          } catch (SQLException e) {
+            // The exchange has closed it meanwhile.
+            abortCause.addSuppressed(e);
+          }
         }
         return;
       }

@@ -41,6 +41,9 @@ record KeyMerger(
     VersionVector replaced,
     AppliedVersionVector applied,
     ShadowConstraints constraints) {
+  static final String COPY_RECEIVED_LOSERS =
+      "INSERT INTO rowship_shadow.conflict_entry SELECT * FROM rowship_shadow.received_loser";
+
   /**
    * Takes distinct keys of one table, and the IDs of their conflict entries that were written.
    *
@@ -54,27 +57,42 @@ record KeyMerger(
         "SET LOCAL enable_seqscan = off; SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL enable_bitmapscan = off");
     ShadowSet.ShadowTable table = shadows.findTable(live.tableId());
     copyConflicts(connection, keys, conflictIds, table != null);
+    copyReceivedLosers(connection, keys);
+    if (table == null) {
+      return false;
+    }
     boolean hasWritten = false;
     for (List<Change> liveGroup : RowPartitioner.partitionByRowSize(connection, live, keys)) {
-      if (table == null) {
-        insertSuperseded(
-            connection, live, new SavedVersions(connection, source).readChanges(liveGroup));
-        continue;
-      }
       for (List<Change> group :
           RowPartitioner.partitionByRowSize(connection, table.getShadow(), liveGroup)) {
         hasWritten |= mergeGroup(connection, table, group);
       }
     }
+    // The merge can have deleted an unreported entry that the sender has reported.
+    copyReceivedLosers(connection, keys);
     return hasWritten;
+  }
+
+  private static void copyReceivedLosers(Connection connection, List<Change> keys)
+      throws SQLException {
+    Sql.update(
+        connection,
+        COPY_RECEIVED_LOSERS + " WHERE table_id = ? AND key = ANY (?) ON CONFLICT DO NOTHING",
+        keys.get(0).key().tableId(),
+        toImages(keys));
+  }
+
+  private static BinaryArray toImages(List<Change> keys) {
+    BinaryArray images = new BinaryArray(WireType.BYTEA, keys.size());
+    keys.forEach(key -> images.addBytes(key.key().image()));
+    return images;
   }
 
   /** The evictions of an exchanged table follow from the shadow's own rows. */
   private void copyConflicts(
       Connection connection, List<Change> keys, long[] conflictIds, boolean isExchanged)
       throws SQLException {
-    BinaryArray images = new BinaryArray(WireType.BYTEA, keys.size());
-    keys.forEach(key -> images.addBytes(key.key().image()));
+    BinaryArray images = toImages(keys);
     String hasKey = "table_id = " + keys.get(0).key().tableId() + " AND key = ANY (?)";
     Sql.update(
         connection,
@@ -148,7 +166,7 @@ record KeyMerger(
       writer.setWinner(key.key(), winner);
     }
     conflictWriter.writeDifferences(conflicts, table.getLive());
-    insertSuperseded(connection, table.getLive(), saved);
+
     return writer.writeDifferences();
   }
 
@@ -171,17 +189,5 @@ record KeyMerger(
         .readMissingBases(keys)
         .forEach(base -> requireNonNull(rows.get(base.key())).missingBases.add(base));
     return rows;
-  }
-
-  private static void insertSuperseded(
-      Connection connection, SchemaVersion live, List<Change> saved) throws SQLException {
-    new ConflictStore(connection, "rowship_shadow")
-        .insertEntries(
-            live,
-            saved.stream()
-                .filter(change -> SnapshotRole.of(change) == SnapshotRole.SUPERSEDED_LOSER)
-                .toList(),
-            false,
-            true);
   }
 }

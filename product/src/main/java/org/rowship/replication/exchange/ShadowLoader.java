@@ -18,6 +18,7 @@ import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.RowStore;
 
 /**
@@ -46,7 +47,30 @@ final class ShadowLoader {
   }
 
   /** The heads and missing bases of one key are consecutive, and all in one call. */
-  void loadChanges(List<Change> changes, ConnectionWorkers workers)
+  void loadChanges(List<Change> batch, ConnectionWorkers workers)
+      throws SQLException, InterruptedException {
+    List<Change> heads = new ArrayList<>(batch.size());
+    ListMultimap<SchemaVersion, Change> losers = ArrayListMultimap.create();
+    for (Change change : batch) {
+      if (SnapshotRole.of(change) == SnapshotRole.SUPERSEDED_LOSER) {
+        losers.put(
+            catalog.getSchemaVersion(change.key().tableId(), change.schemaVersionId()), change);
+      } else {
+        heads.add(change);
+      }
+    }
+    for (SchemaVersion live : losers.keySet()) {
+      workers.submit(
+          Change.sumByteCounts(losers.get(live)),
+          connection ->
+              new ConflictStore(connection)
+                  .insertEntries(
+                      "rowship_shadow.received_loser", live, losers.get(live), false, true));
+    }
+    loadHeads(heads, workers);
+  }
+
+  private void loadHeads(List<Change> changes, ConnectionWorkers workers)
       throws SQLException, InterruptedException {
     ListMultimap<Integer, Change> winnersByTable = ArrayListMultimap.create();
     List<Change> saved = new ArrayList<>();
@@ -88,9 +112,7 @@ final class ShadowLoader {
       }
     }
     if (winner == null || !hasEffect) {
-      changes.stream()
-          .filter(change -> SnapshotRole.of(change) == SnapshotRole.SUPERSEDED_LOSER)
-          .forEach(saved::add);
+
       return;
     }
     catalog.getSchemaVersion(tableId, winner.schemaVersionId());

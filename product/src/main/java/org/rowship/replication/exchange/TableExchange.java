@@ -54,8 +54,7 @@ public final class TableExchange implements AutoCloseable {
       """
       SET session_replication_role = replica; SET synchronous_commit = off; SET deadlock_timeout = 1;
       SET client_connection_check_interval = 100; SET cursor_tuple_fraction = 1; SET max_parallel_workers_per_gather = 4;
-      SELECT set_config('search_path', %s, false), set_config('TimeZone', %s, false);
-      SELECT set_config(name, greatest(setting::int8, 96 * 1024)::text, false) FROM pg_settings WHERE name = 'maintenance_work_mem'
+      SELECT set_config('search_path', %s, false), set_config('TimeZone', %s, false)
       """;
 
   /**
@@ -129,7 +128,7 @@ public final class TableExchange implements AutoCloseable {
     this.observer = observer;
     ExchangeConditions.checkServer(control);
     while (!ShadowCleaner.tryDropShadows(control)) {
-      observer.reportDelay("a dump that prevents dropping earlier shadow tables");
+      observer.reportDelay("a dump or a lock that prevents dropping earlier shadow tables");
       Thread.sleep(200);
     }
     catalog = CatalogReader.readCatalog(control);

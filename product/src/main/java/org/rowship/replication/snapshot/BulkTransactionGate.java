@@ -2,11 +2,11 @@ package org.rowship.replication.snapshot;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.MalformedDataException;
@@ -153,23 +153,23 @@ public final class BulkTransactionGate implements SegmentGate {
       throw new ExchangeRefusedException(
           "it depends on changes in transit, or a snapshot has covered it");
     }
-    SnapshotReader reader =
-        new SnapshotReader(
-            new ChunkReader(context.log().getStore(), payload),
-            UnaryOperator.identity(),
-            rowCount -> {});
+    ChunkReader chunks = new ChunkReader(context.log().getStore(), payload);
     List<String> tableNames =
         context.exchangeTables(
             source,
             REFUSE_DELAY,
-            () -> checkBatch(source, reader.readBatch()),
+            () -> readBatch(chunks, source),
             step -> Pipeline.getResult(context.applier().runExclusively(new Commit(source, step))));
     LOG.info("applied a transaction of {} changes by a table exchange", segment.rowCount());
     return tableNames;
   }
 
-  private static List<Change> checkBatch(ExchangeSource source, List<Change> batch)
-      throws ExchangeRefusedException {
+  private static List<Change> readBatch(ChunkReader chunks, ExchangeSource source)
+      throws SQLException {
+    List<Change> batch = new ArrayList<>();
+    while (Change.sumByteCounts(batch) < SnapshotReader.BATCH_BYTES && chunks.hasNextBlock()) {
+      batch.addAll(chunks.readBlock());
+    }
     if (Change.containsMigration(batch)
         || batch.stream()
             .anyMatch(

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 public final class ExchangeMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(ExchangeMaintenance.class);
 
+  /** The changes that were made during a transfer are replayed first. */
+  private static final Duration VACUUM_DELAY = Duration.ofSeconds(10);
+
   private final SnapshotContext context;
   private final Lock lock = new ReentrantLock(true);
   private boolean mayHaveShadows = true;
@@ -81,12 +84,12 @@ public final class ExchangeMaintenance {
   }
 
   /** Autovacuum has counted none of the new rows. The checkpoint shortens a crash recovery. */
-  private void vacuumTables(String names) {
+  private void vacuumTables(String names) throws InterruptedException {
     try (Connection connection = context.database().connect(context.tasks())) {
-      for (String sql :
-          List.of("ANALYZE " + names, "VACUUM (TRUNCATE off) " + names, "CHECKPOINT")) {
-        Sql.execute(connection, sql);
-      }
+      Sql.execute(connection, "ANALYZE " + names);
+      Thread.sleep(VACUUM_DELAY.toMillis());
+      Sql.execute(connection, "VACUUM (TRUNCATE off) " + names);
+      Sql.execute(connection, "CHECKPOINT");
     } catch (SQLException e) {
       LOG.warn("maintenance after a table exchange failed: {}", e.getMessage());
     }

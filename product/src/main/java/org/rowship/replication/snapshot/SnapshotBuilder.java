@@ -1,13 +1,18 @@
 package org.rowship.replication.snapshot;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.SnapshotHeader;
@@ -116,9 +121,15 @@ final class SnapshotBuilder {
       SchemaVersion schemaVersion, SnapshotOutput output, SnapshotOutput.Buffer buffer)
       throws SQLException, InterruptedException {
     String forkedKeys = FORKED_KEYS.formatted(schemaVersion.tableId());
+    TombstoneTable tombstones = new TombstoneTable(schemaVersion);
+    // A compact key costs a fraction of a key image.
     String isNotForked =
         writeForkedRows(schemaVersion, forkedKeys, buffer)
-            ? " AND NOT EXISTS (SELECT FROM " + forkedKeys + " f WHERE f.key = %s)"
+            ? " AND NOT EXISTS (SELECT FROM "
+                + forkedKeys
+                + " f WHERE "
+                + tombstones.compactImage("f.key")
+                + " = %s)"
             : "";
     for (String leaf :
         Sql.queryStrings(
@@ -132,7 +143,7 @@ final class SnapshotBuilder {
               + leaf
               + " t WHERE "
               + StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter")
-              + isNotForked.formatted(schemaVersion.getKeyImage("t"));
+              + isNotForked.formatted(tombstones.getCompactKey("t"));
       Sql.execute(connection, "LOCK TABLE " + leaf + " IN ACCESS SHARE MODE");
       List<String> ranges =
           PageRanges.splitTable(connection, leaf, hasLargeValues(leaf) ? 1 : READER_COUNT);
@@ -152,10 +163,10 @@ final class SnapshotBuilder {
         "SELECT "
             + StoredChanges.getTombstoneRecord(schemaVersion)
             + " FROM "
-            + new TombstoneTable(schemaVersion).getSubquery()
+            + tombstones.getSubquery()
             + " t WHERE "
             + StoredChanges.getUnknownCondition(since, "t.origin", "t.counter")
-            + isNotForked.formatted("t.key"),
+            + isNotForked.formatted("t.compact_key"),
         buffer);
   }
 
@@ -197,7 +208,8 @@ final class SnapshotBuilder {
         Sql.execute(connection, "CLOSE forked");
         return hasForks;
       }
-      for (List<Change> group : RowPartitioner.partitionChanges(connection, schemaVersion, keys)) {
+      for (List<Change> group :
+          RowPartitioner.partitionByRowSize(connection, schemaVersion, keys)) {
         writeForkedGroup(schemaVersion, group, buffer);
       }
     }
@@ -210,12 +222,30 @@ final class SnapshotBuilder {
     List<Change> changes =
         new ArrayList<>(new RowStore(connection, schemaVersion).readRows(keys, false));
     changes.addAll(new TombstoneStore(connection, schemaVersion).readTombstones(keys));
-    conflicts.readHeads(keys).forEach(loser -> changes.add(loser.change()));
+
     conflicts
         .readMissingBases(keys)
         .forEach(base -> changes.add(SnapshotRole.MISSING_BASE.assignTo(base)));
-    changes.sort(Comparator.comparing(change -> change.key().image(), java.util.Arrays::compare));
-    for (Change change : changes) {
+    ListMultimap<RowKey, Change> unwritten =
+        ArrayListMultimap.create(Multimaps.index(changes, Change::key));
+    // One key can have more losers than fit in memory.
+    CopyReader losers =
+        new CopyReader(
+            connection,
+            "SELECT %s FROM unnest('{%s}'::text[]) image, LATERAL (SELECT * FROM rowship.conflict_entry WHERE is_head AND table_id = %s AND key = decode(image, 'hex') OFFSET 0) t"
+                .formatted(
+                    StoredChanges.LOSER_RECORD,
+                    keys.stream()
+                        .map(key -> HexFormat.of().formatHex(key.key().image()))
+                        .collect(Collectors.joining(",")),
+                    schemaVersion.tableId()));
+    for (byte[] image = losers.read(); image != null; image = losers.read()) {
+      Change loser = StoredChanges.decodeRecord(image);
+      for (Change change : Iterables.concat(unwritten.removeAll(loser.key()), List.of(loser))) {
+        buffer.addChange(change);
+      }
+    }
+    for (Change change : unwritten.values()) {
       buffer.addChange(change);
     }
   }

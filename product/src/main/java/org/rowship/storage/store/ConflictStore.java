@@ -179,15 +179,37 @@ public final class ConflictStore {
     updateEntries(losers, "UPDATE " + entryTable + " t SET is_head = false FROM ");
   }
 
-  /** Logs losers of one schema version, unless they are logged already. */
+  /**
+   * Logs losers of one schema version. An existing entry keeps its values, and can only become a
+   * head.
+   */
   public void insertEntries(
       SchemaVersion schemaVersion, List<Change> losers, boolean isHead, boolean isReported)
       throws SQLException {
     if (losers.isEmpty()) {
       return;
     }
-    insertEntries(
-        entryTable,
+    if (insertEntries(entryTable, schemaVersion, losers, isHead, isReported) < losers.size()
+        && isHead) {
+      updateEntries(
+          losers,
+          "UPDATE " + entryTable + " t SET is_head = true, is_reported = " + isReported + " FROM ");
+    }
+  }
+
+  /**
+   * Logs losers in a table with the columns of {@code rowship.conflict_entry}, and returns how many
+   * were new.
+   */
+  public int insertEntries(
+      String logName,
+      SchemaVersion schemaVersion,
+      List<Change> losers,
+      boolean isHead,
+      boolean isReported)
+      throws SQLException {
+    return insertEntries(
+        logName,
         schemaVersion,
         withConflictIds(losers),
         ImmutableMap.of(
@@ -208,7 +230,7 @@ public final class ConflictStore {
     insertEntries(logName, schemaVersion, new ChangeRelation(losers), otherColumns);
   }
 
-  private void insertEntries(
+  private int insertEntries(
       String logName,
       SchemaVersion schemaVersion,
       ChangeRelation losers,
@@ -221,8 +243,7 @@ public final class ConflictStore {
             .withBytes("row_values", Change::values)
             .withKeyColumns(schemaVersion.keyColumns())
             .withValueColumns(schemaVersion.valueColumns());
-
-    Sql.update(
+    return Sql.update(
         connection,
         """
         INSERT INTO %1$s (%2$s, table_id, key, row_values, %3$s, shape_id, %6$s)
