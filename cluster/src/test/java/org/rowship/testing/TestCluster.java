@@ -6,6 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -34,6 +38,7 @@ import org.rowship.cluster.process.ExitCleanup;
 import org.rowship.cluster.process.Parallel;
 import org.rowship.cluster.proxy.LinkConditions;
 import org.rowship.operations.convergence.Convergence;
+import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
@@ -258,6 +263,20 @@ public final class TestCluster
     return runCommand(
         ObjectArrays.concat(
             new String[] {"schema", "apply", file.toString()}, options, String.class));
+  }
+
+  /** Requests a monitoring endpoint of the agent. */
+  public HttpResponse<String> sendGet(String office, String path)
+      throws IOException, InterruptedException {
+    Path directory = getOffice(office).getDirectory();
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(new AdminClient(OfficeDirectory.open(directory)).getBaseUrl() + path))
+            .header(
+                "Authorization",
+                "Bearer " + Files.readString(directory.resolve("metrics.token")).strip())
+            .build();
+    return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
   }
 
   public void cutLink(String office) throws IOException {

@@ -4,18 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.testing.Waits.waitUntilAsserted;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.platform.admin.AdminClient;
-import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
@@ -58,7 +50,7 @@ class OperationsIT {
         "depot-1",
         "SELECT to_parent_rows FROM rowship.office_status WHERE office = 'depot-1'",
         19900);
-    assertThat(sendGet("/metrics").body())
+    assertThat(cluster.sendGet("head", "/metrics").body())
         .contains(
             "rowship_link_connected{office=\"depot-1\"} 0",
             "rowship_table_open_conflicts{table=\"public.item\"} 0",
@@ -195,11 +187,13 @@ class OperationsIT {
 
   @Test
   void reportsDatabaseThatIsDown() throws Exception {
-    waitUntilAsserted(() -> assertThat(sendGet("/health/ready").statusCode()).isEqualTo(200));
+    waitUntilAsserted(
+        () -> assertThat(cluster.sendGet("head", "/health/ready").statusCode()).isEqualTo(200));
     cluster.kill("head", ProcessKind.DATABASE);
-    waitUntilAsserted(() -> assertThat(sendGet("/health/ready").statusCode()).isEqualTo(503));
-    assertThat(sendGet("/health/live").statusCode()).isEqualTo(200);
-    assertThat(sendGet("/metrics").body())
+    waitUntilAsserted(
+        () -> assertThat(cluster.sendGet("head", "/health/ready").statusCode()).isEqualTo(503));
+    assertThat(cluster.sendGet("head", "/health/live").statusCode()).isEqualTo(200);
+    assertThat(cluster.sendGet("head", "/metrics").body())
         .contains("rowship_ready 0", "rowship_office_database_up{office=\"head\"} 0");
     assertThat(cluster.runCommand("status").assertFailure("no database session").exitCode())
         .isEqualTo(2);
@@ -252,17 +246,5 @@ class OperationsIT {
       cluster.executeAsAdmin("hub-1", "ALTER SYSTEM RESET fsync");
       cluster.executeAsAdmin("hub-1", "SELECT pg_reload_conf()");
     }
-  }
-
-  private static HttpResponse<String> sendGet(String path) throws Exception {
-    Path directory = cluster.getOffice("head").getDirectory();
-    HttpRequest request =
-        HttpRequest.newBuilder(
-                URI.create(new AdminClient(OfficeDirectory.open(directory)).getBaseUrl() + path))
-            .header(
-                "Authorization",
-                "Bearer " + Files.readString(directory.resolve("metrics.token")).strip())
-            .build();
-    return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
   }
 }

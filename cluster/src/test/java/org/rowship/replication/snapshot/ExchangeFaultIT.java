@@ -54,7 +54,7 @@ class ExchangeFaultIT {
 
   private static final String LOADING = "COPY rowship_shadow";
   private static final String COPYING = "INSERT INTO rowship_shadow.*ctid";
-  private static final String INDEXING = "CREATE INDEX ON rowship_shadow";
+  private static final String INDEXING = "CREATE INDEX .* ON rowship_shadow";
   private static final String COMMITTING = "INSERT INTO rowship.knowledge";
   private static final String MOVE_FILES =
       "ALTER TABLE public.account SET TABLESPACE %1$s; ALTER INDEX public.reserve_0_pkey SET TABLESPACE %1$s";

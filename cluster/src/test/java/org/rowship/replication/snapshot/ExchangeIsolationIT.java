@@ -65,6 +65,12 @@ class ExchangeIsolationIT {
       try (AccountClients clients = new AccountClients(cluster)) {
         cluster.start("depot", ProcessKind.AGENT);
         waitUntilStatusContains("exchanging", "waiting for client backend", "monthly report");
+        Waits.waitUntilAsserted(
+            () ->
+                assertThat(cluster.sendGet("depot", "/metrics").body())
+                    .containsPattern("state_transfer_phase.*phase=.exchanging.*} 1")
+                    .containsPattern("state_transfer_waiting.*} 1")
+                    .containsPattern("state_transfer_merged_rows.*} 3[0-9]{4}"));
         assertThat(clients.getWrongReadCount()).isZero();
       }
       assertThat(SnapshotFixtures.waitUntilMerged(cluster))

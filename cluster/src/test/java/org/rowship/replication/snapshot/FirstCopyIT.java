@@ -79,6 +79,8 @@ class FirstCopyIT {
         cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.conflict", count);
       }
     }
+    // A rebuilt depot must not get the snapshot that is stored from its first copy.
+    cluster.waitUntilValue("hub-1", "SELECT count(*) FROM rowship.outgoing_state", 0);
   }
 
   @AfterEach
@@ -91,7 +93,7 @@ class FirstCopyIT {
   }
 
   @Test
-  void hubRelaysCatchUpWhileItArrivesAndAfterCut() throws Exception {
+  void hubRelaysCatchUpWhileItArrivesAndSurvivesInterruption() throws Exception {
     cluster.kill("hub-1", ProcessKind.AGENT);
     SnapshotFixtures.raiseLogStart(
         cluster,
@@ -99,19 +101,20 @@ class FirstCopyIT {
     cluster.slowLink("hub-1", 0, 1);
     cluster.start("hub-1", ProcessKind.AGENT);
     cluster.waitUntilValue("depot-1", SHADOW_FILE.replace("scan", "parcel") + " IS NOT NULL", "t");
-    cluster.cutLink("hub-1");
+    cluster.kill("head", ProcessKind.AGENT);
     assertThat(cluster.queryLong("hub-1", "SELECT count(*) FROM parcel")).isZero();
     cluster.execute("hub-1", "INSERT INTO label VALUES (5, 'cut')");
     cluster.waitUntilValue("depot-1", "SELECT count(*) FROM label WHERE shelf = 5", 1);
     cluster.execute("depot-1", "DELETE FROM label WHERE shelf = 5");
     cluster.healLink("hub-1");
+    cluster.start("head", ProcessKind.AGENT);
     cluster.waitUntilConverged();
   }
 
   @Test
-  void keepsShadowWhileLinkIsCut() throws Exception {
+  void keepsShadowWhileLinkIsDown() throws Exception {
     cluster.deleteDisk("depot-1");
-    cluster.slowLink("depot-1", 5, 40);
+    cluster.slowLink("depot-1", 5, 2);
     cluster.start("depot-1", ProcessKind.BOTH);
     cluster.waitUntilValue("depot-1", SHADOW_FILE + " IS NOT NULL", "t");
     long shadowFile = cluster.queryLong("depot-1", SHADOW_FILE);
@@ -134,6 +137,7 @@ class FirstCopyIT {
         .isEqualTo(shadowFile);
     // COPY FROM fails while a table has row security.
     assertThat(cluster.queryLong("depot-1", POLICY_COUNT)).isZero();
+    cluster.waitUntilConverged();
     for (String query :
         List.of(
             INDEXES,

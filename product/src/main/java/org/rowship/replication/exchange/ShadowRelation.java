@@ -18,7 +18,8 @@ record ShadowRelation(List<Member> members, List<Index> indexes) {
   private static final String INDEXES =
       """
       SELECT rowship.get_shadow_name(indrelid), definition, coalesce(spcname, ''), indisunique, indisprimary, c.relkind = 'I',
-        (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conindid = index_oid AND contype <> 'f' AND indisexclusion)
+        (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conindid = index_oid AND contype <> 'f' AND indisexclusion),
+        'index_' || index_oid
       FROM rowship.get_table_tree(?::regclass) member, rowship.describe_indexes(member) JOIN pg_index ON indexrelid = index_oid
         JOIN pg_class c ON c.oid = index_oid LEFT JOIN pg_tablespace s ON s.oid = c.reltablespace
       WHERE c.relkind = 'i' OR indisprimary AND NOT c.relispartition ORDER BY indnatts DESC, indisprimary, index_oid
@@ -34,17 +35,29 @@ record ShadowRelation(List<Member> members, List<Index> indexes) {
       boolean isUnique,
       boolean isPrimary,
       boolean isPartitioned,
-      @Nullable String exclusionConstraint) {
-    /** {@code ADD PRIMARY KEY} would wait for a dump, and {@code CREATE UNIQUE INDEX} does not. */
+      @Nullable String exclusionConstraint,
+      String name) {
+    /**
+     * {@code ADD PRIMARY KEY} would wait for a dump, and {@code CREATE UNIQUE INDEX} does not.
+     * Concurrent builds could choose the same default name.
+     */
     String getDdl() {
       return "SET default_tablespace = "
           + Sql.quoteLiteral(tablespace)
           + (exclusionConstraint != null
               ? "; ALTER TABLE "
                   + shadowName
-                  + " ADD "
+                  + " ADD CONSTRAINT "
+                  + name
+                  + " "
                   + exclusionConstraint.replaceFirst(" DEFERRABLE( INITIALLY DEFERRED)?$", "")
-              : "; CREATE " + (isUnique ? "UNIQUE " : "") + "INDEX ON " + shadowName + definition);
+              : "; CREATE "
+                  + (isUnique ? "UNIQUE " : "")
+                  + "INDEX "
+                  + name
+                  + " ON "
+                  + shadowName
+                  + definition);
     }
   }
 
@@ -78,7 +91,8 @@ record ShadowRelation(List<Member> members, List<Index> indexes) {
                     row.getBoolean(4),
                     row.getBoolean(5),
                     row.getBoolean(6),
-                    row.getString(7)),
+                    row.getString(7),
+                    row.getString(8)),
             liveName));
   }
 

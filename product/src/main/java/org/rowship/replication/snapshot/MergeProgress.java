@@ -16,13 +16,14 @@ final class MergeProgress implements ExchangeObserver {
   /** A delay has ended when it is no longer reported. */
   private static final Duration DELAY_LIFETIME = Duration.ofSeconds(3);
 
-  /** A merge that is delayed in a longer phase no longer precedes other work. */
-  private static final Duration MAX_PRIORITY_DELAY = Duration.ofSeconds(15);
+  /** A merge that is delayed for longer no longer precedes other work. */
+  private static final Duration MAX_PRIORITY_DELAY = Duration.ofSeconds(10);
 
   private final IncomingSnapshot snapshot;
   private final LocalActivity activity;
   private final Stopwatch phaseTimer = Stopwatch.createStarted();
   private final Stopwatch sinceLoad = Stopwatch.createUnstarted();
+  private final Stopwatch sinceFirstDelay = Stopwatch.createUnstarted();
   private final Stopwatch sinceDelay = Stopwatch.createStarted();
   private final List<String> phaseTimes = new ArrayList<>();
   private TransferProgress.Phase phase = TransferProgress.Phase.RECEIVING;
@@ -74,9 +75,12 @@ final class MergeProgress implements ExchangeObserver {
 
   @Override
   public synchronized void reportDelay(String cause) throws ExchangeRefusedException {
+    if (delayCause == null) {
+      sinceFirstDelay.reset().start();
+    }
     delayCause = cause;
     sinceDelay.reset().start();
-    if (getCosts().isDelayTooLong(getSeconds(phaseTimer), activity.getIdleSeconds())) {
+    if (getCosts().isDelayTooLong(getSeconds(sinceFirstDelay), activity.getIdleSeconds())) {
       throw new ExchangeRefusedException(
           "nobody is writing, and an exchange would wait for " + cause);
     }
@@ -85,7 +89,7 @@ final class MergeProgress implements ExchangeObserver {
   /** See {@link ExchangeMaintenance#isMergeFinishing}. */
   synchronized boolean isFinishing() {
     return phase != TransferProgress.Phase.RECEIVING
-        && (delayCause == null || phaseTimer.elapsed().compareTo(MAX_PRIORITY_DELAY) < 0);
+        && (delayCause == null || sinceFirstDelay.elapsed().compareTo(MAX_PRIORITY_DELAY) < 0);
   }
 
   /** Returns the path and the duration of each phase of the last attempt, for the log. */
