@@ -7,7 +7,7 @@ package org.rowship.core.shipping;
  * @param linkBytesPerSecond infinite until the link is measured
  */
 public record CatchUpCosts(long changeCount, long byteCount, double linkBytesPerSecond) {
-  private static final double REPLAY_SECONDS_PER_CHANGE = 15e-6;
+  private static final double REPLAY_SECONDS_PER_CHANGE = 20e-6;
 
   /**
    * Replay delivers each change, so it is kept unless it is slower than this and than twice a
@@ -24,20 +24,15 @@ public record CatchUpCosts(long changeCount, long byteCount, double linkBytesPer
     return byteCount >= MIN_BYTE_COUNT && estimateReplaySeconds() > MAX_REPLAY_SECONDS;
   }
 
-  /**
-   * Assumes that the backlog has touched as many of the {@code tableRowCount} rows as it can.
-   *
-   * @param hopCount the links to the farthest office through the peer. Replay uses them all at
-   *     once, and snapshots one after another
-   */
-  public boolean isSnapshotMuchFaster(long tableRowCount, int hopCount, boolean canExchange) {
+  /** Assumes that the backlog has touched as many of the {@code tableRowCount} rows as it can. */
+  public boolean isSnapshotMuchFaster(long tableRowCount, boolean canExchange) {
     MergeCosts merge = new MergeCosts(Math.min(changeCount, tableRowCount), 0, tableRowCount);
     double linkSeconds = estimateLinkSeconds(merge.snapshotRowCount());
     double seconds =
         canExchange
             ? Math.max(linkSeconds, merge.estimateLoadSeconds()) + merge.estimateFinishSeconds()
             : linkSeconds + merge.estimateInPlaceSeconds();
-    return Math.max(MIN_SPEEDUP, hopCount) * seconds < estimateReplaySeconds();
+    return MIN_SPEEDUP * seconds < estimateReplaySeconds();
   }
 
   private double estimateReplaySeconds() {

@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
 public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCount) {
   private static final double IN_PLACE_SECONDS_PER_ROW = 23e-6;
   private static final double IN_PLACE_SECONDS_PER_BYTE = 2e-8;
-  private static final double LOAD_SECONDS_PER_ROW = 1.5e-6;
-  private static final double COPY_SECONDS_PER_ROW = 2e-6;
-  private static final double INDEX_SECONDS_PER_ROW = 1.5e-6;
+  private static final double LOAD_SECONDS_PER_ROW = 2.5e-6;
+  private static final double JOIN_SECONDS_PER_ROW = 0.8e-6;
+  private static final double COPY_SECONDS_PER_ROW = 3e-6;
+  private static final double INDEX_SECONDS_PER_ROW = 1.2e-6;
 
   /** An exchange can block writers as long. */
   private static final double MAX_WRITER_WAIT_SECONDS = 0.5;
@@ -37,6 +38,7 @@ public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCou
   /** Returns the time from the end of the load until the exchange. */
   public double estimateFinishSeconds() {
     return 1
+        + JOIN_SECONDS_PER_ROW * Math.min(tableRowCount, snapshotRowCount)
         + COPY_SECONDS_PER_ROW * Math.max(0, tableRowCount - snapshotRowCount)
         + INDEX_SECONDS_PER_ROW * Math.max(tableRowCount, snapshotRowCount);
   }

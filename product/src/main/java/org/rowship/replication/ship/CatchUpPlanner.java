@@ -20,7 +20,7 @@ final class CatchUpPlanner {
   private static final long MIN_WITHHELD_BYTES = 256 << 10;
 
   private final LocalOffice local;
-  private final int peerId;
+
   private final Shipper shipper;
   private final SendWindow window;
   private VersionVector withheld = VersionVector.EMPTY;
@@ -30,9 +30,9 @@ final class CatchUpPlanner {
   /** Only a link that had a backlog throughout shows its rate. */
   private boolean hadBacklog;
 
-  CatchUpPlanner(LocalOffice local, int peerId, Shipper shipper, SendWindow window) {
+  CatchUpPlanner(LocalOffice local, Shipper shipper, SendWindow window) {
     this.local = local;
-    this.peerId = peerId;
+
     this.shipper = shipper;
     this.window = window;
     measuredAtNanos = local.ticker().read() - MEASURED_TIME.toNanos();
@@ -88,9 +88,6 @@ final class CatchUpPlanner {
         (long) (backlog.byteTotal() / (double) Math.max(1, backlog.rowTotal()) * changeCount);
     CatchUpCosts costs = new CatchUpCosts(changeCount, byteCount, linkBytesPerSecond);
     return costs.isReplayTooSlow()
-        && costs.isSnapshotMuchFaster(
-            local.snapshotSender().estimateRowCount(),
-            local.snapshotSender().countHops(peerId),
-            canExchange);
+        && costs.isSnapshotMuchFaster(local.snapshotSender().estimateRowCount(), canExchange);
   }
 }

@@ -37,7 +37,7 @@ final class SnapshotProtocol {
     this.linkThread = linkThread;
     peerId = ChangeId.getOfficeId(peerHello.origin());
     this.peerHello = peerHello;
-    planner = new CatchUpPlanner(local, peerId, shipper, frames.getWindow());
+    planner = new CatchUpPlanner(local, shipper, frames.getWindow());
     if (!peerHello.isUpgraded()) {
       peerPreference = new Message.SnapshotPreference(peerHello.observesEachChange(), false, false);
     }

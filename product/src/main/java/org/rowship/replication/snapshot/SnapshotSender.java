@@ -1,11 +1,8 @@
 package org.rowship.replication.snapshot;
 
 import java.sql.SQLException;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
@@ -15,7 +12,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.SnapshotHeader;
-import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -82,21 +78,6 @@ public final class SnapshotSender {
   /** Returns the number of replicated rows, from the server's statistics. */
   public long estimateRowCount() throws SQLException {
     return source.estimateTableRowCount();
-  }
-
-  /** Returns the number of links to the farthest office that is reached through {@code peerId}. */
-  public int countHops(int peerId) {
-    Topology topology = context.topology().get();
-    Set<Integer> visitedIds = new HashSet<>(List.of(officeId, peerId));
-    int hopCount = 0;
-    for (List<Integer> level = List.of(peerId); !level.isEmpty(); hopCount++) {
-      level =
-          level.stream()
-              .flatMap(id -> topology.getNeighborIds(id).stream())
-              .filter(visitedIds::add)
-              .toList();
-    }
-    return hopCount;
   }
 
   /** Deletes the snapshots that are merged, or whose receiver is no longer a neighbor. */

@@ -9,30 +9,27 @@ class CatchUpCostsTest {
   @ParameterizedTest
   @CsvSource({
     // A depot that can exchange its tables.
-    "80000000, 12000000, Infinity, 1, true, true",
-    "12000000, 12000000, 100, 1, true, true",
-    "2000000, 12000000, 10, 1, true, false",
-    "2000000, 100000, 100, 1, true, false",
-    "2000000, 100000, 1, 1, true, true",
-    "10000, 100, 0, 1, true, false",
-    "0, 0, 0, 1, true, false",
-    // Snapshots would cross four links one after another.
-    "12000000, 12000000, 100, 4, true, false",
+    "80000000, 12000000, Infinity, true, true",
+    "12000000, 12000000, 100, true, true",
+    "2000000, 12000000, 10, true, false",
+    "2000000, 100000, 100, true, false",
+    "2000000, 100000, 1, true, true",
+    "10000, 100, 0, true, false",
+    "0, 0, 0, true, false",
+    // An exchange copies the unchanged rows too.
+    "4000000, 12000000, 100, true, false",
     // A depot that merges in place.
-    "80000000, 12000000, Infinity, 1, false, true",
-    "26000000, 12000000, 100, 1, false, false"
+    "80000000, 12000000, Infinity, false, true",
+    "26000000, 12000000, 100, false, false"
   })
   void choosesSnapshotOnlyIfReplayIsSlowAndSnapshotIsMuchFaster(
       long changeCount,
       long tableRowCount,
       double mbitPerSecond,
-      int hopCount,
       boolean canExchange,
       boolean expected) {
     CatchUpCosts costs = new CatchUpCosts(changeCount, changeCount * 30, mbitPerSecond * 1e6 / 8);
-    assertThat(
-            costs.isReplayTooSlow()
-                && costs.isSnapshotMuchFaster(tableRowCount, hopCount, canExchange))
+    assertThat(costs.isReplayTooSlow() && costs.isSnapshotMuchFaster(tableRowCount, canExchange))
         .isEqualTo(expected);
   }
 }
