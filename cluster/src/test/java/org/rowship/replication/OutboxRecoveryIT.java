@@ -73,13 +73,14 @@ class OutboxRecoveryIT {
     waitUntilAppliedInOrder(cluster, "head", 21, 20, 23, 22);
   }
 
+  /** It writes less than rotates the outbox, because another test needs two empty tables. */
   @Test
   void dumpKeepsEveryChangeOfAChunk() throws Exception {
     cluster.kill(ORIGIN, ProcessKind.AGENT);
     cluster.execute(
         ORIGIN,
         """
-        BEGIN; INSERT INTO item SELECT -n, n, repeat('x', n % 300 * n % 9000)::bytea FROM generate_series(1, 1500) n; COMMIT;
+        BEGIN; INSERT INTO item SELECT -n, n, repeat('x', (n % 100 = 0)::int * 10 * n)::bytea FROM generate_series(1, 1500) n; COMMIT;
         BEGIN; UPDATE item SET payload = NULL WHERE id < -100; COMMIT;
         DELETE FROM item WHERE id < -1400""");
     BACKUPS.restoreDump(BACKUPS.createDump());

@@ -47,6 +47,8 @@ final class RandomStatementIT {
         EXECUTE format('SELECT id FROM %I WHERE id = $1 - 6', TG_TABLE_NAME) INTO NEW.parent_id USING NEW.id;
         RETURN NEW;
       END $$;
+      -- A skipped cascade would leave a row that violates the foreign key.
+      DROP TRIGGER skip_delete ON cascading; DROP TRIGGER skip_delete ON plain_cascading;
       CREATE TRIGGER parent BEFORE INSERT ON cascading FOR EACH ROW EXECUTE FUNCTION set_parent();
       CREATE TRIGGER parent BEFORE INSERT ON plain_cascading FOR EACH ROW EXECUTE FUNCTION set_parent();
       """;
