@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.StringReader;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Sql;
@@ -26,6 +29,7 @@ class FirstCopyIT {
       CREATE TABLE scan (id int PRIMARY KEY, batch int NOT NULL, image bytea);
       CREATE INDEX scan_batch ON scan (batch DESC) INCLUDE (id) WITH (fillfactor = 70);
       CREATE INDEX scan_commented ON scan (batch, id);
+      CREATE UNIQUE INDEX ON scan (batch) WHERE batch < 0;
       COMMENT ON INDEX scan_commented IS 'kept';
       CREATE TABLE label (shelf smallint, code code, color color, padded char(4), raw json, weight numeric(6,2),
         doubled numeric GENERATED ALWAYS AS (weight * 2) STORED, PRIMARY KEY (shelf, code));
@@ -68,13 +72,7 @@ class FirstCopyIT {
     for (int count = 1; count <= 4; count++) {
       String update =
           "UPDATE scan SET image = repeat(gen_random_uuid()::text, 1000)::bytea WHERE id = 2";
-      try (Connection first = cluster.connect("head");
-          Connection second = cluster.connect("hub-1")) {
-        for (String sql : List.of("BEGIN; " + update, "COMMIT")) {
-          Sql.execute(first, sql);
-          Sql.execute(second, sql);
-        }
-      }
+      executeConcurrently(update, update);
       for (String office : List.of("head", "hub-1")) {
         cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.conflict", count);
       }
@@ -86,7 +84,7 @@ class FirstCopyIT {
   @AfterEach
   void checkLosers() throws Exception {
     String query =
-        "SELECT md5(losing_row::text) FROM rowship.conflict WHERE state = 'open' ORDER BY conflict_id";
+        "SELECT md5(losing_row::text) FROM rowship.conflict WHERE state = 'open' AND kind = 'concurrent_edit' ORDER BY conflict_id";
     assertThat(cluster.queryStrings("depot-1", query))
         .hasSize(4)
         .isEqualTo(cluster.queryStrings("head", query));
@@ -152,7 +150,10 @@ class FirstCopyIT {
     cluster.execute("depot-1", "UPDATE label SET color = 'red'; DELETE FROM scan WHERE id = 1");
     cluster.waitUntilValue("head", "SELECT count(*) FROM label WHERE color = 'red'", 2);
     cluster.waitUntilConverged();
-    assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.conflict")).isEqualTo(4);
+    assertThat(
+            cluster.queryLong(
+                "head", "SELECT count(*) FROM rowship.conflict WHERE kind = 'concurrent_edit'"))
+        .isEqualTo(4);
   }
 
   @Test
@@ -201,6 +202,47 @@ class FirstCopyIT {
     cluster.waitUntilConverged();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void indexesUnobservedTableAfterInPlaceLoad(boolean hasCollision) throws Exception {
+    if (hasCollision) {
+      executeConcurrently(
+          "INSERT INTO scan VALUES (-1, -1)", "UPDATE scan SET batch = -1 WHERE id = 40000");
+    }
+    cluster.waitUntilConverged();
+    cluster.waitUntilValue("hub-1", "SELECT count(*) FROM rowship.outgoing_state", 0);
+    cluster.deleteDisk("depot-1");
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.start("depot-1", ProcessKind.BOTH);
+    cluster.execute(
+        "depot-1",
+        """
+        CREATE TABLE audit (shelf int);
+        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.audit VALUES (NEW.shelf); RETURN NULL; END';
+        CREATE TRIGGER audit AFTER INSERT ON label FOR EACH ROW EXECUTE FUNCTION audit();
+        ALTER TABLE label ENABLE REPLICA TRIGGER audit
+        """);
+    String file = "SELECT pg_relation_filenode('scan')";
+    long emptyFile = cluster.queryLong("depot-1", file);
+    cluster.start("hub-1", ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryStrings("depot-1", "TABLE audit")).containsExactlyInAnyOrder("-3", "4");
+    if (hasCollision) {
+      cluster.execute(
+          "head",
+          "UPDATE scan SET batch = 0 WHERE id = 40000; INSERT INTO scan VALUES (-1, 0) ON CONFLICT DO NOTHING");
+      cluster.waitUntilConverged();
+    } else {
+      assertThat(cluster.queryLong("depot-1", file)).isNotEqualTo(emptyFile);
+    }
+    assertThat(cluster.queryStrings("depot-1", INDEXES))
+        .isEqualTo(cluster.queryStrings("head", INDEXES));
+    cluster.execute("depot-1", "ALTER TABLE label DISABLE TRIGGER audit");
+    for (String office : List.of("hub-1", "head")) {
+      cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.observing_neighbor", 0);
+    }
+  }
+
   @Test
   void announcesReplicaTriggerAlongWholePath() throws Exception {
     cluster.execute(
@@ -215,5 +257,15 @@ class FirstCopyIT {
     assertThat(cluster.queryString("hub-1", observers)).isEqualTo("{1}");
     cluster.execute("head", "ALTER TABLE document DISABLE TRIGGER audit");
     cluster.waitUntilValue("depot-1", observers, null);
+  }
+
+  private static void executeConcurrently(String headStatement, String hubStatement)
+      throws SQLException {
+    try (Connection head = cluster.connect("head");
+        Connection hub = cluster.connect("hub-1")) {
+      Sql.execute(head, "BEGIN; " + headStatement);
+      Sql.execute(hub, hubStatement);
+      Sql.execute(head, "COMMIT");
+    }
   }
 }

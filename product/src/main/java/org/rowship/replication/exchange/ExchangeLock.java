@@ -220,7 +220,8 @@ final class ExchangeLock implements AutoCloseable {
     return "LOCK TABLE ONLY " + String.join(", ONLY ", lockedTables);
   }
 
-  private static boolean tryLock(Connection exchange, String script) throws SQLException {
+  /** After a timeout, it rolls back to the savepoint {@code unlocked}. */
+  static boolean tryLock(Connection exchange, String script) throws SQLException {
     try {
       Sql.execute(exchange, script);
       return true;

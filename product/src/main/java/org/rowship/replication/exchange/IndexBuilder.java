@@ -23,23 +23,12 @@ record IndexBuilder(
   private static final String HASH_JOIN_SETTINGS =
       "SET LOCAL enable_nestloop = off; SET LOCAL enable_mergejoin = off; SET LOCAL work_mem = '32MB'";
 
-  /** The runs of each worker's sort fit the processor's cache. */
-  private static final String BTREE_SETTINGS = "SET maintenance_work_mem = '16MB';";
-
   /** No row has been updated yet, so no index gets {@code indcheckxmin}. */
   void buildIndexes() throws SQLException, InterruptedException {
     Queue<ConnectionWorkers.Task> repairs = new ConcurrentLinkedQueue<>();
     List<String> partitionedIndexes = new ArrayList<>();
     for (ShadowSet.ShadowTable table : shadows.getTables()) {
-      for (ShadowRelation.Member leaf : table.rows().getLeaves()) {
-        if (Sql.queryBoolean(
-            control,
-            "SELECT pg_relation_size(?::regclass) > pg_size_bytes('64MB')",
-            leaf.shadowName())) {
-          // PostgreSQL would otherwise use one worker for each 32 MB of sort memory.
-          Sql.execute(control, "ALTER TABLE " + leaf.shadowName() + " SET (parallel_workers = 3)");
-        }
-      }
+      table.rows().enableParallelBuilds(control);
       for (ShadowRelation.Index index : table.rows().indexes()) {
         if (index.isPartitioned()) {
           partitionedIndexes.add(index.getDdl());
@@ -95,12 +84,7 @@ record IndexBuilder(
       Queue<ConnectionWorkers.Task> repairs)
       throws SQLException {
     try {
-      Sql.execute(
-          connection,
-          (index.definition().startsWith(" USING btree")
-                  ? BTREE_SETTINGS
-                  : "RESET maintenance_work_mem;")
-              + index.getDdl());
+      Sql.execute(connection, index.getDdl());
     } catch (SQLException e) {
       if (index.isPrimary() || !ShadowConstraints.isCollision(e)) {
         throw e;

@@ -167,9 +167,6 @@ record LiveRowCopier(Connection control, ConnectionWorkers workers, ShadowSet sh
       Connection connection, String begin, ShadowRelation.Member leaf, String condition)
       throws SQLException {
     Sql.execute(
-        connection,
-        "%1$s; INSERT INTO %2$s (%3$s) SELECT %3$s FROM %4$s t WHERE %5$s; COMMIT"
-            .formatted(
-                begin, leaf.shadowName(), leaf.writableColumns(), leaf.liveName(), condition));
+        connection, "%s; %s WHERE %s; COMMIT".formatted(begin, leaf.getCopyStatement(), condition));
   }
 }

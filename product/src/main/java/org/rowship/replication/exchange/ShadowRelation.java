@@ -26,7 +26,13 @@ record ShadowRelation(List<Member> members, List<Index> indexes) {
       """;
 
   record Member(
-      String liveName, String shadowName, boolean hasFiles, String ddl, String writableColumns) {}
+      String liveName, String shadowName, boolean hasFiles, String ddl, String writableColumns) {
+    /** Returns the statement that copies the live rows, which have the alias {@code t}. */
+    String getCopyStatement() {
+      return "INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s t"
+          .formatted(shadowName, writableColumns, liveName);
+    }
+  }
 
   record Index(
       String shadowName,
@@ -42,8 +48,12 @@ record ShadowRelation(List<Member> members, List<Index> indexes) {
      * Concurrent builds could choose the same default name.
      */
     String getDdl() {
-      return "SET default_tablespace = "
-          + Sql.quoteLiteral(tablespace)
+      // The runs of each worker's sort fit the processor's cache.
+      return "SELECT set_config('default_tablespace', %s, true)"
+              .formatted(Sql.quoteLiteral(tablespace))
+          + (definition.startsWith(" USING btree")
+              ? ", set_config('maintenance_work_mem', '16MB', true)"
+              : "")
           + (exclusionConstraint != null
               ? "; ALTER TABLE "
                   + shadowName
@@ -103,6 +113,29 @@ record ShadowRelation(List<Member> members, List<Index> indexes) {
       Sql.execute(connection, "SET default_tablespace = ''; " + member.ddl);
     }
     return relation;
+  }
+
+  /** PostgreSQL would otherwise use one worker for each 32 MB of sort memory. */
+  void enableParallelBuilds(Connection connection) throws SQLException {
+    for (Member leaf : getLeaves()) {
+      if (Sql.queryBoolean(
+          connection,
+          "SELECT pg_relation_size(?::regclass) > pg_size_bytes('64MB')",
+          leaf.shadowName)) {
+        Sql.execute(connection, "ALTER TABLE " + leaf.shadowName + " SET (parallel_workers = 3)");
+      }
+    }
+  }
+
+  void exchangeFiles(Connection connection) throws SQLException {
+    for (Member leaf : getLeaves()) {
+      Sql.forEachRow(
+          connection, "SELECT rowship.exchange_files(?::regclass)", row -> {}, leaf.liveName);
+    }
+  }
+
+  List<String> getLiveNames() {
+    return members.stream().map(Member::liveName).toList();
   }
 
   Member getRoot() {

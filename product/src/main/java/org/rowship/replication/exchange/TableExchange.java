@@ -275,11 +275,8 @@ public final class TableExchange implements AutoCloseable {
     if (!changedKeys.mergeLastKeys(connection)) {
       throw new RetryException("local changes that could not be mirrored");
     }
-    for (ShadowRelation.Member member : shadows.getMembers()) {
-      if (member.hasFiles()) {
-        Sql.forEachRow(
-            connection, "SELECT rowship.exchange_files(?::regclass)", row -> {}, member.liveName());
-      }
+    for (ShadowRelation relation : shadows.getRelations()) {
+      relation.exchangeFiles(connection);
     }
     ShadowCleaner.disableTriggers(connection);
     constraints.queueOrphanChecks(connection, tableId -> shadows.findTable(tableId) != null);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.segment.SnapshotRole;
@@ -23,20 +24,27 @@ import org.rowship.replication.apply.SlowPath;
 import org.rowship.replication.apply.TriggerCheck;
 import org.rowship.replication.constraint.TransactionChecks;
 import org.rowship.replication.exchange.ExchangeSource;
+import org.rowship.replication.exchange.FirstCopyShadows;
 import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.RowStore;
 
 /** Merges a snapshot into the live tables, in one transaction and in bounded memory. */
 final class InPlaceMerge {
+  private final ExchangeSource source;
   private final VersionVector covered;
   private boolean isEmpty;
   private final ForkedKeys forkedKeys = new ForkedKeys();
 
-  InPlaceMerge(ExchangeSource source) {
+  private final @Nullable FirstCopyShadows shadows;
+
+  InPlaceMerge(ExchangeSource source, boolean mayUseShadows) {
+    shadows = mayUseShadows ? new FirstCopyShadows() : null;
+    this.source = source;
     covered = source.covered();
     isEmpty = source.isFirstCopy();
   }
@@ -52,6 +60,9 @@ final class InPlaceMerge {
         pipeline.submit(Change.sumByteCounts(chunk), step -> mergeChunk(step, chunk, isApplied));
       }
       pipeline.finish();
+    }
+    if (shadows != null) {
+      shadows.exchangeTables(transaction.getConnection());
     }
   }
 
@@ -77,6 +88,9 @@ final class InPlaceMerge {
               : rows.computeIfAbsent(change.key(), key -> new ArrayList<>(1)))
           .add(change);
     }
+    if (isEmpty && shadows != null) {
+      moveToShadows(transaction, shadows, rows);
+    }
     // After a collision, the checks write each chunk twice, so they get only the rows that can
     // collide.
     TransactionChecks checks = transaction.getChecks();
@@ -94,6 +108,26 @@ final class InPlaceMerge {
         transaction.groupBySchemaVersion(superseded).entrySet()) {
       new ConflictStore(transaction.getConnection())
           .insertEntries(group.getKey(), group.getValue(), false, true);
+    }
+  }
+
+  /** Removes from {@code rows} those that it has written. */
+  private void moveToShadows(
+      ApplyTransaction transaction, FirstCopyShadows shadows, Map<RowKey, List<Change>> rows)
+      throws SQLException {
+    List<Change> singleHeads =
+        rows.values().stream()
+            .filter(row -> row.size() == 1 && !row.get(0).isDelete())
+            .map(row -> row.get(0))
+            .toList();
+    for (List<Change> group : transaction.groupBySchemaVersion(singleHeads).values()) {
+      Table table = transaction.getCatalog().getTable(group.get(0).key().tableId());
+      SchemaVersion shadow = shadows.findShadow(transaction.getConnection(), table, group.size());
+      if (shadow != null) {
+        transaction.getChecks().recordWrites(group);
+        new RowStore(transaction.getConnection(), shadow).appendRows(group, source::getArrival);
+        group.forEach(head -> rows.remove(head.key()));
+      }
     }
   }
 

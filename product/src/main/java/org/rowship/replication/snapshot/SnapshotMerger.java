@@ -13,6 +13,7 @@ import org.rowship.platform.text.Units;
 import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.apply.ApplyTransaction;
 import org.rowship.replication.apply.ApplyTrial;
+import org.rowship.replication.constraint.ShadowConstraints;
 import org.rowship.replication.exchange.DiskSpace;
 import org.rowship.replication.exchange.ExchangeConditions;
 import org.rowship.replication.exchange.ExchangeRefusedException;
@@ -51,6 +52,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   private List<String> exchangedTables = List.of();
   private volatile @Nullable ChannelStatus failure;
   private volatile boolean hasRejectedRow;
+  private volatile boolean hasCollided;
 
   SnapshotMerger(
       SnapshotContext context, int peerId, IncomingSnapshot snapshot, LocalActivity activity) {
@@ -127,6 +129,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
           String cause =
               "merging its snapshot failed: "
                   + new ApplyFailure(ApplyFailure.Kind.OTHER, e).describeCause();
+          hasCollided |= e instanceof SQLException sql && ShadowConstraints.isCollision(sql);
           hasRejectedRow |= SqlStates.isRowRejection(e);
           if (failure == null) {
             LOG.warn("office {}: {}; retrying", source.peerId(), cause);
@@ -219,7 +222,8 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
     DiskSpace space = new DiskSpace(connection, ExchangeConditions.readTableNames(connection));
     long reservedBytes =
         Math.min(MAX_RESERVED_BYTES, 10 * snapshot.getHeader().getExpectedByteCount());
-    new InPlaceMerge(source)
+    new InPlaceMerge(
+            source, source.isFirstCopy() && !hasCollided && !hasRejectedRow && !ShadowCleaner.hasShadows(connection))
         .mergeSnapshot(
             transaction,
             () -> {
