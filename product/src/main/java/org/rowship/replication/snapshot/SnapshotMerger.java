@@ -223,7 +223,11 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
     long reservedBytes =
         Math.min(MAX_RESERVED_BYTES, 10 * snapshot.getHeader().getExpectedByteCount());
     new InPlaceMerge(
-            source, source.isFirstCopy() && !hasCollided && !hasRejectedRow && !ShadowCleaner.hasShadows(connection))
+            source,
+            source.isFirstCopy()
+                && !hasCollided
+                && !hasRejectedRow
+                && !ShadowCleaner.hasShadows(connection))
         .mergeSnapshot(
             transaction,
             () -> {
