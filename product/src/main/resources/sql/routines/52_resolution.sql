@@ -140,8 +140,14 @@ BEGIN
   END IF;
 END $$;
 
+-- This is an overload and no default, so that an upgrade keeps the objects that depend on it.
+CREATE OR REPLACE FUNCTION rowship.resolve_conflict(conflict_id bigint, keep text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM rowship.resolve_conflict(conflict_id, keep, NULL);
+END $$;
+
 -- Marks a conflict as resolved. With winning_change, it fails if the winner is no longer that change.
-CREATE OR REPLACE FUNCTION rowship.resolve_conflict(conflict_id bigint, keep text, winning_change text DEFAULT NULL)
+CREATE OR REPLACE FUNCTION rowship.resolve_conflict(conflict_id bigint, keep text, winning_change text)
 RETURNS void LANGUAGE plpgsql AS $$
 #variable_conflict use_variable
 DECLARE

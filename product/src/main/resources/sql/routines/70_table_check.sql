@@ -75,12 +75,22 @@ CREATE OR REPLACE FUNCTION rowship.format_surrogate_key(relation regclass) RETUR
   WHERE partrelid IN (SELECT rowship.get_table_tree(relation)) HAVING count(*) = count(a.attname);
 $$;
 
-CREATE OR REPLACE FUNCTION rowship.has_own_columns(child regclass) RETURNS boolean LANGUAGE sql STABLE
-RETURN EXISTS (SELECT FROM pg_attribute WHERE attrelid = child AND attnum > 0 AND attinhcount = 0 AND NOT attisdropped);
+-- Returns the statements that end an inheritance, or null if they would hide the rows of what serves as a partition.
+-- Rows that a rule has routed to the child return to the parent, through which the application uses them.
+CREATE OR REPLACE FUNCTION rowship.format_inheritance_fix(child regclass, parent regclass) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT format('ALTER TABLE %s NO INHERIT %s;', child, parent) || CASE WHEN has_own_columns THEN '' ELSE (
+    SELECT string_agg(DISTINCT format(E'\nDROP RULE IF EXISTS %I ON %s;', rulename, parent), '') || format(
+      E'\nWITH moved AS (DELETE FROM %s RETURNING %s) INSERT INTO %s (%2$s) OVERRIDING SYSTEM VALUE TABLE moved;', child, names, parent)
+    FROM pg_rewrite r JOIN pg_depend ON classid = r.tableoid AND objid = r.oid WHERE ev_class = parent AND is_instead
+    HAVING bool_or(refobjid = child AND ev_type = '3') AND NOT EXISTS (SELECT FROM pg_constraint WHERE confrelid = child)
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (child, parent) AND NOT tgisinternal AND tgtype & 12 <> 0)) END
+  FROM (SELECT bool_or(attinhcount = 0 AND attname <> 'row_id'), string_agg(quote_ident(attname), ', ') FILTER (WHERE attgenerated = '')
+    FROM pg_attribute WHERE attrelid = child AND attnum > 0 AND NOT attisdropped) c (has_own_columns, names);
+$$;
 
 -- Returns each reason why the table's changes cannot be captured or applied. fix is null if it takes a decision.
 CREATE OR REPLACE FUNCTION rowship.find_table_problems(relation regclass) RETURNS TABLE (problem text, fix text)
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   tree oid[] := ARRAY(SELECT rowship.get_table_tree(relation));
   agent regrole := (SELECT relowner FROM pg_class WHERE oid = 'rowship.local_state'::regclass);
@@ -95,7 +105,7 @@ BEGIN
     SELECT 'loses its rows in a crash', format('ALTER TABLE %s SET LOGGED', oid::regclass)
     FROM pg_class WHERE oid = ANY (tree) AND relpersistence <> 'p'
     UNION ALL
-    SELECT 'has a rule, which would rewrite applied changes, so a trigger must do its work', format('DROP RULE %I ON %s', rulename, ev_class::regclass)
+    SELECT 'has a rule, which would rewrite applied changes, so a trigger must do its work', format('DROP RULE IF EXISTS %I ON %s', rulename, ev_class::regclass)
     FROM pg_rewrite WHERE ev_class = ANY (tree)
     UNION ALL
     SELECT format('has the generated key column %I', attname), format('ALTER TABLE %s ALTER %I DROP EXPRESSION', relation, attname)
@@ -110,11 +120,9 @@ BEGIN
     FROM pg_class c JOIN pg_roles r ON r.oid = c.relowner WHERE c.oid = ANY (tree) AND NOT pg_has_role(agent, r.oid, 'USAGE')
   ) fixable (cause, statement)
   UNION ALL
-  -- A child without columns of its own serves as a partition, and a script must not hide its rows.
-  SELECT format('uses inheritance; use partitions, or run %s, after which queries of %s omit that table', statement, inhparent::regclass),
-    CASE WHEN rowship.has_own_columns(inhrelid) THEN statement || ';' END
-  FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid, format('ALTER TABLE %s NO INHERIT %s', inhrelid::regclass, inhparent::regclass) statement
-  WHERE relation IN (inhrelid, inhparent) AND NOT c.relispartition
+  SELECT format('uses inheritance; use partitions, or run ALTER TABLE %s NO INHERIT %s, after which queries of %2$s omit that table',
+    inhrelid::regclass, inhparent::regclass), rowship.format_inheritance_fix(inhrelid, inhparent)
+  FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid WHERE relation IN (inhrelid, inhparent) AND NOT c.relispartition
   UNION ALL
   SELECT format('has no primary key; add one with ALTER TABLE %s ADD PRIMARY KEY (...)', relation), rowship.format_surrogate_key(relation)
   WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = relation AND contype = 'p')

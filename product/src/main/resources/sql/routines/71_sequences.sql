@@ -44,6 +44,10 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
       JOIN pg_proc p ON refclassid = 'pg_proc'::regclass AND p.oid = refobjid AND pronamespace <> 'rowship'::regnamespace
       JOIN candidate s ON rowship.draws_from(p, s.relname)
     UNION
+    -- next_key() has replaced the default that named the sequence.
+    SELECT to_regclass(substring(value FROM '''(.*)''::regclass')), attrelid, attnum
+    FROM rowship.replicated_table t CROSS JOIN jsonb_each_text(restore_actions) JOIN pg_attribute ON attrelid = t.relation AND attname = key
+    UNION
     -- A default that names its sequence as text has no dependency.
     SELECT s.oid, adrelid, adnum FROM pg_attrdef JOIN candidate s
       ON relname = substring(pg_get_expr(adbin, adrelid) FROM '([^''".]+)"?''::text\)::regclass')
@@ -54,7 +58,10 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
       WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND strpos(prosrc, s.relname) > 0 AND strpos(lower(prosrc), 'new.' || attname) > 0) AS is_named
     FROM candidate s, unique_column u WHERE is_supplied AND (SELECT typcategory IN ('N', 'S') FROM pg_type t WHERE t.oid = type)
       AND s.oid NOT IN (SELECT oid FROM link))
-  SELECT oid, attrelid, attname, is_unbounded AND type = ANY ('{int2,int4,int8}'::regtype[])
+  SELECT oid, attrelid, attname, is_unbounded AND (type = ANY ('{int2,int4,int8}'::regtype[]) OR type = 'text'::regtype AND EXISTS (
+    -- A cast or a prefix keeps all digits, unlike lpad or to_char.
+    SELECT FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
+      AND pg_get_expr(adbin, adrelid) ~ '^\((''[^'']*''::text \|\| \(?)?nextval\([^()]*\)\)(::text\)?)?$'))
   FROM candidate JOIN link USING (oid) JOIN unique_column USING (attrelid, attnum)
   UNION ALL
   SELECT oid, attrelid, attname, is_unbounded AND CASE WHEN is_named THEN type = ANY ('{int2,int4,int8}'::regtype[])
@@ -95,7 +102,7 @@ CREATE OR REPLACE FUNCTION rowship.get_column_root(tables regclass[], relation o
     SELECT relation, 0
     UNION ALL
     SELECT inhparent, depth + 1 FROM ancestor JOIN pg_inherits ON inhrelid = oid JOIN pg_attribute ON attrelid = inhparent AND attname = column_name
-    WHERE NOT (ARRAY[inhrelid, inhparent]::regclass[] && tables AND rowship.has_own_columns(inhrelid)))
+    WHERE NOT (ARRAY[inhrelid, inhparent]::regclass[] && tables AND rowship.format_inheritance_fix(inhrelid, inhparent) IS NOT NULL))
   SELECT oid FROM ancestor ORDER BY depth DESC LIMIT 1;
 $$;
 

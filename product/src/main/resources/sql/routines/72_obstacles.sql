@@ -133,7 +133,8 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
     JOIN pg_index ON indrelid = adrelid AND indisunique AND indnkeyatts = 1 AND indkey[0] = adnum, pg_get_expr(adbin, adrelid) expression
   WHERE adrelid = ANY (tables) AND expression ~ '\mnextval\(' AND expression !~ '\m(rowship\.|current_setting\()'
-    AND adnum NOT IN (SELECT attnum FROM rowship.get_unique_serial_columns(adrelid));
+    AND adnum NOT IN (SELECT attnum FROM rowship.get_unique_serial_columns(adrelid))
+    AND (atttypid <> 'text'::regtype OR (adrelid, attname) NOT IN (SELECT relation, column_name FROM rowship.get_key_sequences(tables) WHERE is_assignable));
 $$;
 
 -- Names the functions that may break. Their bodies are searched for words, so an operator has to read them.
@@ -162,6 +163,9 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT oid, format('uses the sequence %s, whose values differ between offices and from the column default', sequence)
     FROM rowship.get_key_sequences(tables), LATERAL (SELECT lower(relname) FROM pg_class WHERE oid = sequence) s (word) JOIN word USING (word)
     WHERE is_assignable
+    UNION
+    SELECT oid, format('uses %s, whose queries omit a child table after NO INHERIT', relation)
+    FROM usage JOIN pg_inherits ON inhparent = relation WHERE ARRAY[inhrelid, inhparent]::regclass[] && tables AND pg_partition_root(inhrelid) IS NULL
     UNION
     SELECT oid, format('reads a key of %s with currval or lastval instead of RETURNING', relation) FROM routine JOIN usage USING (oid)
     WHERE relation = ANY (tables) AND body ~ '\m(currval|lastval)\s*\(')

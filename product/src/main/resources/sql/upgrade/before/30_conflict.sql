@@ -1,6 +1,6 @@
 CREATE INDEX conflict_entry_unreported ON rowship.conflict_entry (table_id, key) WHERE NOT is_reported;
 
-DROP FUNCTION rowship.resolve_conflict(bigint, text), rowship.write_row(regclass, jsonb, jsonb);
+DROP FUNCTION rowship.write_row(regclass, jsonb, jsonb);
 -- Users' views may depend on rowship.conflict, so it is replaced and not dropped.
 ALTER VIEW rowship.conflict_detail RENAME TO format1_conflict_detail;
 DROP POLICY writers_resolve ON rowship.resolution;

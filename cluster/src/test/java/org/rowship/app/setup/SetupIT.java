@@ -1,5 +1,8 @@
 package org.rowship.app.setup;
 
+import org.rowship.platform.database.Sql;
+import java.sql.Connection;
+import org.rowship.platform.database.Database;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.app.setup.TestDatabase.APPLICATION_ROLE;
@@ -258,6 +261,38 @@ final class SetupIT {
       head.runSetup("init", "--config", writeNetwork("item")).assertSuccess();
       assertThat(head.queryStrings("SELECT (draw_number() >> 51, nextval('ticket'))"))
           .containsExactly("(1,1)");
+    }
+  }
+
+  @Test
+  void keepsRuleRoutedRowsAndRangesOnlyTheSequencesOfKeys() throws Exception {
+    try (var head = new TestDatabase(cluster, "routed").create()) {
+      head.execute("""
+          CREATE SEQUENCE toll_id_seq; CREATE SEQUENCE receipt_number;
+          CREATE TABLE toll (id int PRIMARY KEY DEFAULT nextval('toll_id_seq'), day int UNIQUE, receipt text UNIQUE DEFAULT 'R' || nextval('receipt_number'));
+          CREATE TABLE toll_early (CHECK (day < 5)) INHERITS (toll);
+          CREATE RULE route AS ON INSERT TO toll WHERE NEW.day < 5 DO INSTEAD INSERT INTO toll_early (day) VALUES (NEW.day);
+          CREATE FUNCTION count_tolls() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM toll';
+          INSERT INTO toll (day) VALUES (1), (9)
+          """);
+      Path network = writeNetwork("toll_early", "toll");
+      Path script = directory.resolve("fix.sql");
+      head.runSetup("init", "--config", network, "--dry-run", "--fix-script", script).assertFailure("count_tolls");
+      head.executeAsAdmin(Files.readString(script));
+      head.runSetup("init", "--config", network).assertSuccess();
+      head.execute("INSERT INTO toll (day) VALUES (2)");
+      assertThat(head.queryStrings("SELECT (day, length(receipt)) FROM toll ORDER BY day")).containsExactly("(1,2)", "(2,17)", "(9,2)");
+      assertThat(head.runCommand("doctor").assertSuccess().stdout()).doesNotContain("toll_id_seq");
+    }
+  }
+
+  @Test
+  void dryRunChecksTheRowsOfEachTableBesideAnOpenWrite() throws Exception {
+    try (var head = new TestDatabase(cluster, "busy").create(); Connection writer = new Database(head.adminUrl).connectWithDefaults()) {
+      head.execute(ITEM + "CREATE TABLE rate (id int PRIMARY KEY); INSERT INTO rate VALUES (0); INSERT INTO item VALUES (1, repeat('x', 33 << 20))");
+      Sql.execute(writer, "BEGIN; INSERT INTO rate VALUES (1); INSERT INTO item VALUES (2)");
+      Path network = Files.writeString(directory.resolve("network.yaml"), "offices: {head: {id: 1}}\ntables: {item: {}, rate: {token: true, token_condition: 1 / id > 0}}");
+      assertThat(head.runSetup("init", "--config", network, "--dry-run").assertFailure("obstacles: 2").stderr()).contains("division by zero", "a row of public.item has");
     }
   }
 

@@ -125,9 +125,14 @@ class UpgradeIT {
     Path settingsFile = cluster.getOffice("depot-2").getDirectory().resolve("office.yaml");
     Files.writeString(settingsFile, "# A comment.\r\n", StandardOpenOption.APPEND);
     String settings = Files.readString(settingsFile);
-    for (String view : List.of("conflict", "office_status", "token_wait", "discarded_value")) {
+    for (String view : List.of("conflict", "office_status", "network_status", "status_problem", "token_wait", "discarded_value")) {
       cluster.execute("depot-2", "CREATE VIEW own_%1$s AS TABLE rowship.%1$s".formatted(view));
     }
+
+    cluster.execute("depot-2", """
+        CREATE FUNCTION call_routines() RETURNS void LANGUAGE sql RETURN (SELECT rowship.resolve_conflict(rowship.next_key(), 'winner')
+          FROM rowship.get_row_status('rate', '{}'), rowship.get_token_status('rate', '{}'))
+        """);
 
     upgradeAgent("depot-2");
 

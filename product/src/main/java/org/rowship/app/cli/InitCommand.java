@@ -55,6 +55,9 @@ final class InitCommand implements Callable<Integer> {
     ServerPreparation server = new ServerPreparation(office.getDatabase(), output);
     ObstacleReport findings =
         office.createInstaller().findObstacles(network.tables()).addObstacles(server.findErrors());
+    if (findings.obstacles().isEmpty() && dryRun.isEnabled()) {
+      findings = findings.addObstacles(office.createInstaller().findRowObstacles(network.tables()));
+    }
     boolean creates = findings.obstacles().isEmpty() && !dryRun.isEnabled();
     Report report =
         new Report(creates, findings.obstacles(), findings.warnings(), server.planChanges());
@@ -62,7 +65,7 @@ final class InitCommand implements Callable<Integer> {
       json.print(report, () -> "Nothing was changed.");
       return 1;
     } else if (dryRun.isEnabled()) {
-      office.createInstaller().checkInstallation(new HeadTableSetup(network));
+      
       report.settings().forEach(change -> output.println("Would run " + change.formatStatement()));
       json.print(report, () -> "There is no obstacle. Nothing was changed.");
       return 0;

@@ -39,8 +39,7 @@ final class MigrationOptions {
     try (Connection connection = office.open().getDatabase().connect()) {
       StoredFormat.requireCurrent(connection);
       ObstacleReport report =
-          ObstacleFinder.findObstacles(connection, tables)
-              .subtract(ObstacleFinder.findObstacles(connection, List.of()));
+          ObstacleFinder.findAddedObstacles(connection, tables);
       boolean canAdd = fixScript.reportFindings(report, "rowship schema apply");
       if (!canAdd) {
         json.print(report, () -> "Nothing was changed.");

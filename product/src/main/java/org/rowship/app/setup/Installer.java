@@ -1,5 +1,8 @@
 package org.rowship.app.setup;
 
+import org.rowship.storage.catalog.TableInstaller;
+import java.util.ArrayList;
+import java.sql.Savepoint;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -82,15 +85,23 @@ public record Installer(
     }
   }
 
-  /** Fails where {@link #install} would for the rows or a token condition, and changes nothing. */
-  public void checkInstallation(TableSetup setup) throws SQLException {
+  /** Describes the rows and token conditions that {@link #install} would refuse. */
+  public List<String> findRowObstacles(List<TableConfig> tables) throws SQLException {
+    List<String> messages = new ArrayList<>();
     try (Connection connection = database.connect()) {
-      connection.setAutoCommit(false);
-      TableLocks.lockTables(connection, setup.listExistingTables());
       createSchema(connection);
-      enableTables(connection, setup, "");
+      Savepoint start = connection.setSavepoint();
+      for (TableConfig table : tables) {
+        try {
+          TableInstaller.checkRows(connection, table);
+        } catch (IllegalArgumentException e) {
+          messages.add(String.valueOf(e.getMessage()));
+        }
+        connection.rollback(start);
+      }
       connection.rollback();
     }
+    return messages;
   }
 
   /**

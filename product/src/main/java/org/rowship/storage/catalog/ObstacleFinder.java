@@ -1,5 +1,6 @@
 package org.rowship.storage.catalog;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.sql.Connection;
@@ -25,24 +26,26 @@ public final class ObstacleFinder {
 
   private record DependentObject(String dropStatement, String createScript) {}
 
-  private ObstacleFinder(Connection connection) {
-    this.connection = connection;
+  private ObstacleFinder(Connection connection, List<TableConfig> addedTables) throws SQLException { this.connection = connection; resolveNames(addedTables);
   }
 
   /** Checks the tables that are replicated, together with {@code addedTables}. */
   public static ObstacleReport findObstacles(Connection connection, List<TableConfig> addedTables)
       throws SQLException {
-    ObstacleFinder finder = new ObstacleFinder(connection);
-    finder.resolveNames(addedTables);
-    return finder.createReport(true);
+    ObstacleFinder finder = new ObstacleFinder(connection, addedTables); return finder.createReport(finder.tableNames, true);
+  }
+
+  /** Returns only the findings that {@code addedTables} add. */
+  public static ObstacleReport findAddedObstacles(Connection connection, List<TableConfig> addedTables) throws SQLException {
+    ObstacleFinder before = new ObstacleFinder(connection, List.of());
+    ObstacleFinder after = new ObstacleFinder(connection, addedTables);
+    return after.createReport(Sets.difference(after.tableNames, before.tableNames), true).subtract(before.createReport(Set.of(), true));
   }
 
   /** Omits the unsafe columns and sequences that an upgraded network already has at each office. */
   public static ObstacleReport findJoinObstacles(Connection connection, List<TableConfig> tables)
       throws SQLException {
-    ObstacleFinder finder = new ObstacleFinder(connection);
-    finder.resolveNames(tables);
-    return finder.createReport(false);
+    ObstacleFinder finder = new ObstacleFinder(connection, tables); return finder.createReport(finder.tableNames, false);
   }
 
   /**
@@ -77,11 +80,11 @@ public final class ObstacleFinder {
     }
   }
 
-  private ObstacleReport createReport(boolean areTablesNew) throws SQLException {
+  /** The checks of a single table run only for {@code checkedNames}. */
+private ObstacleReport createReport(Set<String> checkedNames, boolean areTablesNew) throws SQLException {
     Object tables = tableNames.toArray(String[]::new);
     addObstacles(
-        "SELECT format('table %s %s', t, problem), fix FROM unnest(?::regclass[]) t, rowship.find_table_problems(t)",
-        tables);
+        "SELECT format('table %s %s', t, problem), fix FROM unnest(?::regclass[]) t, rowship.find_table_problems(t)", checkedNames.toArray(String[]::new));
     List<DependentObject> dependents =
         Sql.query(
             connection,

@@ -104,22 +104,12 @@ public final class TableInstaller {
   public static Table installTable(Connection connection, TableEntry entry, ChangeId seed)
       throws SQLException {
     TableConfig config = entry.config();
-    int tableId = entry.tableId();
-    String name = resolveName(connection, config.name());
-    Sql.update(
-        connection,
-        "INSERT INTO rowship.replicated_table VALUES (?, ?::regclass, ?, ?, ?, ?::jsonb)",
-        tableId,
-        name,
-        config.token(),
-        config.tokenCondition(),
-        entry.migrationId(),
-        entry.restoreActions());
+String name = insertEntry(connection, entry);
     IndexFunctions.pinSearchPath(connection, name);
     SerialColumns.adaptColumns(connection, name);
     DdlGuard.checkTable(connection, name);
     StampColumns.addColumns(connection, name, seed, config.token() ? seed.getOfficeId() : 0);
-    Table table = TableReader.readTable(connection, tableId);
+    Table table = TableReader.readTable(connection, entry.tableId());
     TokenSql.protectSeededRows(connection, table);
     checkRowSizes(connection, table);
     IntervalGuard.checkExistingRows(connection, table);
@@ -131,6 +121,33 @@ public final class TableInstaller {
     }
     CatalogReader.incrementVersion(connection);
     return table;
+  }
+
+  /**
+   * Fails where {@link #enableTable} would for the rows or the token condition. It blocks the writers only of a
+   * table that is almost a page wide. The caller must roll back.
+   */
+  public static void checkRows(Connection connection, TableConfig config) throws SQLException {
+    TableEntry entry = new TableEntry(SchemaVersion.computeId(config.name()), config, 0, "{}");
+    String name = insertEntry(connection, entry);
+    IndexFunctions.pinSearchPath(connection, name);
+    Table table = TableReader.readTable(connection, entry.tableId());
+    TokenSql.checkCondition(connection, table);
+    checkRowSizes(connection, table);
+    if (StampColumns.canFillPage(connection, name)) {
+      new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(connection);
+      StampColumns.addColumns(connection, name, ChangeId.NONE, 0);
+      StampColumns.checkRoom(connection, name);
+    }
+  }
+
+  /** Returns the table's qualified name. */
+  private static String insertEntry(Connection connection, TableEntry entry) throws SQLException {
+    TableConfig config = entry.config();
+    String name = resolveName(connection, config.name());
+    Sql.update(connection, "INSERT INTO rowship.replicated_table VALUES (?, ?::regclass, ?, ?, ?, ?::jsonb)",
+        entry.tableId(), name, config.token(), config.tokenCondition(), entry.migrationId(), entry.restoreActions());
+    return name;
   }
 
   /**

@@ -192,6 +192,16 @@ public final class TokenSql {
    * Evaluates {@code token_condition} for the rows that {@code table} had before it was enabled.
    */
   static void protectSeededRows(Connection connection, Table table) throws SQLException {
+    runWithCondition(connection, table,
+        "SET LOCAL session_replication_role = replica; UPDATE %s t SET _token_holder = 0 WHERE (\n%s\n) IS NOT TRUE; SET LOCAL session_replication_role = DEFAULT");
+  }
+
+  /** Fails if {@code token_condition} cannot be evaluated for each row. */
+  static void checkCondition(Connection connection, Table table) throws SQLException {
+    runWithCondition(connection, table, "SELECT count(*) FROM %s t WHERE (\n%s\n)");
+  }
+
+  private static void runWithCondition(Connection connection, Table table, String scriptFormat) throws SQLException {
     if (table.tokenCondition() == null) {
       return;
     }
@@ -202,15 +212,7 @@ public final class TokenSql {
           "SELECT FROM %s t WHERE (\n%s\n) IS NOT TRUE LIMIT 0"
               .formatted(table.name(), table.tokenCondition()));
       ApplicationSettings.executeScript(
-          connection,
-          """
-          SET LOCAL session_replication_role = replica;
-          UPDATE %s t SET _token_holder = 0 WHERE (
-          %s
-          ) IS NOT TRUE;
-          SET LOCAL session_replication_role = DEFAULT
-          """
-              .formatted(table.name(), table.tokenCondition()));
+          connection, scriptFormat.formatted(table.name(), table.tokenCondition()));
     } catch (SQLException e) {
       throw new IllegalArgumentException(
           "token_condition '%s' of table %s is invalid: %s"
