@@ -1,8 +1,5 @@
 package org.rowship.app.setup;
 
-import org.rowship.platform.database.Sql;
-import java.sql.Connection;
-import org.rowship.platform.database.Database;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.app.setup.TestDatabase.APPLICATION_ROLE;
@@ -13,6 +10,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,6 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rowship.cluster.PortRange;
 import org.rowship.cluster.process.Commands;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
@@ -267,7 +267,8 @@ final class SetupIT {
   @Test
   void keepsRuleRoutedRowsAndRangesOnlyTheSequencesOfKeys() throws Exception {
     try (var head = new TestDatabase(cluster, "routed").create()) {
-      head.execute("""
+      head.execute(
+          """
           CREATE SEQUENCE toll_id_seq; CREATE SEQUENCE receipt_number;
           CREATE TABLE toll (id int PRIMARY KEY DEFAULT nextval('toll_id_seq'), day int UNIQUE, receipt text UNIQUE DEFAULT 'R' || nextval('receipt_number'));
           CREATE TABLE toll_early (CHECK (day < 5)) INHERITS (toll);
@@ -277,22 +278,34 @@ final class SetupIT {
           """);
       Path network = writeNetwork("toll_early", "toll");
       Path script = directory.resolve("fix.sql");
-      head.runSetup("init", "--config", network, "--dry-run", "--fix-script", script).assertFailure("count_tolls");
+      head.runSetup("init", "--config", network, "--dry-run", "--fix-script", script)
+          .assertFailure("count_tolls");
       head.executeAsAdmin(Files.readString(script));
       head.runSetup("init", "--config", network).assertSuccess();
       head.execute("INSERT INTO toll (day) VALUES (2)");
-      assertThat(head.queryStrings("SELECT (day, length(receipt)) FROM toll ORDER BY day")).containsExactly("(1,2)", "(2,17)", "(9,2)");
+      assertThat(head.queryStrings("SELECT (day, length(receipt)) FROM toll ORDER BY day"))
+          .containsExactly("(1,2)", "(2,17)", "(9,2)");
       assertThat(head.runCommand("doctor").assertSuccess().stdout()).doesNotContain("toll_id_seq");
     }
   }
 
   @Test
   void dryRunChecksTheRowsOfEachTableBesideAnOpenWrite() throws Exception {
-    try (var head = new TestDatabase(cluster, "busy").create(); Connection writer = new Database(head.adminUrl).connectWithDefaults()) {
-      head.execute(ITEM + "CREATE TABLE rate (id int PRIMARY KEY); INSERT INTO rate VALUES (0); INSERT INTO item VALUES (1, repeat('x', 33 << 20))");
+    try (var head = new TestDatabase(cluster, "busy").create();
+        Connection writer = new Database(head.adminUrl).connectWithDefaults()) {
+      head.execute(
+          ITEM
+              + "CREATE TABLE rate (id int PRIMARY KEY); INSERT INTO rate VALUES (0); INSERT INTO item VALUES (1, repeat('x', 33 << 20))");
       Sql.execute(writer, "BEGIN; INSERT INTO rate VALUES (1); INSERT INTO item VALUES (2)");
-      Path network = Files.writeString(directory.resolve("network.yaml"), "offices: {head: {id: 1}}\ntables: {item: {}, rate: {token: true, token_condition: 1 / id > 0}}");
-      assertThat(head.runSetup("init", "--config", network, "--dry-run").assertFailure("obstacles: 2").stderr()).contains("division by zero", "a row of public.item has");
+      Path network =
+          Files.writeString(
+              directory.resolve("network.yaml"),
+              "offices: {head: {id: 1}}\ntables: {item: {}, rate: {token: true, token_condition: 1 / id > 0}}");
+      assertThat(
+              head.runSetup("init", "--config", network, "--dry-run")
+                  .assertFailure("obstacles: 2")
+                  .stderr())
+          .contains("division by zero", "a row of public.item has");
     }
   }
 

@@ -127,8 +127,12 @@ class TokenFaultIT {
         readIncrements("SELECT counter_id, value FROM ledger"),
         readIncrements("SELECT id, value FROM counter"));
     for (String office : cluster.getOfficeNames()) {
-      assertThat(cluster.queryStrings(office,
- "SELECT concat_ws(' ', c, 'version', e.version, 'epoch', e.token_epoch) FROM rowship.conflict c JOIN rowship.conflict_log e USING (conflict_id)")).as("conflicts at " + office).isEmpty();
+      assertThat(
+              cluster.queryStrings(
+                  office,
+                  "SELECT concat_ws(' ', c, 'version', e.version, 'epoch', e.token_epoch) FROM rowship.conflict c LEFT JOIN rowship.conflict_entry e USING (conflict_id)"))
+          .as("conflicts at " + office)
+          .isEmpty();
     }
   }
 

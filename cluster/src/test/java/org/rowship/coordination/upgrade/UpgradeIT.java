@@ -125,11 +125,23 @@ class UpgradeIT {
     Path settingsFile = cluster.getOffice("depot-2").getDirectory().resolve("office.yaml");
     Files.writeString(settingsFile, "# A comment.\r\n", StandardOpenOption.APPEND);
     String settings = Files.readString(settingsFile);
-    for (String view : List.of("conflict", "office_status", "network_status", "status_problem", "token_wait", "discarded_value")) {
+    for (String view :
+        List.of(
+            "conflict",
+            "office_status",
+            "network_status",
+            "status_problem",
+            "token_wait",
+            "discarded_value")) {
       cluster.execute("depot-2", "CREATE VIEW own_%1$s AS TABLE rowship.%1$s".formatted(view));
     }
 
-    cluster.execute("depot-2", """
+    cluster.executeAsAdmin(
+        "depot-2",
+        "ALTER TABLE public.item SET (fillfactor = 50); INSERT INTO rowship.original_fillfactor VALUES ('public.item', 90, 50)");
+    cluster.execute(
+        "depot-2",
+        """
         CREATE FUNCTION call_routines() RETURNS void LANGUAGE sql RETURN (SELECT rowship.resolve_conflict(rowship.next_key(), 'winner')
           FROM rowship.get_row_status('rate', '{}'), rowship.get_token_status('rate', '{}'))
         """);
@@ -137,6 +149,10 @@ class UpgradeIT {
     upgradeAgent("depot-2");
 
     assertThat(cluster.queryStrings("depot-2", STORED_STATE)).isEqualTo(storedState);
+    assertThat(
+            cluster.queryString(
+                "depot-2", "SELECT reloptions FROM pg_class WHERE relname = 'item'"))
+        .isEqualTo("{fillfactor=90}");
     assertThat(Files.readString(settingsFile))
         .isEqualTo(settings.replace("format: 1", "format: 2"));
     cluster.execute("depot-2", "UPDATE rate SET price = 1; INSERT INTO rate VALUES ('deleted', 1)");

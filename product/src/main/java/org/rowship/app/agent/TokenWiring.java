@@ -18,7 +18,11 @@ final class TokenWiring {
   TokenWiring(OfficeContext office, ApplyWiring apply) {
     this.office = office;
     applier = apply.applier;
-    gate = new TokenGate(office.log.getStore(), office.catalogs::get, office.topology);
+    gate =
+        new TokenGate(
+            office.log.getStore(),
+            () -> TokenService.hasProtectedTables(office.catalogs.get()),
+            office.topology);
     apply.constraints.setUrgentChannels(
         channel -> gate.isChannelAwaited(channel, office.applied.get()));
     applier.addGate(gate);

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.rowship.app.setup.HeadTableSetup;
 import org.rowship.app.setup.OfficeSetup;
 import org.rowship.app.setup.ServerPreparation;
 import org.rowship.coordination.enrolment.EnrolmentService;
@@ -65,7 +64,7 @@ final class InitCommand implements Callable<Integer> {
       json.print(report, () -> "Nothing was changed.");
       return 1;
     } else if (dryRun.isEnabled()) {
-      
+
       report.settings().forEach(change -> output.println("Would run " + change.formatStatement()));
       json.print(report, () -> "There is no obstacle. Nothing was changed.");
       return 0;

@@ -38,8 +38,7 @@ final class MigrationOptions {
       throws IOException, SQLException {
     try (Connection connection = office.open().getDatabase().connect()) {
       StoredFormat.requireCurrent(connection);
-      ObstacleReport report =
-          ObstacleFinder.findAddedObstacles(connection, tables);
+      ObstacleReport report = ObstacleFinder.findAddedObstacles(connection, tables);
       boolean canAdd = fixScript.reportFindings(report, "rowship schema apply");
       if (!canAdd) {
         json.print(report, () -> "Nothing was changed.");

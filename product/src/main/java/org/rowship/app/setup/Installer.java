@@ -1,10 +1,9 @@
 package org.rowship.app.setup;
 
-import org.rowship.storage.catalog.TableInstaller;
-import java.util.ArrayList;
-import java.sql.Savepoint;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -23,6 +22,7 @@ import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.ObstacleFinder;
 import org.rowship.storage.catalog.ObstacleReport;
 import org.rowship.storage.catalog.SchemaScripts;
+import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.store.OutboxStore;
 
 /**

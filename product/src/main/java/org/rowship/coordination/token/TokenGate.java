@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,14 +21,13 @@ import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.replication.apply.ChangeDeferrer;
 import org.rowship.replication.apply.SegmentGate;
-import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.SegmentStore;
 
 /** Finds the token transfers in received segments for a {@link TransferGate}. Thread-safe. */
 public final class TokenGate implements SegmentGate, ChangeDeferrer {
   private final SegmentStore store;
-  private final Supplier<Catalog> catalogs;
+  private final BooleanSupplier hasProtectedTables;
   private final Supplier<Topology> topology;
   private final TransferGate gate;
 
@@ -38,9 +38,10 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
 
   private record Inspection(VersionVector changes, VersionVector bases) {}
 
-  public TokenGate(SegmentStore store, Supplier<Catalog> catalogs, Supplier<Topology> topology) {
+  public TokenGate(
+      SegmentStore store, BooleanSupplier hasProtectedTables, Supplier<Topology> topology) {
     this.store = store;
-    this.catalogs = catalogs;
+    this.hasProtectedTables = hasProtectedTables;
     this.topology = topology;
     gate = new TransferGate(topology.get().getHead().id());
   }
@@ -48,7 +49,7 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
   @Override
   public synchronized @Nullable String findWaitCause(Segment next, VersionVector applied)
       throws SQLException {
-    if (next.rowCount() == 0 || !TokenService.hasProtectedTables(catalogs.get())) {
+    if (next.rowCount() == 0 || !hasProtectedTables.getAsBoolean()) {
       return null;
     }
     Inspection inspection = inspectSegment(next);
@@ -81,8 +82,9 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
   }
 
   @Override
-  public synchronized @Nullable Segment findReadyChanges(int channel, VersionVector applied) {
-    List<Change> ready = gate.findReadyTransfers(channel, applied);
+  public synchronized @Nullable Segment findReadyChanges(
+      int channel, VersionVector candidates, VersionVector applied) {
+    List<Change> ready = gate.findReadyTransfers(channel, candidates::contains, applied);
     return ready.isEmpty()
         ? null
         : Segment.ofChanges(ready.get(0).id().origin(), Segment.collectCounters(ready), ready);

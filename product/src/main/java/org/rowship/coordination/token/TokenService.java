@@ -52,7 +52,7 @@ public final class TokenService {
     return maintenance.getRestorer().takePendingState();
   }
 
-  static boolean hasProtectedTables(Catalog catalog) {
+  public static boolean hasProtectedTables(Catalog catalog) {
     return catalog.getTables().stream().anyMatch(table -> table.token() && !table.isInternal());
   }
 

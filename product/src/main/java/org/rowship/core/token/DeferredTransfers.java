@@ -2,11 +2,9 @@ package org.rowship.core.token;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
@@ -16,12 +14,13 @@ import org.rowship.core.version.VersionVector;
 
 /**
  * The token transfers of one channel that wait for their bases while the channel continues. They
- * change no value, so the channel's edits stay in commit order, and so do the transfers of one row.
+ * change no value, so the channel's edits stay in commit order, and the transfers of one row in the
+ * order of their epochs. Each wait thus points to a lower epoch, also when a rollback repeats a
+ * segment.
  */
 final class DeferredTransfers {
   private static final int MAX_BYTES = 1 << 20;
 
-  /** In channel order. */
   private final Map<ChangeId, Change> transfersById = new LinkedHashMap<>();
 
   boolean isEmpty() {
@@ -42,13 +41,13 @@ final class DeferredTransfers {
 
   /** Defers all waiting transfers of a segment or none, so that its rest need not wait. */
   void addWaitingTransfers(List<Change> changes, Predicate<Change> hasBase) {
-    Set<RowKey> waitingKeys = new HashSet<>();
-    transfersById.values().forEach(transfer -> waitingKeys.add(transfer.key()));
+    Map<RowKey, Long> minEpochs = findMinEpochs();
     List<Change> waiting = new ArrayList<>();
     for (Change change : changes) {
+      long epoch = change.stamp().tokenEpoch();
       if (change.stamp().mayBeTransfer()
-          && (waitingKeys.contains(change.key()) || !hasBase.test(change))) {
-        waitingKeys.add(change.key());
+          && (minEpochs.getOrDefault(change.key(), epoch) < epoch || !hasBase.test(change))) {
+        minEpochs.merge(change.key(), epoch, Math::min);
         waiting.add(change);
       }
     }
@@ -79,10 +78,10 @@ final class DeferredTransfers {
   /** Returns up to one block of transfers, of one origin, that no longer wait. */
   List<Change> findReadyTransfers(Predicate<Change> hasBase) {
     List<Change> ready = new ArrayList<>();
-    Set<RowKey> earlierKeys = new HashSet<>();
+    Map<RowKey, Long> minEpochs = findMinEpochs();
     long byteCount = 0;
     for (Change transfer : transfersById.values()) {
-      if (earlierKeys.add(transfer.key())
+      if (transfer.stamp().tokenEpoch() == minEpochs.getOrDefault(transfer.key(), 0L)
           && hasBase.test(transfer)
           && byteCount < BlockCodec.TARGET_BYTES
           && (ready.isEmpty() || ready.get(0).id().origin() == transfer.id().origin())) {
@@ -91,6 +90,15 @@ final class DeferredTransfers {
       }
     }
     return ready;
+  }
+
+  private Map<RowKey, Long> findMinEpochs() {
+    Map<RowKey, Long> minEpochs = new HashMap<>();
+    transfersById
+        .values()
+        .forEach(
+            transfer -> minEpochs.merge(transfer.key(), transfer.stamp().tokenEpoch(), Math::min));
+    return minEpochs;
   }
 
   /**

@@ -3,7 +3,9 @@ package org.rowship.core.token;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.rowship.core.change.Change;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -68,10 +70,12 @@ public final class TransferGate {
   }
 
   /** Returns deferred transfers of one origin that may be applied now. */
-  public List<Change> findReadyTransfers(int channel, VersionVector applied) {
+  public List<Change> findReadyTransfers(
+      int channel, Predicate<ChangeId> isCandidate, VersionVector applied) {
     DeferredTransfers deferred = getDeferred(channel);
     deferred.removeApplied(applied);
-    return deferred.findReadyTransfers(transfer -> hasBase(transfer, applied));
+    return deferred.findReadyTransfers(
+        transfer -> isCandidate.test(transfer.id()) && hasBase(transfer, applied));
   }
 
   /** Returns the bases that any channel waits for. */

@@ -72,7 +72,7 @@ final class ApplyChannel {
             && failureWait != null
             && nowNanos - failureWait.sinceNanos() > REPORTED_FAILURE_DURATION.toNanos()
         ? failureWait
-        : null;
+        : partialEntries.getReportedWait(nowNanos);
   }
 
   /** Returns the number of changes that no batch has taken yet. */

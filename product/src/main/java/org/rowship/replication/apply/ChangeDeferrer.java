@@ -19,8 +19,11 @@ public interface ChangeDeferrer {
     return next;
   }
 
-  /** Returns deferred changes that {@code applied} lacks and that may follow it, or null. */
-  default @Nullable Segment findReadyChanges(int channel, VersionVector applied) {
+  /**
+   * Returns deferred {@code candidates} that {@code applied} lacks and that may follow it, or null.
+   */
+  default @Nullable Segment findReadyChanges(
+      int channel, VersionVector candidates, VersionVector applied) {
     return null;
   }
 }

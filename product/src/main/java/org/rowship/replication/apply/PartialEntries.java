@@ -18,7 +18,10 @@ import org.rowship.storage.log.LogEntry;
 final class PartialEntries {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  private record Entry(ChannelPosition start, int sourceId, VersionVector deferred) {}
+  private static final Duration REPORTED_DURATION = Duration.ofSeconds(45);
+
+  private record Entry(
+      ChannelPosition start, int sourceId, VersionVector deferred, long sinceNanos) {}
 
   private final int channel;
   private final ChangeDeferrer deferrer;
@@ -43,7 +46,8 @@ final class PartialEntries {
     }
     VersionVector deferred = entry.segment().getVersionVector().subtract(rest.getVersionVector());
     entriesByEnd.put(
-        entry.end().position(), new Entry(cursor.getPosition(), entry.sourceId(), deferred));
+        entry.end().position(),
+        new Entry(cursor.getPosition(), entry.sourceId(), deferred, pollAtNanos));
     return new LogEntry(rest, entry.sourceId(), entry.end());
   }
 
@@ -53,14 +57,30 @@ final class PartialEntries {
     if (entriesByEnd.isEmpty()) {
       pollAtNanos = nowNanos;
       return null;
-    } else if (entriesByEnd.lastKey() > committed.position() || nowNanos - pollAtNanos < 0) {
+    } else if (nowNanos - pollAtNanos < 0) {
       return null;
     }
     int sourceId = entriesByEnd.firstEntry().getValue().sourceId();
     entriesByEnd.values().removeIf(entry -> applied.containsAll(entry.deferred()));
-    Segment ready = deferrer.findReadyChanges(channel, applied);
+    VersionVector.Builder candidates = new VersionVector.Builder();
+    entriesByEnd
+        .headMap(committed.position(), true)
+        .values()
+        .forEach(entry -> candidates.add(entry.deferred()));
+    Segment ready = deferrer.findReadyChanges(channel, candidates.build(), applied);
     pollAtNanos = ready == null ? nowNanos + POLL_INTERVAL.toNanos() : nowNanos;
     return ready == null ? null : new LogEntry(ready, sourceId, committed);
+  }
+
+  ApplyScheduler.@Nullable Wait getReportedWait(long nowNanos) {
+    long sinceNanos =
+        entriesByEnd.isEmpty() ? nowNanos : entriesByEnd.firstEntry().getValue().sinceNanos();
+    return nowNanos - sinceNanos < REPORTED_DURATION.toNanos()
+        ? null
+        : new ApplyScheduler.Wait(
+            channel,
+            sinceNanos,
+            "a token transfer waits for its last holder's changes; the other changes continue");
   }
 
   ChannelPosition limitPosition(ChannelPosition committed) {

@@ -1,7 +1,7 @@
 package org.rowship.storage.catalog;
 
-import com.google.common.collect.Sets;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -26,26 +26,33 @@ public final class ObstacleFinder {
 
   private record DependentObject(String dropStatement, String createScript) {}
 
-  private ObstacleFinder(Connection connection, List<TableConfig> addedTables) throws SQLException { this.connection = connection; resolveNames(addedTables);
+  private ObstacleFinder(Connection connection, List<TableConfig> addedTables) throws SQLException {
+    this.connection = connection;
+    resolveNames(addedTables);
   }
 
   /** Checks the tables that are replicated, together with {@code addedTables}. */
   public static ObstacleReport findObstacles(Connection connection, List<TableConfig> addedTables)
       throws SQLException {
-    ObstacleFinder finder = new ObstacleFinder(connection, addedTables); return finder.createReport(finder.tableNames, true);
+    ObstacleFinder finder = new ObstacleFinder(connection, addedTables);
+    return finder.createReport(finder.tableNames, true);
   }
 
   /** Returns only the findings that {@code addedTables} add. */
-  public static ObstacleReport findAddedObstacles(Connection connection, List<TableConfig> addedTables) throws SQLException {
+  public static ObstacleReport findAddedObstacles(
+      Connection connection, List<TableConfig> addedTables) throws SQLException {
     ObstacleFinder before = new ObstacleFinder(connection, List.of());
     ObstacleFinder after = new ObstacleFinder(connection, addedTables);
-    return after.createReport(Sets.difference(after.tableNames, before.tableNames), true).subtract(before.createReport(Set.of(), true));
+    return after
+        .createReport(Sets.difference(after.tableNames, before.tableNames), true)
+        .subtract(before.createReport(Set.of(), true));
   }
 
   /** Omits the unsafe columns and sequences that an upgraded network already has at each office. */
   public static ObstacleReport findJoinObstacles(Connection connection, List<TableConfig> tables)
       throws SQLException {
-    ObstacleFinder finder = new ObstacleFinder(connection, tables); return finder.createReport(finder.tableNames, false);
+    ObstacleFinder finder = new ObstacleFinder(connection, tables);
+    return finder.createReport(finder.tableNames, false);
   }
 
   /**
@@ -81,10 +88,12 @@ public final class ObstacleFinder {
   }
 
   /** The checks of a single table run only for {@code checkedNames}. */
-private ObstacleReport createReport(Set<String> checkedNames, boolean areTablesNew) throws SQLException {
+  private ObstacleReport createReport(Set<String> checkedNames, boolean areTablesNew)
+      throws SQLException {
     Object tables = tableNames.toArray(String[]::new);
     addObstacles(
-        "SELECT format('table %s %s', t, problem), fix FROM unnest(?::regclass[]) t, rowship.find_table_problems(t)", checkedNames.toArray(String[]::new));
+        "SELECT format('table %s %s', t, problem), fix FROM unnest(?::regclass[]) t, rowship.find_table_problems(t)",
+        checkedNames.toArray(String[]::new));
     List<DependentObject> dependents =
         Sql.query(
             connection,

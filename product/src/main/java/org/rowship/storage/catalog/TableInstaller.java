@@ -104,7 +104,7 @@ public final class TableInstaller {
   public static Table installTable(Connection connection, TableEntry entry, ChangeId seed)
       throws SQLException {
     TableConfig config = entry.config();
-String name = insertEntry(connection, entry);
+    String name = insertEntry(connection, entry);
     IndexFunctions.pinSearchPath(connection, name);
     SerialColumns.adaptColumns(connection, name);
     DdlGuard.checkTable(connection, name);
@@ -124,8 +124,8 @@ String name = insertEntry(connection, entry);
   }
 
   /**
-   * Fails where {@link #enableTable} would for the rows or the token condition. It blocks the writers only of a
-   * table that is almost a page wide. The caller must roll back.
+   * Fails where {@link #enableTable} would for the rows or the token condition. It blocks the
+   * writers only of a table that is almost a page wide. The caller must roll back.
    */
   public static void checkRows(Connection connection, TableConfig config) throws SQLException {
     TableEntry entry = new TableEntry(SchemaVersion.computeId(config.name()), config, 0, "{}");
@@ -145,8 +145,15 @@ String name = insertEntry(connection, entry);
   private static String insertEntry(Connection connection, TableEntry entry) throws SQLException {
     TableConfig config = entry.config();
     String name = resolveName(connection, config.name());
-    Sql.update(connection, "INSERT INTO rowship.replicated_table VALUES (?, ?::regclass, ?, ?, ?, ?::jsonb)",
-        entry.tableId(), name, config.token(), config.tokenCondition(), entry.migrationId(), entry.restoreActions());
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.replicated_table VALUES (?, ?::regclass, ?, ?, ?, ?::jsonb)",
+        entry.tableId(),
+        name,
+        config.token(),
+        config.tokenCondition(),
+        entry.migrationId(),
+        entry.restoreActions());
     return name;
   }
 

@@ -192,7 +192,9 @@ public final class TokenSql {
    * Evaluates {@code token_condition} for the rows that {@code table} had before it was enabled.
    */
   static void protectSeededRows(Connection connection, Table table) throws SQLException {
-    runWithCondition(connection, table,
+    runWithCondition(
+        connection,
+        table,
         "SET LOCAL session_replication_role = replica; UPDATE %s t SET _token_holder = 0 WHERE (\n%s\n) IS NOT TRUE; SET LOCAL session_replication_role = DEFAULT");
   }
 
@@ -201,7 +203,8 @@ public final class TokenSql {
     runWithCondition(connection, table, "SELECT count(*) FROM %s t WHERE (\n%s\n)");
   }
 
-  private static void runWithCondition(Connection connection, Table table, String scriptFormat) throws SQLException {
+  private static void runWithCondition(Connection connection, Table table, String scriptFormat)
+      throws SQLException {
     if (table.tokenCondition() == null) {
       return;
     }

@@ -176,7 +176,7 @@ final class TokenSimulation {
     int authorId = channel.get(0).id().getOfficeId();
     receiver
         .gate
-        .findReadyTransfers(authorId, receiver.disk.applied)
+        .findReadyTransfers(authorId, id -> true, receiver.disk.applied)
         .forEach(change -> applyChange(change, receiver));
     for (Change change : channel) {
       if (receiver.disk.knownIds.contains(change.id())) {

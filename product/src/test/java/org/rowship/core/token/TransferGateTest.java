@@ -46,12 +46,12 @@ class TransferGateTest {
     assertThat(gate.findPredecessors(List.of(sameRow))).isEqualTo(RELEASE.union(FIRST_GRANT));
     assertThat(gate.deferTransfers(MANAGER_ID, List.of(sameRow, otherRow), RELEASE))
         .containsExactly(otherRow);
-    assertThat(gate.findReadyTransfers(MANAGER_ID, RELEASE)).isEmpty();
+    assertThat(gate.findReadyTransfers(MANAGER_ID, id -> true, RELEASE)).isEmpty();
     assertThat(gate.getAwaitedBases(RELEASE)).isEqualTo(createChanges(HOLDER_ID, 2));
 
     VersionVector applied = RELEASE.union(createChanges(HOLDER_ID, 2));
-    assertThat(gate.findReadyTransfers(MANAGER_ID, applied)).containsExactly(blocked);
-    assertThat(gate.findReadyTransfers(MANAGER_ID, applied.union(FIRST_GRANT)))
+    assertThat(gate.findReadyTransfers(MANAGER_ID, id -> true, applied)).containsExactly(blocked);
+    assertThat(gate.findReadyTransfers(MANAGER_ID, id -> true, applied.union(FIRST_GRANT)))
         .containsExactly(sameRow);
   }
 
@@ -66,7 +66,7 @@ class TransferGateTest {
     List<Change> grants = List.of(createGrant(1, 1, 3, 1));
     assertThat(gate.deferTransfers(MANAGER_ID, grants, NONE)).isEmpty();
     gate.recordProbe(FIRST_GRANT, FIRST_GRANT);
-    assertThat(gate.findReadyTransfers(MANAGER_ID, NONE)).isEqualTo(grants);
+    assertThat(gate.findReadyTransfers(MANAGER_ID, id -> true, NONE)).isEqualTo(grants);
   }
 
   @Test

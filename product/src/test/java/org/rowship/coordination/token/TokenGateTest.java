@@ -1,0 +1,155 @@
+package org.rowship.coordination.token;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.Stamp;
+import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.segment.Segment;
+import org.rowship.core.topology.Topology;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.VersionVector;
+import org.rowship.operations.status.FakeReplication;
+import org.rowship.replication.apply.ApplyFailure;
+import org.rowship.replication.apply.ApplyScheduler;
+import org.rowship.replication.apply.ScheduledBatch;
+import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.LogEntry;
+
+/** Applies random token histories with the production scheduler, while batches roll back. */
+class TokenGateTest {
+  private static final int HEAD_ID = 1;
+  private static final int OFFICE_COUNT = 4;
+
+  @Test
+  void appliesEachChangeOnceAndOnlyTransfersOutOfOrder() throws SQLException {
+    int reorderedCount = 0;
+    for (int seed = 0; seed < 300; seed++) {
+      reorderedCount += new Run(seed).applyHistory();
+    }
+    assertThat(reorderedCount).isPositive();
+  }
+
+  private static final class Run implements ChannelCursor.Source {
+    private final int seed;
+    private final Random random;
+    private final ListMultimap<Integer, Change> changesByOffice = ArrayListMultimap.create();
+    private final ListMultimap<Integer, LogEntry> log = ArrayListMultimap.create();
+    private VersionVector applied = VersionVector.EMPTY;
+    private int reorderedCount;
+
+    Run(int seed) {
+      this.seed = seed;
+      random = new Random(seed * 0x9E3779B97F4A7C15L);
+      Map<Integer, Change> rows = new HashMap<>();
+      for (int index = 0; index < 120; index++) {
+        commitTransaction(1 + random.nextInt(OFFICE_COUNT), rows);
+      }
+    }
+
+    /** Edits or transfers some of the rows that {@code officeId} holds. */
+    private void commitTransaction(int officeId, Map<Integer, Change> rows) {
+      boolean isTransfer = random.nextInt(4) > 0;
+      List<Change> changes = new ArrayList<>();
+      for (int key = 0; key < 6; key++) {
+        Stamp base =
+            rows.containsKey(key)
+                ? rows.get(key).stamp()
+                : new Stamp(ChangeId.NONE, 1, 0, HEAD_ID, 0);
+        if (base.tokenHolder() == officeId && random.nextInt(4) > 0) {
+          int newHolder = officeId == HEAD_ID ? 2 + random.nextInt(OFFICE_COUNT - 1) : HEAD_ID;
+          ChangeId id =
+              new ChangeId((long) officeId << 48, changesByOffice.get(officeId).size() + 1);
+          Stamp stamp =
+              new Stamp(
+                  id,
+                  base.version() + 1,
+                  0,
+                  isTransfer ? newHolder : officeId,
+                  base.tokenEpoch() + (isTransfer ? 1 : 0));
+          rows.put(key, new Change(TableTokens.createKey(key), 1, null, stamp, base.id()));
+          changesByOffice.put(officeId, rows.get(key));
+          changes.add(rows.get(key));
+        }
+      }
+      if (!changes.isEmpty()) {
+        int rowTotal = changesByOffice.get(officeId).size();
+        Segment segment =
+            Segment.ofChanges((long) officeId << 48, Segment.collectCounters(changes), changes);
+        log.put(
+            officeId, new LogEntry(segment, officeId, new ChannelPosition(rowTotal, rowTotal, 0)));
+      }
+    }
+
+    /** Returns how many changes have passed a transfer. */
+    int applyHistory() throws SQLException {
+      Topology topology = FakeReplication.createTree(OFFICE_COUNT - 1, 0);
+      TokenGate gate = new TokenGate(null, () -> true, () -> topology);
+      ApplyScheduler scheduler = new ApplyScheduler(2, gate, 0);
+      log.keySet()
+          .forEach(
+              id -> scheduler.addChannel(new ChannelCursor(this, id, ChannelPosition.START), gate));
+      int blockedChannel = 0;
+      for (int step = 0; step < 1000; step++) {
+        long nowNanos = Duration.ofMillis(300).toNanos() * step;
+        if (step % 20 == 0) {
+          blockedChannel = step < 200 ? 1 + random.nextInt(OFFICE_COUNT) : 0;
+        }
+        for (ScheduledBatch batch : scheduler.scheduleBatches(applied, nowNanos)) {
+          boolean commits =
+              random.nextInt(3) > 0
+                  && batch.collectVersionVector().filterOffice(blockedChannel).isEmpty();
+          if (commits) {
+            batch.readChanges(null, applied).forEach(this::applyChange);
+          }
+          scheduler.recordResult(
+              batch,
+              commits ? null : new ApplyFailure(ApplyFailure.Kind.OTHER, new SQLException()),
+              nowNanos);
+        }
+      }
+      assertThat(applied.getCount()).as("seed %s", seed).isEqualTo(changesByOffice.size());
+      assertThat(scheduler.getMark().positions()).isEqualTo(getChannelEnds());
+      return reorderedCount;
+    }
+
+    private void applyChange(Change change) {
+      if (change.stamp().mayBeTransfer() && !change.base().equals(ChangeId.NONE)) {
+        assertThat(applied.contains(change.base())).as("seed %s: base is applied", seed).isTrue();
+      }
+      for (Change earlier : changesByOffice.get(change.id().getOfficeId())) {
+        if (earlier.id().counter() < change.id().counter() && !applied.contains(earlier.id())) {
+          assertThat(earlier.stamp().mayBeTransfer())
+              .as("seed %s: passed change is a transfer", seed)
+              .isTrue();
+          reorderedCount++;
+        }
+      }
+      applied = applied.union(VersionVector.of(change.id()));
+    }
+
+    @Override
+    public Map<Integer, ChannelPosition> getChannelEnds() {
+      return Maps.transformValues(log.asMap(), entries -> Iterables.getLast(entries).end());
+    }
+
+    @Override
+    public List<LogEntry> read(int channel, long afterPosition, int countHint) {
+      return log.get(channel).stream()
+          .filter(entry -> entry.end().position() > afterPosition)
+          .toList();
+    }
+  }
+}
