@@ -20,7 +20,7 @@ from .checks.history import History, Violation
 from .collect import collect_results
 from .connection import read_office_urls
 from .fault_injector import inject_fault, inject_faults
-from .fault_plan import WEIGHTS, add_upgrades, plan_faults
+from .fault_plan import DEFAULT_KINDS, add_upgrades, plan_faults
 from .host import Host, run_schedule
 from .local_cluster import CommandError, LocalCluster
 from .prepared import PREPARED_SETTING, end_abandoned_transactions
@@ -150,7 +150,7 @@ def build_parser() -> argparse.ArgumentParser:
     local = add_command("local", "Create a local cluster, run the workload under faults, and check it.", "/tmp/run --seed 7")
     local.add_argument("directory", type=Path, help="a new directory for the cluster and the record")
     local.add_argument("--offices", type=int, default=7, help="number of offices")
-    local.add_argument("--faults", default=",".join(WEIGHTS), help="kinds of faults")
+    local.add_argument("--faults", default=",".join(DEFAULT_KINDS), help="kinds of faults, also row_lock")
     local.add_argument("--fault-gap", type=float, default=4, help="mean seconds between the starts of two faults")
     local.add_argument("--rowship", default=shlex.quote(str(Path(__file__).parents[1] / "bin/rowship")), help="the command")
     local.add_argument("--upgrade-from", default="", help="an earlier release's command, which each office runs at first")

@@ -1,4 +1,4 @@
-"""Ends or suspends single backends of a PostgreSQL server on this host."""
+"""Ends, suspends or blocks single backends of a PostgreSQL server on this host."""
 
 import contextlib
 import os
@@ -64,3 +64,14 @@ def hold_commits(admin_url: str, duration_seconds: float) -> int:
             return len(process_ids)
     except psycopg2.OperationalError:  # The server is still recovering from the previous fault.
         return 0
+
+
+def hold_row_locks(admin_url: str, duration_seconds: float, generator: random.Random) -> int:
+    """Blocks the changes of one other office for duration_seconds, and returns the number of locked rows."""
+    with contextlib.suppress(psycopg2.Error), connect_cursor(admin_url) as cursor:
+        cursor.execute("BEGIN; SELECT DISTINCT _origin >> 48 FROM stream EXCEPT SELECT rowship.next_key() >> 51 ORDER BY 1")
+        if office_ids := cursor.fetchall():
+            cursor.execute("SELECT FROM stream WHERE _origin >> 48 = %s FOR UPDATE SKIP LOCKED", generator.choice(office_ids))
+            time.sleep(duration_seconds)
+            return cursor.rowcount
+    return 0

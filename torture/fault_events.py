@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 KINDS = (
     "kill", "pause", "cut", "one_way_cut", "slow", "power_loss", "move", "restore", "wipe", "terminate_backend",
-    "kill_backend", "clock_skew", "slow_disk", "held_commit", "log_expiry", "migration", "upgrade",
+    "kill_backend", "clock_skew", "slow_disk", "held_commit", "log_expiry", "migration", "upgrade", "row_lock",
 )
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import psycopg2
 
-from .backends import SIGNALS, hold_commits, signal_backends
+from .backends import SIGNALS, hold_commits, hold_row_locks, signal_backends
 from .backups import BACKUP_CLASSES
 from .connection import connect_cursor
 from .fault_events import FaultEvent
@@ -53,6 +53,8 @@ def inject_fault(cluster: LocalCluster, fault: PlannedFault) -> list[FaultEvent]
         is_injected = signal_backends(admin_url, fault.kind, fault.duration_seconds, random.Random(fault.offset_seconds)) > 0
     elif fault.kind == "held_commit":
         is_injected = hold_commits(admin_url, fault.duration_seconds) > 0
+    elif fault.kind == "row_lock":
+        is_injected = hold_row_locks(admin_url, fault.duration_seconds, random.Random(fault.offset_seconds)) > 0
     elif fault.kind == "log_expiry":
         expire_logs(cluster, fault)
     elif fault.kind == "upgrade":

@@ -7,8 +7,10 @@ from dataclasses import dataclass, replace
 
 WEIGHTS = {
     "kill": 4, "pause": 2, "cut": 3, "one_way_cut": 2, "slow": 1, "restore": 2, "wipe": 1, "move": 1,
-    "terminate_backend": 2, "kill_backend": 2, "held_commit": 1, "log_expiry": 3, "migration": 1,
+    "terminate_backend": 2, "kill_backend": 2, "held_commit": 1, "log_expiry": 3, "migration": 1, "row_lock": 3,
 }
+# A further default kind would change the plan of each seed.
+DEFAULT_KINDS = [kind for kind in WEIGHTS if kind != "row_lock"]
 BACKUP_KINDS = ("file_copy", "base_backup", "dump", "new_timeline")
 MIGRATED_TABLES = ["entry", "item", "label", "counter", "plain_cell", "partitioned_cell", "parcel", "tag"]
 MIN_DURATION_SECONDS = 2
