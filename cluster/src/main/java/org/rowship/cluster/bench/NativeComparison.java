@@ -73,7 +73,7 @@ public final class NativeComparison {
     BenchOffice depot = deployment.getOffices().get(1);
     BenchOffice publisher = createDatabase(deployment.getHead());
     BenchOffice subscriber = createDatabase(depot);
-    subscribe(publisher, subscriber);
+    createSubscription(publisher, subscriber);
     Result result = new Result(options.workload(), new ArrayList<>(), new ArrayList<>());
     for (int runIndex = 0; runIndex < runCount; runIndex++) {
       result
@@ -108,7 +108,7 @@ public final class NativeComparison {
     return database;
   }
 
-  private void subscribe(BenchOffice publisher, BenchOffice subscriber)
+  private void createSubscription(BenchOffice publisher, BenchOffice subscriber)
       throws IOException, SQLException, InterruptedException {
     String seed = new FreightNetwork(options).renderSeed();
     publisher.executeAsAdmin(

@@ -143,7 +143,7 @@ class HaltIT {
         .containsExactly("clone", "original");
   }
 
-  /** The neighbor's newest witnesses are all of a later incarnation. */
+  /** The neighbor's newest samples are all of a later incarnation. */
   @Test
   void provesABackupThatHasAllOfItsIncarnation() throws Exception {
     cluster.kill(DEPOT, ProcessKind.AGENT);

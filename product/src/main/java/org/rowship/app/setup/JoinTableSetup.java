@@ -34,7 +34,7 @@ public record JoinTableSetup(
     Consumer<String> notices)
     implements Installer.TableSetup {
   /** Decides from which version of the schema the office starts, or names each difference. */
-  static JoinTableSetup plan(
+  static JoinTableSetup planSetup(
       Connection connection,
       List<TableConfig> initialTables,
       @Nullable SchemaTemplate template,

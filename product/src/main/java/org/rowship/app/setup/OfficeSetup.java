@@ -73,7 +73,8 @@ public record OfficeSetup(
     }
     JoinTableSetup tables;
     try (Connection connection = getDatabase().connect()) {
-      tables = JoinTableSetup.plan(connection, network.tables(), template, adoptsRows, notices);
+      tables =
+          JoinTableSetup.planSetup(connection, network.tables(), template, adoptsRows, notices);
     }
     Database login = createInstaller().install(tables);
     credentials.issueCredentials(settings.id(), OfficeDirectory.getTlsDirectory(directory));

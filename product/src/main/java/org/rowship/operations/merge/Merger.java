@@ -78,7 +78,7 @@ public final class Merger {
    * the merger has made by then.
    */
   public CompletableFuture<VersionVector> requestDrain() {
-    if (!isHeadOffice()) {
+    if (!replication.isHeadOffice()) {
       return CompletableFuture.completedFuture(VersionVector.EMPTY);
     }
     CompletableFuture<VersionVector> drain = new CompletableFuture<>();
@@ -103,7 +103,7 @@ public final class Merger {
 
   /** Returns at once at any other office than the head office. */
   public void run() throws InterruptedException {
-    while (isHeadOffice()) {
+    while (replication.isHeadOffice()) {
       try {
         while (!drainRequests.isEmpty()) {
           drains.add(new Drain(pool.call(MergeQueue::readTime), drainRequests.remove()));
@@ -123,10 +123,6 @@ public final class Merger {
         Thread.sleep(RETRY_DELAY.toMillis());
       }
     }
-  }
-
-  private boolean isHeadOffice() {
-    return replication.isHeadOffice();
   }
 
   private void waitForWork() throws SQLException, InterruptedException {

@@ -14,15 +14,14 @@ import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 
 /** Finds the changes that this office's tables reject, by applying them and rolling back. */
 public abstract class ApplyTrial implements LocalJob {
-  /** The changes need a migration that has not run here, so the trial ends before them. */
-  private static final String UNKNOWN_SCHEMA_VERSION = "42704";
 
   /** Failures of the server, of locks, privileges or a schema version say nothing about a row. */
   private static final Pattern UNRELATED_STATES =
-      Pattern.compile("(08|40|53|55|57|58)...|42501|" + UNKNOWN_SCHEMA_VERSION);
+      Pattern.compile("(08|40|53|55|57|58)...|42501|" + SqlStates.UNDEFINED_OBJECT);
 
   /** The applier resolves a collision by an eviction. */
   private static final Pattern COLLISION_STATES = Pattern.compile("23505|23P01");
@@ -49,7 +48,8 @@ public abstract class ApplyTrial implements LocalJob {
     try {
       tryAllChanges(transaction);
     } catch (SQLException e) {
-      if (!UNKNOWN_SCHEMA_VERSION.equals(e.getSQLState())) {
+      // The trial ends before changes that need a migration that has not run here.
+      if (!SqlStates.hasState(e, SqlStates.UNDEFINED_OBJECT)) {
         throw e;
       }
     }

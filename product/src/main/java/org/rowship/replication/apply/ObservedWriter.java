@@ -104,7 +104,7 @@ final class ObservedWriter {
         nextIndex++;
       }
     }
-    triggerCheck.finish();
+    triggerCheck.finishCheck();
   }
 
   private void lockGroup(SchemaVersion schemaVersion, List<Change> netChanges) throws SQLException {

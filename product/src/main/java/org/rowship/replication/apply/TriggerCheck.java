@@ -51,7 +51,7 @@ public final class TriggerCheck {
   }
 
   /** Reads the rows back, unless only AFTER triggers ran and none of them wrote to these tables. */
-  void finish() throws SQLException {
+  void finishCheck() throws SQLException {
     if (!tables.isEmpty()
         && (tables.stream().anyMatch(table -> table.writeTraits().hasEarlyTrigger())
             || readWriteCount() != expectedWriteCount)) {

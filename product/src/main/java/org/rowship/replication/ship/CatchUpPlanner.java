@@ -65,7 +65,7 @@ final class CatchUpPlanner {
                       ends.getOrDefault(channel, ChannelPosition.START).byteTotal()
                               - mark.getPosition(channel).byteTotal()
                           >= minBytes);
-      shipper.withhold(withheld);
+      shipper.withholdChanges(withheld);
     }
   }
 
@@ -73,7 +73,7 @@ final class CatchUpPlanner {
   void limitWithheld(VersionVector covered) {
     if (!covered.containsAll(withheld)) {
       withheld = withheld.intersect(covered);
-      shipper.withhold(withheld);
+      shipper.withholdChanges(withheld);
     }
   }
 

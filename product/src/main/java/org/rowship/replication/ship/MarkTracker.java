@@ -55,7 +55,7 @@ final class MarkTracker {
     flushed = stated;
   }
 
-  void update(Shipper shipper, SendWindow window) {
+  void advanceMark(Shipper shipper, SendWindow window) {
     if (unacknowledged == null && local.ticker().read() - checkpointAtNanos >= 0) {
       checkpointAtNanos = local.ticker().read() + CHECKPOINT_INTERVAL_NANOS;
       unacknowledged = new Checkpoint(shipper.getMark(), window.getSentFrameCount());

@@ -186,11 +186,12 @@ public final class PeerSession implements LinkListener {
       actions.remove().run();
     }
     if (shipper != null) {
-      Objects.requireNonNull(snapshots).update();
-      report(current.reporter());
+      Objects.requireNonNull(snapshots).reviseDecision();
+      sendDueReport(current.reporter());
       hasMoreWork |=
-          shipper.ship(peerHasRows, isChild.getAsBoolean(), ticker.read() + TIME_SLICE.toNanos());
-      markTracker.update(shipper, frames.getWindow());
+          shipper.shipSegments(
+              peerHasRows, isChild.getAsBoolean(), ticker.read() + TIME_SLICE.toNanos());
+      markTracker.advanceMark(shipper, frames.getWindow());
     }
     frames.flush();
     acknowledger.sendOverdue();
@@ -297,7 +298,7 @@ public final class PeerSession implements LinkListener {
     isPeerCaughtUp = isStated;
   }
 
-  private void report(ProgressReporter reporter) {
+  private void sendDueReport(ProgressReporter reporter) {
     if (ticker.read() - reportAtNanos < 0 || !frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
       return;
     }

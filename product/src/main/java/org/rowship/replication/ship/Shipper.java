@@ -62,7 +62,9 @@ final class Shipper {
   private int lastTurn;
   private long deadlineNanos;
 
-  /** Whether the current call of {@link #ship} has left work because its deadline passed. */
+  /**
+   * Whether the current call of {@link #shipSegments} has left work because its deadline passed.
+   */
   private boolean isLate;
 
   /** The channel ends at which every channel was last found completely sent. */
@@ -93,7 +95,7 @@ final class Shipper {
     checkedLogStart = null;
   }
 
-  void withhold(VersionVector versionVector) {
+  void withholdChanges(VersionVector versionVector) {
     withheld = versionVector;
     checkedLogStart = null;
   }
@@ -127,7 +129,7 @@ final class Shipper {
    * @return whether it stopped because {@code deadlineNanos} passed
    */
   @SuppressWarnings("ReferenceEquality") // The channel ends are replaced at each commit.
-  boolean ship(boolean replays, boolean isChild, long deadlineNanos) throws SQLException {
+  boolean shipSegments(boolean replays, boolean isChild, long deadlineNanos) throws SQLException {
     this.deadlineNanos = deadlineNanos;
     isLate = false;
     List<ChannelCursor> backlogs = new ArrayList<>();

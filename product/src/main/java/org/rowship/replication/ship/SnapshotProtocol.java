@@ -44,7 +44,7 @@ final class SnapshotProtocol {
   }
 
   /** Runs before each round of shipping. */
-  void update() throws SQLException {
+  void reviseDecision() throws SQLException {
     if (peerPreference != null) {
       local.snapshotReceiver().getTarget().recordPreference(peerId, peerPreference);
       if (!peerPreference.observesEachChange() && !peerPreference.blocksWriters()) {

@@ -8,6 +8,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 
@@ -44,7 +45,7 @@ public final class KeyCounter {
 
   /** Probes the index of each table whose key starts with a bigint, and its tombstones. */
   static void raiseAboveStoredKeys(Connection connection, Catalog catalog) throws SQLException {
-    long firstKey = Sql.queryLong(connection, "SELECT rowship.get_office_id()") << COUNTER_BITS;
+    long firstKey = (long) LocalState.readOfficeId(connection) << COUNTER_BITS;
     long maxKey = firstKey;
     for (Table table : catalog.getTables()) {
       Column column = table.schemaVersion().keyColumns().get(0);

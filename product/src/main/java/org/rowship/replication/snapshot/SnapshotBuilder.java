@@ -30,8 +30,8 @@ import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.log.ChunkWriter;
 import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.CopyCodec;
 import org.rowship.storage.store.PageRanges;
-import org.rowship.storage.store.RowCopy;
 import org.rowship.storage.store.RowPartitioner;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
@@ -138,7 +138,7 @@ final class SnapshotBuilder {
             schemaVersion.tableName())) {
       String query =
           "SELECT "
-              + RowCopy.getSelectList(schemaVersion)
+              + CopyCodec.getSelectList(schemaVersion)
               + " FROM "
               + leaf
               + " t WHERE "
@@ -183,7 +183,7 @@ final class SnapshotBuilder {
       throws SQLException, InterruptedException {
     CopyReader rows = new CopyReader(reader, query);
     for (ByteBuffer row = rows.readRow(); row != null; row = rows.readRow()) {
-      buffer.addChange(SnapshotRole.HEAD.assignTo(RowCopy.decodeRow(schemaVersion, row)));
+      buffer.addChange(SnapshotRole.HEAD.assignTo(CopyCodec.decodeRow(schemaVersion, row)));
     }
     buffer.flush();
   }

@@ -63,7 +63,7 @@ final class CaptureSql {
       variables.put("capture_delete", captureDeletes(oldRow, restampRows(oldRow)));
       variables.put(
           "capture_insert", captureInserts(selectRows(selectFields("NEW"), getImageColumns())));
-      bodies.put("row", render("row", oldRow, variables));
+      bodies.put("row", renderFragment("row", oldRow, variables));
     }
     return bodies;
   }
@@ -104,7 +104,7 @@ final class CaptureSql {
     variables.put(
         "restamp",
         restampRows("(SELECT n.* FROM " + pairs + " WHERE num_nulls(d.tid) = 0 OFFSET 0)"));
-    return render("inserts", rows, variables);
+    return renderFragment("inserts", rows, variables);
   }
 
   private String captureUpdates(String oldSource, String newSource) {
@@ -124,14 +124,14 @@ final class CaptureSql {
             UPDATE_BASE,
             selectNumberedRows(newSource, getImageColumns()) + keepsKey + IS_CHANGED));
     variables.put("capture_key_changes", isPartitioned ? "" : captureKeyChanges());
-    return render("updates", oldRows, variables);
+    return renderFragment("updates", oldRows, variables);
   }
 
   private String captureKeyChanges() {
     String filter = "(SELECT * FROM %s n WHERE key_changes[n.row_index])";
     String newRows = selectNumberedRows("new_rows", getImageColumns());
     String oldKeys = filter.formatted(selectNumberedRows("old_rows", ""));
-    return render(
+    return renderFragment(
         "key_changes",
         newRows,
         Map.of(
@@ -185,7 +185,7 @@ final class CaptureSql {
                         (SELECT n.* FROM n FULL JOIN stored s USING (counter)
                           WHERE s.counter IS NULL AND (SELECT count(*) FROM stored) < (SELECT count(*) FROM n) OFFSET 0) n"""))));
     variables.put("restamp", restamp);
-    return render("deletes", rows, variables);
+    return renderFragment("deletes", rows, variables);
   }
 
   private String claimDelete(String arguments) {
@@ -208,7 +208,7 @@ final class CaptureSql {
     String storedPair = "LATERAL %s t, LATERAL %s d".formatted(findStoredRow(), findTombstone());
     String unlinkedPairs =
         "%s n, %s WHERE (t.counter, t.origin) <> (n.counter, n.origin)".formatted(rows, storedPair);
-    return render(
+    return renderFragment(
         "restamp",
         rows,
         Map.of(
@@ -311,7 +311,7 @@ final class CaptureSql {
         .collect(Collectors.joining(separator));
   }
 
-  private String render(String name, String rows, Map<String, String> fragmentVariables) {
+  private String renderFragment(String name, String rows, Map<String, String> fragmentVariables) {
     Map<String, Object> variables = new HashMap<>(tableVariables);
     variables.putAll(fragmentVariables);
     variables.put("rows", rows);

@@ -101,7 +101,7 @@ public final class LogRetention {
 
   /** Runs one pass and commits it. */
   public void run(Connection connection, List<Integer> neighborIds) throws SQLException {
-    Map<Integer, Mark> storedMarks = marks.store(connection);
+    Map<Integer, Mark> storedMarks = marks.storeMarks(connection);
     Map<Integer, ChannelPosition> channelEnds = log.getChannelEnds();
     long logEnd =
         channelEnds.values().stream().mapToLong(ChannelPosition::position).max().orElse(0);

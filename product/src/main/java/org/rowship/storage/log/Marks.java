@@ -44,7 +44,7 @@ public final class Marks {
   }
 
   /** Writes the marks that changed, and returns all marks as they are now stored. */
-  Map<Integer, Mark> store(Connection connection) throws SQLException {
+  Map<Integer, Mark> storeMarks(Connection connection) throws SQLException {
     for (Map.Entry<Integer, Mark> entry : Map.copyOf(marks).entrySet()) {
       if (!entry.getValue().equals(storedMarks.put(entry.getKey(), entry.getValue()))) {
         writeMark(connection, entry.getKey(), entry.getValue());

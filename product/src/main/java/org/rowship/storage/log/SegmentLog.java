@@ -108,8 +108,7 @@ public final class SegmentLog implements ChannelCursor.Source {
   }
 
   /**
-   * Adds version vector that the log cannot replay, before its entries are deleted or later ones
-   * appear.
+   * Adds changes that the log cannot replay, before their entries are deleted or later ones appear.
    */
   public void raiseLogStart(VersionVector addition) {
     synchronized (this) {

@@ -1,6 +1,7 @@
 package org.rowship.storage.store;
 
 import java.nio.ByteBuffer;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -10,14 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
-import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 
@@ -166,9 +165,9 @@ public final class RowStore {
   /** Inserts rows whose keys are certainly free, which saves an index probe for each. */
   public void appendRows(List<Change> changes, Function<Change, Arrival> arrivals)
       throws SQLException {
-    if (RowCopy.canAppend(schemaVersion)) {
+    if (CopyCodec.canAppend(schemaVersion)) {
       ValueSupport.checkValues(connection.get(), schemaVersion, changes);
-      RowCopy.appendRows(connection.get(), schemaVersion, changes, arrivals);
+      CopyCodec.appendRows(connection.get(), schemaVersion, changes, arrivals);
       return;
     }
     ChangeRelation relation = createRowRelation(changes, arrivals);
@@ -189,10 +188,7 @@ public final class RowStore {
       return List.of();
     }
     ChangeRelation relation = createRowRelation(changes, arrivals);
-    String keyNames =
-        schemaVersion.keyColumns().stream()
-            .map(Column::getQuotedName)
-            .collect(Collectors.joining(", "));
+    String keyNames = schemaVersion.joinKeyColumns("%s", ", ");
     String sql =
         "WITH written AS (%s ON CONFLICT (%s) DO NOTHING RETURNING 1) SELECT count(*) FROM written"
             .formatted(rowSql.getInsert(relation), keyNames);
@@ -246,7 +242,7 @@ public final class RowStore {
         connection.get(),
         sql,
         row -> {
-          java.sql.Array indexes = row.getArray(1);
+          Array indexes = row.getArray(1);
           for (int index : indexes == null ? new Integer[0] : (Integer[]) indexes.getArray()) {
             written.set(index);
           }

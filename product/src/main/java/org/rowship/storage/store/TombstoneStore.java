@@ -46,17 +46,17 @@ public final class TombstoneStore {
       FillerRows.lockKeys(connection, schemaVersion, changes);
     }
     ChangeRelation relation = createKeyRelation(changes);
-    update(
+    executeUpdate(
         changes,
         relation,
         "INSERT INTO %s (compact_key) SELECT %s FROM %s ON CONFLICT (compact_key) DO UPDATE SET version = 0 WHERE false"
             .formatted(table.getName(), table.compactImage("u.key"), relation.toSql()));
-    update(changes, relation, getDelete(relation) + " AND t.origin = 0");
+    executeUpdate(changes, relation, getDelete(relation) + " AND t.origin = 0");
   }
 
   public void writeTombstones(List<Change> changes) throws SQLException {
     ChangeRelation relation = createKeyRelation(changes).withStamp();
-    update(changes, relation, table.getUpsert(relation.toSql()));
+    executeUpdate(changes, relation, table.getUpsert(relation.toSql()));
   }
 
   /**
@@ -69,7 +69,7 @@ public final class TombstoneStore {
 
   public void deleteTombstones(List<Change> changes) throws SQLException {
     ChangeRelation relation = createKeyRelation(changes);
-    update(changes, relation, getDelete(relation));
+    executeUpdate(changes, relation, getDelete(relation));
   }
 
   /** {@code ANY} forces an index probe for each key, as in {@link ChangeRelation#KEY_MATCH}. */
@@ -82,7 +82,7 @@ public final class TombstoneStore {
     return new ChangeRelation(changes).withBytes("key", change -> change.key().image());
   }
 
-  private void update(List<Change> changes, ChangeRelation relation, String sql)
+  private void executeUpdate(List<Change> changes, ChangeRelation relation, String sql)
       throws SQLException {
     if (!changes.isEmpty()) {
       Sql.update(connection, sql, relation.getParameters());

@@ -121,7 +121,7 @@ class DecoderFuzzTest {
       Random random = new Random(seed * 0x9E3779B97F4A7C15L);
       byte[] input = target.generator.apply(random);
       for (int count = 1 + random.nextInt(3); count > 0; count--) {
-        input = mutate(input, random);
+        input = mutateBytes(input, random);
       }
       refusedCount +=
           isRefused("seed " + seed, target.decoder, input, (1 << 20) + 200L * input.length) ? 1 : 0;
@@ -220,7 +220,7 @@ class DecoderFuzzTest {
   }
 
   /** Truncates, or replaces a short range by random bytes or by an integer near a power of two. */
-  private static byte[] mutate(byte[] input, Random random) {
+  private static byte[] mutateBytes(byte[] input, Random random) {
     int start =
         random.nextInt(1 + (random.nextBoolean() ? input.length : Math.min(input.length, 16)));
     Encoder output = new Encoder().writeRaw(input, 0, start);

@@ -27,7 +27,7 @@ import org.rowship.storage.catalog.SchemaVersion;
  * Converts between changes and the rows of a binary COPY, which costs the server less than half of
  * what records or array parameters do.
  */
-public final class RowCopy {
+public final class CopyCodec {
   private static final String STAMP_COLUMNS =
       "_origin, _origin_counter, _version, _edited_at, _token_epoch, _token_holder";
 
@@ -44,7 +44,7 @@ public final class RowCopy {
   private static final Set<String> TEXT_FORMAT_TYPES =
       Set.of("text", "varchar", "bpchar", "enum", "json");
 
-  private RowCopy() {}
+  private CopyCodec() {}
 
   /**
    * Returns the select list, on a table with the alias {@code t}, that {@link #decodeRow} reads.
