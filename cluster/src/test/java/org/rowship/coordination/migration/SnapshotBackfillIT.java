@@ -43,7 +43,7 @@ final class SnapshotBackfillIT {
           .withSeed(
               "INSERT INTO parcel SELECT generate_series(1, 100), 0; INSERT INTO gate VALUES (1)");
 
-  /** The depot gets its state from the hub, which has its rows from a state too. */
+  /** The depot gets a snapshot from the hub, which has its rows from a snapshot too. */
   @Test
   @Order(1)
   void mergesTheSnapshotBeforeTheMigrationsAndKeepsLocalEdits() throws Exception {

@@ -9,7 +9,7 @@ import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
-/** Local transactions are captured exactly while the WAL sender streams a large state merge. */
+/** Local transactions are captured exactly while the WAL sender streams a large snapshot merge. */
 class LargeMergeIT {
   /** Pauses the merge near its end for as long as the test holds the advisory lock. */
   private static final String SCHEMA =

@@ -17,7 +17,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.replication.progress.OfficeProgress;
 
-/** Asks the offices of a {@link RecoveryScope} for their version vector. */
+/** Asks the offices of a {@link RecoveryScope} for their version vectors. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed request is repeated.
 final class RecoveryCheck {
   static final Endpoint<Boolean, RecoveryReport> REPORT =

@@ -25,7 +25,7 @@ class HelloExchangeTest {
     assertThat(exchangeHellos(first, shared, second, shared)).isLessThan(3000);
   }
 
-  /** Restores leave any combination of version vector and marks. */
+  /** Restores leave any combination of version vectors and marks. */
   @Test
   void eachSideGetsTheWholeHelloWhateverTheMarksSay() {
     VersionVector old = Samples.createIncarnations(random, 600);
