@@ -133,6 +133,10 @@ public final class LocalOffice {
               Resources.readLines(
                   Resources.getResource("agent-jvm.options"), StandardCharsets.UTF_8));
       options.removeIf(line -> !line.startsWith("-"));
+      if (state.members().size() > 2) {
+        // Each agent would size its heap as if it had the host to itself.
+        options.add("-XX:InitialRAMPercentage=0");
+      }
       options.addAll(state.agentJavaOptions());
       agent.start(
           Commands.buildJavaCommand(

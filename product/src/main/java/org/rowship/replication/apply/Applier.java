@@ -1,6 +1,7 @@
 package org.rowship.replication.apply;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,9 +37,13 @@ import org.slf4j.LoggerFactory;
 public final class Applier {
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
+  /** More than 8 running batches need the larger heap with which a large host starts. */
+  private static final int HEAP_BATCH_COUNT =
+      (int) Longs.constrainToRange(Runtime.getRuntime().totalMemory() / (15 << 20), 8, 12);
+
   /** One for each core, because a batch idles until its commit turn (journal/replay-tuning.md). */
   private static final int MAX_BACKLOG_BATCH_COUNT =
-      Ints.constrainToRange(Runtime.getRuntime().availableProcessors(), 2, 8);
+      Ints.constrainToRange(Runtime.getRuntime().availableProcessors(), 2, HEAP_BATCH_COUNT);
 
   private static final Duration RETRY_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(500);
