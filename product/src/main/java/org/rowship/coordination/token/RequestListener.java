@@ -1,44 +1,78 @@
 package org.rowship.coordination.token;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.primitives.Ints;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.postgresql.PGConnection;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.Deadline;
 import org.rowship.platform.task.Signal;
 
 /**
- * Waits for an application's token request or a signal, on the connection that also serves the
- * request. The driver's wait cannot be interrupted, so the signal is polled.
+ * Waits for an application's token request or a signal. A signal cannot interrupt the driver's wait, so while tokens move, a second
+ * connection turns requests into signals. Otherwise the worker's own connection listens, and the signal is polled.
  */
 final class RequestListener {
-  private static final int MAX_POLL_MILLIS = 8;
+  private static final int SIGNAL_POLL_MILLIS = 5;
+  private static final int IDLE_CHECK_MILLIS = 1000;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Beyond the first millisecond, polling adds at most 1/128 of the preceding idle time. */
-  private static final int IDLE_TIME_DIVISOR = 128;
-
-  private final PGConnection connection;
+  private final TokenContext context;
+  private final PGConnection workerConnection;
   private final Signal signal;
+  private final AtomicBoolean hasTask = new AtomicBoolean();
+  private volatile boolean isForwarding;
+  private volatile Deadline idleDeadline = Deadline.now();
 
-  RequestListener(Connection connection, Signal signal) throws SQLException {
-    Sql.execute(connection, "LISTEN rowship_token_request");
-    this.connection = connection.unwrap(PGConnection.class);
+  RequestListener(TokenContext context, Connection connection, Signal signal) throws SQLException {
+    this.context = context;
     this.signal = signal;
+    workerConnection = startListening(connection);
   }
 
-  void awaitEvent(Duration timeout) throws SQLException {
-    Stopwatch idleTime = Stopwatch.createStarted();
-    int pollMillis = 1;
-    while (!signal.clear()
-        && idleTime.elapsed().compareTo(timeout) < 0
-        && connection.getNotifications(pollMillis).length == 0) {
-      pollMillis =
-          Ints.constrainToRange(
-              (int) idleTime.elapsed().toMillis() / IDLE_TIME_DIVISOR, 1, MAX_POLL_MILLIS);
+  void awaitEvent(Duration timeout, boolean hasActiveKeys) throws SQLException, InterruptedException {
+    if (hasActiveKeys) {
+      idleDeadline = Deadline.after(IDLE_TIMEOUT);
+      if (hasTask.compareAndSet(false, true)) {
+        context.tasks().start("token-requests", this::forwardRequests);
+      }
+    }
+    if (isForwarding) {
+      signal.await(timeout);
+    } else {
+      Deadline deadline = Deadline.after(timeout);
+      while (!signal.clear() && !deadline.isExpired()) {
+        if (workerConnection.getNotifications(SIGNAL_POLL_MILLIS).length > 0) {
+          return;
+        }
+      }
     }
     // The next step reads the requests of the notifications that the driver has queued.
-    connection.getNotifications();
+    workerConnection.getNotifications();
+  }
+
+  private void forwardRequests() throws SQLException, InterruptedException {
+    try (Connection connection = context.database().tryConnect(context.tasks())) {
+      if (connection == null) {
+        Thread.sleep(IDLE_TIMEOUT.toMillis());
+        return;
+      }
+      PGConnection listener = startListening(connection);
+      isForwarding = true;
+      while (!idleDeadline.isExpired()) {
+        signal.notifyWaiter();
+        listener.getNotifications(IDLE_CHECK_MILLIS);
+      }
+    } finally {
+      isForwarding = false;
+      hasTask.set(false);
+      signal.notifyWaiter();
+    }
+  }
+
+  private static PGConnection startListening(Connection connection) throws SQLException {
+    Sql.execute(connection, "LISTEN rowship_token_request");
+    return connection.unwrap(PGConnection.class);
   }
 }

@@ -81,10 +81,11 @@ final class TokenWorker {
               }
             });
     context.tasks().start("token-locks", () -> blocked.run(context, signal::notifyWaiter));
-    RequestListener listener = new RequestListener(connection, signal);
+    RequestListener listener = new RequestListener(context, connection, signal);
     long cleanedAtMillis = getMonotonicMillis();
     while (true) {
-      listener.awaitEvent(runStep());
+      Duration timeout = runStep();
+ listener.awaitEvent(timeout, hasActiveKeys);
       if (getMonotonicMillis() - cleanedAtMillis > IDLE_INTERVAL.toMillis()) {
         requests.cancelRequestsAfterClockStep();
         requests.deleteAbandonedRequests();
