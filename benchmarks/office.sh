@@ -62,7 +62,6 @@ if ! is_agent_running; then
   sed -i '/^bandwidth_mbit_s/d' "$ROWSHIP_DIRECTORY/office.yaml"
   if [[ -n ${BANDWIDTH_MBIT_S:-} ]]; then echo "bandwidth_mbit_s: $BANDWIDTH_MBIT_S" >>"$ROWSHIP_DIRECTORY/office.yaml"; fi
   sync "$ROWSHIP_DIRECTORY/office.yaml"
-  # The service's CPUWeight gives the agent the share of all of PostgreSQL. This gives it that of nine backends.
-  setsid nice -n -10 sh -c 'nice >/proc/$$/autogroup; exec "$0" run' "$rowship" >>"$log_directory/agent.log" 2>&1 </dev/null &
+  "$rowship" run >>"$log_directory/agent.log" 2>&1 </dev/null &
   echo $! >"$directory/agent.pid"
 fi

@@ -10,8 +10,9 @@ import org.rowship.platform.task.Deadline;
 import org.rowship.platform.task.Signal;
 
 /**
- * Waits for an application's token request or a signal. A signal cannot interrupt the driver's wait, so while tokens move, a second
- * connection turns requests into signals. Otherwise the worker's own connection listens, and the signal is polled.
+ * Waits for an application's token request or a signal. A signal cannot interrupt the driver's
+ * wait, so while tokens move, a second connection turns requests into signals. Otherwise the
+ * worker's own connection listens, and the signal is polled.
  */
 final class RequestListener {
   private static final int SIGNAL_POLL_MILLIS = 5;
@@ -31,7 +32,8 @@ final class RequestListener {
     workerConnection = startListening(connection);
   }
 
-  void awaitEvent(Duration timeout, boolean hasActiveKeys) throws SQLException, InterruptedException {
+  void awaitEvent(Duration timeout, boolean hasActiveKeys)
+      throws SQLException, InterruptedException {
     if (hasActiveKeys) {
       idleDeadline = Deadline.after(IDLE_TIMEOUT);
       if (hasTask.compareAndSet(false, true)) {

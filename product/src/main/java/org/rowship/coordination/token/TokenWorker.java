@@ -85,7 +85,7 @@ final class TokenWorker {
     long cleanedAtMillis = getMonotonicMillis();
     while (true) {
       Duration timeout = runStep();
- listener.awaitEvent(timeout, hasActiveKeys);
+      listener.awaitEvent(timeout, hasActiveKeys);
       if (getMonotonicMillis() - cleanedAtMillis > IDLE_INTERVAL.toMillis()) {
         requests.cancelRequestsAfterClockStep();
         requests.deleteAbandonedRequests();
