@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCount) {
   private static final double IN_PLACE_SECONDS_PER_ROW = 23e-6;
   private static final double IN_PLACE_SECONDS_PER_BYTE = 2e-8;
+  private static final long IN_PLACE_DISK_BYTES_PER_ROW = 300;
   private static final double LOAD_SECONDS_PER_ROW = 2.5e-6;
   private static final double JOIN_SECONDS_PER_ROW = 0.8e-6;
   private static final double COPY_SECONDS_PER_ROW = 3e-6;
@@ -28,6 +29,11 @@ public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCou
   public double estimateInPlaceSeconds() {
     return Math.max(
         IN_PLACE_SECONDS_PER_ROW * snapshotRowCount, IN_PLACE_SECONDS_PER_BYTE * byteCount);
+  }
+
+  /** Each row gets a new version, index entries and WAL. */
+  public long estimateInPlaceDiskBytes() {
+    return byteCount + IN_PLACE_DISK_BYTES_PER_ROW * snapshotRowCount;
   }
 
   /** The load overlaps with the transfer. */

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,14 @@ public final class DiskSpace {
       freeBytes = Math.min(freeBytes, readFreeBytes(store));
     }
     return freeBytes;
+  }
+
+  /** Returns the free space of the file system that has most of the tables. */
+  public long readFreeTableBytes() throws SQLException {
+    return requiredBytes.isEmpty()
+        ? Long.MAX_VALUE
+        : readFreeBytes(
+            Collections.max(requiredBytes.entrySet(), Map.Entry.comparingByValue()).getKey());
   }
 
   /** Refuses an exchange that would not fit. Its shadows already have {@code loadedBytes}. */

@@ -8,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.shipping.TransferProgress;
+import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.text.Units;
 import org.rowship.replication.apply.ApplyFailure;
@@ -49,6 +50,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   private final SnapshotCommit inPlaceCommit;
   private volatile @Nullable String inPlaceReason;
   private int exchangeFailureCount;
+  private boolean lacksSpace;
   private List<String> exchangedTables = List.of();
   private volatile @Nullable ChannelStatus failure;
   private volatile boolean hasRejectedRow;
@@ -211,8 +213,31 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
         break;
       }
     }
+    context.pool().run(this::checkInPlaceSpace);
     progress.startPhase(TransferProgress.Phase.MERGING_IN_PLACE);
     inPlaceCommit.runExclusively();
+  }
+
+  /**
+   * A rollback frees no space, and the vacuum after it needs WAL. Once there is space, an exchange
+   * may fit too.
+   */
+  private void checkInPlaceSpace(Connection connection) throws SQLException {
+    long requiredBytes = progress.getCosts().estimateInPlaceDiskBytes();
+    long freeBytes =
+        new DiskSpace(connection, ExchangeConditions.readTableNames(connection))
+            .readFreeTableBytes();
+    if (freeBytes < requiredBytes) {
+      lacksSpace = true;
+      throw new SQLException(
+          "it needs %s of disk space, and %s are free"
+              .formatted(Units.formatBytes(requiredBytes), Units.formatBytes(freeBytes)),
+          DISK_FULL);
+    } else if (lacksSpace) {
+      lacksSpace = false;
+      inPlaceReason = null;
+      throw new RetryException("it has waited for disk space");
+    }
   }
 
   private void writeRowsInPlace(ApplyTransaction transaction)
