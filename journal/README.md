@@ -78,6 +78,7 @@ and *witness* for history sample.
 
 - [Baseline](baseline.md): the first version that ran the 40-office demo.
 - [Full scale](full-scale.md): the roofline and the runs of a catch-up on 40 hosts.
+- [Layers and code size](code-size.md): a test enforces the layers, and a search for redundancy found little.
 - [Simulation](simulation.md): it runs the production classes over fake storage, which one contract compares with PostgreSQL.
 - [Fault testing](fault-testing.md): the design of the independent checker, and what its runs found.
 - [Engine review](engine-review.md): faults in capture, shipping, apply and snapshot transfers.
