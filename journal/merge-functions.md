@@ -40,3 +40,8 @@ window, 12,420 bytes against a segment size of 14,822.
 
 Losers of one row are merged one per pass, because each merge changes the winner. Equal inserts after a delete cannot be told
 from equal updates, so they stay open without a function.
+
+## The barrier is stored
+
+At first each agent start repeated the barrier, so one blocked channel stopped all merging. Only a database start can bring an old disk, so
+`rowship.merge_barrier` now keeps the incarnation that has passed it.

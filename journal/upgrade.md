@@ -36,3 +36,10 @@ instead. An office that answers "no handler" is of format 1, and its neighbors a
 since an office can be rebuilt with the older release.
 
 New internal replicated tables made the `verify` of 0.1.0 skip every upgraded office. They are now hidden from its requests.
+
+## What a comparison of schemas missed
+
+- Token calls failed between the new routines and a table's own step, for as long as a reader delayed that. The test now calls each
+  released routine in that state.
+- Dropping `resolve_conflict(bigint, text)` for a version with a default failed for good if a user's function depended on it. The
+  signature stays, and the test has objects that depend on each released function and view.

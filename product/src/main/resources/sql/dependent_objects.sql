@@ -1,7 +1,8 @@
 -- The objects that keep the column obstacles of a set of tables from being fixed, each after those that it depends on,
 -- with the statement that drops it and those that create it again.
 WITH RECURSIVE retyped (relation, column_name) AS (
-  SELECT relation::oid, column_name FROM rowship.find_column_obstacles(?::regclass[]) WHERE fix IS NOT NULL
+  SELECT relation::oid, column_name FROM (SELECT ?::regclass[]) t (tables), LATERAL (
+    SELECT * FROM rowship.find_column_obstacles(tables) UNION ALL SELECT * FROM rowship.find_implied_references(tables)) c WHERE fix IS NOT NULL
   UNION SELECT inhrelid, column_name FROM retyped JOIN pg_inherits ON inhparent = relation),
 -- A view stands for its rule and its row type.
 edge AS MATERIALIZED (

@@ -82,7 +82,11 @@ CREATE OR REPLACE FUNCTION rowship.format_inheritance_fix(child regclass, parent
     SELECT string_agg(DISTINCT format(E'\nDROP RULE IF EXISTS %I ON %s;', rulename, parent), '') || format(
       E'\nWITH moved AS (DELETE FROM %s RETURNING %s) INSERT INTO %s (%2$s) OVERRIDING SYSTEM VALUE TABLE moved;', child, names, parent)
     FROM pg_rewrite r JOIN pg_depend ON classid = r.tableoid AND objid = r.oid WHERE ev_class = parent AND is_instead
-    HAVING bool_or(refobjid = child AND ev_type = '3') AND NOT EXISTS (SELECT FROM pg_constraint WHERE confrelid = child)
+    HAVING bool_or(refobjid = child AND ev_type = '3') AND NOT EXISTS (
+        -- Whatever uses the child by its own name would miss the rows.
+        SELECT FROM pg_constraint WHERE confrelid = child
+        UNION ALL SELECT FROM pg_depend JOIN pg_rewrite v ON classid = v.tableoid AND objid = v.oid WHERE refobjid = child AND ev_class <> parent
+        UNION ALL SELECT FROM pg_proc p, pg_class c WHERE p.oid >= 16384 AND c.oid = child AND strpos(lower(prosrc), lower(relname)) > 0)
       AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (child, parent) AND NOT tgisinternal AND tgtype & 12 <> 0)) END
   FROM (SELECT bool_or(attinhcount = 0 AND attname <> 'row_id'), string_agg(quote_ident(attname), ', ') FILTER (WHERE attgenerated = '')
     FROM pg_attribute WHERE attrelid = child AND attnum > 0 AND NOT attisdropped) c (has_own_columns, names);

@@ -27,7 +27,13 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
       rowship.get_base_type(atttypid, atttypmod)
     WHERE indrelid = ANY (tables) AND indisunique
       AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'f' AND attnum = ANY (conkey))
-    GROUP BY 1, 2, 3, 4, 5, atthasdef, attidentity),
+    GROUP BY 1, 2, 3, 4, 5, atthasdef, attidentity
+    UNION
+    -- The application's own key, in a table that has no primary key but the added one.
+    SELECT attrelid, attnum, attname, relname, atttypid::regtype, false FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+    WHERE attrelid = ANY (tables) AND atthasdef AND attname IN ('id', relname || '_id') AND NOT EXISTS (
+      SELECT FROM pg_index JOIN pg_attribute k ON k.attrelid = indrelid AND k.attnum = indkey[0]
+      WHERE indrelid = c.oid AND indisprimary AND k.attname <> 'row_id')),
   candidate AS MATERIALIZED (
     SELECT c.oid, relname, seqincrement > 0 AND NOT seqcycle AND pg_has_role(relowner, 'USAGE')
       AND (seqmax IN (32767, 2147483647, 9223372036854775807) OR rowship.has_office_range(s)) AS is_unbounded

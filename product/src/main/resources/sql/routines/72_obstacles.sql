@@ -172,9 +172,33 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT format('check the function %s: it %s', oid::regprocedure, string_agg(cause, ', and ' ORDER BY cause)) FROM finding GROUP BY oid;
 $$;
 
+-- Returns the narrow columns without a foreign key that are named after a 64-bit key, like staff_id or manager_staff_id.
+-- They are warnings, but the script widens them, which is harmless if they hold other numbers.
+CREATE OR REPLACE FUNCTION rowship.find_implied_references(tables regclass[])
+RETURNS TABLE (message text, fix text, relation regclass, column_name name) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH key_column AS (SELECT * FROM rowship.get_global_key_columns(tables)),
+  narrow AS MATERIALIZED (
+    SELECT attrelid::regclass, attnum, attname, array_to_string(words[first_word:], '_') AS suffix
+    FROM pg_attribute JOIN pg_class c ON c.oid = attrelid AND relkind IN ('r', 'p'),
+      string_to_array(attname, '_') words, generate_subscripts(words, 1) first_word
+    WHERE atttypid IN ('int2'::regtype, 'int4'::regtype) AND attinhcount = 0 AND attname <> ALL (${stamp_column_names})
+      AND rowship.is_application_object('pg_class', c.oid, relnamespace) AND (c.oid, attname) NOT IN (SELECT relation, column_name FROM key_column))
+  SELECT format('the column %s.%I has no foreign key, and is too narrow if it holds the 64-bit keys of %s', attrelid, attname, k.relation),
+    -- A partition key and the input of a generated column cannot change their type.
+    CASE WHEN attrelid = ANY (tables) AND NOT EXISTS (
+        SELECT FROM rowship.get_table_tree(attrelid) part JOIN pg_attribute a ON a.attrelid = part AND a.attname = n.attname
+          JOIN pg_depend ON (classid, objid, objsubid, deptype) = ('pg_class'::regclass, part, a.attnum, 'i')
+        UNION ALL
+        SELECT FROM pg_depend JOIN pg_attrdef d ON classid = d.tableoid AND objid = d.oid AND adnum <> attnum
+        WHERE (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum))
+      THEN format('ALTER TABLE %s ALTER %I TYPE bigint;', attrelid, attname) END, attrelid, attname
+  FROM key_column k JOIN pg_class p ON p.oid = k.relation
+    JOIN narrow n ON suffix = CASE WHEN starts_with(k.column_name, p.relname) THEN k.column_name::text ELSE p.relname || '_' || k.column_name END
+  WHERE k.source IS NULL;
+$$;
+
 CREATE OR REPLACE FUNCTION rowship.find_warnings(tables regclass[]) RETURNS SETOF text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  WITH key_column AS (SELECT * FROM rowship.get_global_key_columns(tables))
   SELECT rowship.find_function_warnings(tables)
   UNION
   SELECT format('the sequence %s may feed %s, so each office gets its own range of 64-bit values; '
@@ -189,10 +213,5 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   FROM pg_constraint WHERE contype = 'f' AND conparentid = 0
     AND coalesce(pg_partition_root(conrelid), conrelid) = ANY (tables) AND coalesce(pg_partition_root(confrelid), confrelid) <> ALL (tables)
   UNION
-  SELECT format('the column %s.%I has no foreign key, and is too narrow if it holds the 64-bit keys of %s', a.attrelid::regclass, a.attname, k.relation)
-  FROM key_column k JOIN pg_class p ON p.oid = k.relation
-    JOIN pg_attribute a ON a.attname = CASE WHEN starts_with(k.column_name, p.relname) THEN k.column_name ELSE (p.relname || '_' || k.column_name)::name END
-    JOIN pg_class c ON c.oid = a.attrelid AND c.relkind IN ('r', 'p')
-  WHERE k.source IS NULL AND a.atttypid IN ('int2'::regtype, 'int4'::regtype) AND a.attinhcount = 0
-    AND rowship.is_application_object('pg_class', c.oid, c.relnamespace) AND (c.oid, a.attname) NOT IN (SELECT relation, column_name FROM key_column);
+  SELECT message FROM rowship.find_implied_references(tables);
 $$;

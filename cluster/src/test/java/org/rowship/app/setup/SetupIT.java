@@ -272,20 +272,25 @@ final class SetupIT {
           CREATE SEQUENCE toll_id_seq; CREATE SEQUENCE receipt_number;
           CREATE TABLE toll (id int PRIMARY KEY DEFAULT nextval('toll_id_seq'), day int UNIQUE, receipt text UNIQUE DEFAULT 'R' || nextval('receipt_number'));
           CREATE TABLE toll_early (CHECK (day < 5)) INHERITS (toll);
+          CREATE TABLE refund (id uuid PRIMARY KEY, first_toll_id int, toll_id int, next_id bigint GENERATED ALWAYS AS (toll_id + 1) STORED);
+          CREATE TABLE fine (fine_id serial);
+          CREATE VIEW refunded AS SELECT first_toll_id FROM refund;
           CREATE RULE route AS ON INSERT TO toll WHERE NEW.day < 5 DO INSTEAD INSERT INTO toll_early (day) VALUES (NEW.day);
           CREATE FUNCTION count_tolls() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM toll';
           INSERT INTO toll (day) VALUES (1), (9)
           """);
-      Path network = writeNetwork("toll_early", "toll");
+      Path network = writeNetwork("toll_early", "toll", "refund", "fine");
       Path script = directory.resolve("fix.sql");
       head.runSetup("init", "--config", network, "--dry-run", "--fix-script", script)
           .assertFailure("count_tolls");
       head.executeAsAdmin(Files.readString(script));
       head.runSetup("init", "--config", network).assertSuccess();
-      head.execute("INSERT INTO toll (day) VALUES (2)");
+      head.execute(
+          "INSERT INTO toll (day) VALUES (2); INSERT INTO refund SELECT gen_random_uuid(), id FROM toll");
       assertThat(head.queryStrings("SELECT (day, length(receipt)) FROM toll ORDER BY day"))
           .containsExactly("(1,2)", "(2,17)", "(9,2)");
-      assertThat(head.runCommand("doctor").assertSuccess().stdout()).doesNotContain("toll_id_seq");
+      assertThat(head.queryStrings("INSERT INTO fine DEFAULT VALUES RETURNING fine_id >> 51")).containsExactly("1");
+assertThat(head.runCommand("doctor").assertSuccess().stdout()).doesNotContain("toll_id_seq");
     }
   }
 

@@ -1,8 +1,8 @@
 package org.rowship.app.agent;
 
 import java.time.Duration;
+import org.rowship.coordination.upgrade.Format1ReplacedRows;
 import org.rowship.operations.conflict.ConflictRetention;
-import org.rowship.operations.conflict.Format1ReplacedRows;
 import org.rowship.operations.conflict.SetAsideService;
 import org.rowship.operations.merge.Merger;
 import org.rowship.platform.admin.AdminServer;

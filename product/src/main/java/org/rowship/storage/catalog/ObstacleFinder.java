@@ -106,6 +106,11 @@ public final class ObstacleFinder {
         "SELECT o.* FROM (SELECT ?::regclass[]) t (tables), rowship.find_column_obstacles(tables) o WHERE %s OR relation <> ALL (tables) ORDER BY 1"
             .formatted(areTablesNew),
         tables);
+    Sql.forEachRow(
+        connection,
+        "SELECT * FROM rowship.find_implied_references(?::regclass[]) WHERE fix IS NOT NULL ORDER BY 1",
+        row -> addToScript(new Obstacle(row.getString(1), row.getString(2))),
+        tables);
     dependents.forEach(dependent -> scriptParts.add("\n" + dependent.createScript()));
     if (areTablesNew) {
       addObstacles(
@@ -133,6 +138,10 @@ public final class ObstacleFinder {
 
   private void addObstacle(Obstacle obstacle) {
     obstacles.add(obstacle);
+    addToScript(obstacle);
+  }
+
+  private void addToScript(Obstacle obstacle) {
     String comment = TextTable.escapeControls(obstacle.message());
     if (obstacle.fix() == null) {
       scriptParts.add("\n-- NOT FIXED: " + comment);

@@ -1,4 +1,4 @@
-package org.rowship.operations.conflict;
+package org.rowship.coordination.upgrade;
 
 import java.sql.Connection;
 import java.sql.SQLException;
