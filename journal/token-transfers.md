@@ -32,6 +32,7 @@ A transfer changes no value, so edits keep their commit order. The applied versi
   Wrong at first: "later" meant the order of deferral. After a rollback the channel repeats earlier segments, so an older grant queued behind
   a newer one that depended on it, and a fault run never converged. The order is now the token epoch, which falls along each wait. The token
   simulation has no rollbacks and missed that; `TokenGateTest` runs the real scheduler, and failed at its second seed.
+  With restarts added, it found that gaps in the applied changes made the gate see a relay's cycle where there was none.
 - A key's first token is never deferred, or the next holder of the table token would create another. Nor is a revocation, which cannot be told
   from an edit, a transaction of several blocks, or anything beyond 1 MiB in a channel. Those stop the channel as before.
 - A dependency vector counts changes, so a gap understates it by the deferred transfers. A collision can then be reported early, and clears.

@@ -289,8 +289,9 @@ final class SetupIT {
           "INSERT INTO toll (day) VALUES (2); INSERT INTO refund SELECT gen_random_uuid(), id FROM toll");
       assertThat(head.queryStrings("SELECT (day, length(receipt)) FROM toll ORDER BY day"))
           .containsExactly("(1,2)", "(2,17)", "(9,2)");
-      assertThat(head.queryStrings("INSERT INTO fine DEFAULT VALUES RETURNING fine_id >> 51")).containsExactly("1");
-assertThat(head.runCommand("doctor").assertSuccess().stdout()).doesNotContain("toll_id_seq");
+      assertThat(head.queryStrings("INSERT INTO fine DEFAULT VALUES RETURNING fine_id >> 51"))
+          .containsExactly("1");
+      assertThat(head.runCommand("doctor").assertSuccess().stdout()).doesNotContain("toll_id_seq");
     }
   }
 

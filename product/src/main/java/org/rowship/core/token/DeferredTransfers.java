@@ -31,8 +31,8 @@ final class DeferredTransfers {
     return transfersById.containsKey(change.id());
   }
 
-  boolean containsAny(VersionVector changes) {
-    return transfersById.keySet().stream().anyMatch(changes::contains);
+  boolean containsAll(VersionVector changes) {
+    return transfersById.keySet().stream().filter(changes::contains).count() == changes.getCount();
   }
 
   void removeApplied(VersionVector applied) {

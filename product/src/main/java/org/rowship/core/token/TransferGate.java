@@ -19,7 +19,7 @@ import org.rowship.core.version.VersionVector;
 public final class TransferGate {
   private final int managerId;
   private final Map<Integer, VersionVector> awaitedByChannel = new HashMap<>();
-  private final Map<Integer, VersionVector> lastAdmittedByChannel = new HashMap<>();
+  private final Map<Integer, VersionVector> admittedByChannel = new HashMap<>();
   private final Map<Integer, DeferredTransfers> deferredByChannel = new HashMap<>();
   private VersionVector loggedBeforeProbe = VersionVector.EMPTY;
   private VersionVector surviving = VersionVector.EMPTY;
@@ -39,7 +39,8 @@ public final class TransferGate {
     VersionVector missing = filterMissing(changes, bases, applied);
     if (missing.isEmpty() || isInCycle(channel, missing, applied)) {
       awaitedByChannel.remove(channel);
-      lastAdmittedByChannel.put(channel, changes);
+      admittedByChannel.merge(
+          channel, changes, (earlier, next) -> earlier.subtract(applied).union(next));
       return VersionVector.EMPTY;
     }
     awaitedByChannel.put(channel, missing);
@@ -102,6 +103,10 @@ public final class TransferGate {
     this.surviving = surviving;
   }
 
+  private boolean needsLaterSegment(VersionVector missing, int channel) {
+    return !getDeferred(channel).containsAll(missing.filterOffice(channel));
+  }
+
   private DeferredTransfers getDeferred(int channel) {
     return deferredByChannel.computeIfAbsent(channel, unused -> new DeferredTransfers());
   }
@@ -119,13 +124,14 @@ public final class TransferGate {
     return bases.subtract(applied).subtract(destroyed);
   }
 
-  /** A channel whose admitted segments are not yet applied can still end the other's wait. */
+  /** Deferred transfers, and admitted segments that are not yet applied, can still end a wait. */
   private boolean isInCycle(int channel, VersionVector missing, VersionVector applied) {
-    return !missing.filterOffice(managerId).isEmpty()
-        && !getDeferred(managerId).containsAny(missing)
-        && !applied.containsAll(
-            awaitedByChannel.getOrDefault(managerId, VersionVector.EMPTY).filterOffice(channel))
-        && applied.containsAll(lastAdmittedByChannel.getOrDefault(channel, VersionVector.EMPTY))
-        && applied.containsAll(lastAdmittedByChannel.getOrDefault(managerId, VersionVector.EMPTY));
+    VersionVector managerAwaits =
+        awaitedByChannel.getOrDefault(managerId, VersionVector.EMPTY).subtract(applied);
+    return channel != managerId
+        && needsLaterSegment(missing, managerId)
+        && needsLaterSegment(managerAwaits, channel)
+        && applied.containsAll(admittedByChannel.getOrDefault(channel, VersionVector.EMPTY))
+        && applied.containsAll(admittedByChannel.getOrDefault(managerId, VersionVector.EMPTY));
   }
 }

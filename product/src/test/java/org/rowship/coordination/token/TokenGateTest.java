@@ -5,18 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
@@ -28,7 +32,7 @@ import org.rowship.replication.apply.ScheduledBatch;
 import org.rowship.storage.log.ChannelCursor;
 import org.rowship.storage.log.LogEntry;
 
-/** Applies random token histories with the production scheduler, while batches roll back. */
+/** Applies random token histories with the production scheduler, under rollbacks and restarts. */
 class TokenGateTest {
   private static final int HEAD_ID = 1;
   private static final int OFFICE_COUNT = 4;
@@ -57,6 +61,7 @@ class TokenGateTest {
       for (int index = 0; index < 120; index++) {
         commitTransaction(1 + random.nextInt(OFFICE_COUNT), rows);
       }
+      List.copyOf(log.keySet()).forEach(this::joinSegments);
     }
 
     /** Edits or transfers some of the rows that {@code officeId} holds. */
@@ -85,29 +90,65 @@ class TokenGateTest {
         }
       }
       if (!changes.isEmpty()) {
-        int rowTotal = changesByOffice.get(officeId).size();
-        Segment segment =
-            Segment.ofChanges((long) officeId << 48, Segment.collectCounters(changes), changes);
-        log.put(
-            officeId, new LogEntry(segment, officeId, new ChannelPosition(rowTotal, rowTotal, 0)));
+        appendSegment(
+            Segment.ofChanges((long) officeId << 48, Segment.collectCounters(changes), changes));
       }
+    }
+
+    /** Joins consecutive segments as a relay does. */
+    private void joinSegments(int channel) {
+      List<Segment> segments = log.removeAll(channel).stream().map(LogEntry::segment).toList();
+      for (List<Segment> part : Lists.partition(segments, 1 + random.nextInt(4))) {
+        if (hasFormat1Relay()) {
+          List<Change> changes =
+              part.stream().flatMap(segment -> segment.decodeBlock().stream()).toList();
+          appendSegment(
+              Segment.ofChanges((long) channel << 48, Segment.collectCounters(changes), changes));
+        } else {
+          Segment.concatenate(part).forEach(this::appendSegment);
+        }
+      }
+    }
+
+    /** Its joined segments can form a cycle, in which a release precedes its base. */
+    private boolean hasFormat1Relay() {
+      return seed % 4 == 3;
+    }
+
+    private void appendSegment(Segment segment) {
+      long rowTotal = segment.counters().getMax();
+      log.put(
+          segment.getChannel(),
+          new LogEntry(segment, HEAD_ID, new ChannelPosition(rowTotal, rowTotal, 0)));
+    }
+
+    private ApplyScheduler startScheduler(Mark mark, long nowNanos) {
+      Topology topology = FakeReplication.createTree(OFFICE_COUNT - 1, 0);
+      TokenGate gate = new TokenGate(null, () -> true, () -> topology);
+      ApplyScheduler scheduler = new ApplyScheduler(2, gate, nowNanos);
+      log.keySet()
+          .forEach(
+              id -> scheduler.addChannel(new ChannelCursor(this, id, mark.getPosition(id)), gate));
+      return scheduler;
     }
 
     /** Returns how many changes have passed a transfer. */
     int applyHistory() throws SQLException {
-      Topology topology = FakeReplication.createTree(OFFICE_COUNT - 1, 0);
-      TokenGate gate = new TokenGate(null, () -> true, () -> topology);
-      ApplyScheduler scheduler = new ApplyScheduler(2, gate, 0);
-      log.keySet()
-          .forEach(
-              id -> scheduler.addChannel(new ChannelCursor(this, id, ChannelPosition.START), gate));
+      ApplyScheduler scheduler = startScheduler(Mark.START, 0);
+      Queue<ScheduledBatch> running = new ArrayDeque<>();
       int blockedChannel = 0;
       for (int step = 0; step < 1000; step++) {
         long nowNanos = Duration.ofMillis(300).toNanos() * step;
         if (step % 20 == 0) {
           blockedChannel = step < 200 ? 1 + random.nextInt(OFFICE_COUNT) : 0;
         }
-        for (ScheduledBatch batch : scheduler.scheduleBatches(applied, nowNanos)) {
+        if (blockedChannel != 0 && random.nextInt(50) == 0) {
+          running.clear();
+          scheduler = startScheduler(scheduler.getMark(), nowNanos);
+        }
+        running.addAll(scheduler.scheduleBatches(applied, nowNanos));
+        while (!running.isEmpty() && random.nextInt(4) > 0) {
+          ScheduledBatch batch = running.remove();
           boolean commits =
               random.nextInt(3) > 0
                   && batch.collectVersionVector().filterOffice(blockedChannel).isEmpty();
@@ -126,7 +167,9 @@ class TokenGateTest {
     }
 
     private void applyChange(Change change) {
-      if (change.stamp().mayBeTransfer() && !change.base().equals(ChangeId.NONE)) {
+      if ((change.id().getOfficeId() == HEAD_ID || !hasFormat1Relay())
+          && change.stamp().mayBeTransfer()
+          && !change.base().equals(ChangeId.NONE)) {
         assertThat(applied.contains(change.base())).as("seed %s: base is applied", seed).isTrue();
       }
       for (Change earlier : changesByOffice.get(change.id().getOfficeId())) {
