@@ -151,6 +151,20 @@ public final class NativeComparison {
     }
   }
 
+  /** The backlog was written faster than the agent captures it, unlike one of a real outage. */
+  private Markers writeMarkerAndAwaitCapture(int round, BenchOffice sender)
+      throws IOException, SQLException, InterruptedException {
+    try (Connection connection = sender.connectAsAdmin()) {
+      String endLsn = Sql.queryString(connection, "SELECT pg_current_wal_insert_lsn()::text");
+      Markers markers = Markers.write(round, List.of(sender));
+      waitUntilTrue(
+          sender,
+          "SELECT count(*) = 0 FROM pg_replication_slots WHERE database = current_database() AND slot_name <> 'native' AND confirmed_flush_lsn < "
+              + Sql.quoteLiteral(endLsn));
+      return markers;
+    }
+  }
+
   private ScenarioResult.Usage measureCatchUp(
       BenchOffice sender, BenchOffice receiver, int runIndex, LinkSwitch link)
       throws IOException, SQLException, InterruptedException {
@@ -162,7 +176,7 @@ public final class NativeComparison {
       Parallel.forEach(
           both, office -> office.executeAsAdmin("TRUNCATE audit", "VACUUM ANALYZE shipment"));
       new Backlog(options, new ShipmentNumbers(options, runIndex)).writeEdits(sender, List.of());
-      Markers markers = Markers.write(2 * runIndex + 1, List.of(sender));
+      Markers markers = writeMarkerAndAwaitCapture(2 * runIndex + 1, sender);
       Parallel.forEach(both, office -> office.executeAsAdmin("CHECKPOINT"));
       OfficeSample start = monitor.takeSample();
       link.setCut(false);
