@@ -11,6 +11,9 @@ and *witness* for history sample.
 - [Stamp placement](stamp-placement.md): the stamp is a set of columns in the row itself.
 - [Capture](capture.md): triggers write an outbox, which is in backups, and logical decoding gives its commit order.
 - [Capture by statement](statement-capture.md): a statement's rows reach the outbox through transition tables.
+- [Outbox chunks](outbox-chunks.md): one outbox row holds a page of a statement's changes.
+- [Partitioned tables](partition-capture.md): row triggers take over once a transaction changes a key.
+- [Single rows](single-row-cost.md): where their instructions go, and why 80% of the plain rate is missed.
 - [Unused counters](counter-gaps.md): a transaction draws counters from a locked window and then from blocks, so gaps close by proof.
 - [Visible commits](visible-commits.md): a decoded commit is logged only once it is visible, and a doubtful slot is replaced.
 - [Outbox recovery](outbox-recovery.md): without a slot, commit timestamps give the order.

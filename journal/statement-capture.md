@@ -15,7 +15,7 @@ the only record of commit boundaries and intermediate edits that a backup has.
 | Locking an absent key | The agent inserts and deletes a filler row. Where a constraint could refuse it, or a trigger or publication would see it, inserts write placeholders | A table lock or hashed advisory locks let one open insert block unrelated keys |
 | Switching between those two | An `IMMUTABLE` function of the table's `regclass`, which each cached plan evaluates once and DDL invalidates | An event trigger that generates the functions again |
 | Nested statements | The agent sorts the transaction and completes each key's chain | Row triggers for tables with triggers still misorder multi-row statements, and miss volatile functions |
-| Partitioned tables | The same SQL in a row trigger | A row that `MERGE` moves can be in no transition table |
+| Partitioned tables | The same SQL in a row trigger, later replaced (`partition-capture.md`) | A row that `MERGE` moves can be in no transition table |
 
 A nested statement is captured before the one that contains it. Updates and deletes know their base, so only an insert's can be wrong.
 Where capture finds a row beside a tombstone, or two tombstones, it keeps the later with a version above the earlier, and appends a
@@ -93,15 +93,50 @@ was rejected: `write_lsn` would precede the wait for a unique index, and outbox 
 | Bulk delete | 26.5, 16.9, 15.1 | 4.4, 5.0, 5.3 |
 | Bulk re-insert | 12.6, 11.3, 10.3 | 8.8, 6.8, 10.6 |
 
-Why the mixed case is worse than its parts is not known. The runs were to continue with a unique index and partitions, but their timeout ended
+`single-row-cost.md` explains the mixed case. The runs were to continue with a unique index and partitions, but their timeout ended
 them first. An earlier measurement on an overloaded machine had suggested that bulk re-inserts had become slower than in release 0.1.0; by instructions they had not.
 There, the WAL sender took 10 to 12 µs a row, against 9 to 21 in release 0.1.0 and a goal of 3.
 
 The WAL sender takes 1 to 3.5 µs for a row of the plain table. A deleted `bigint` key takes 117 bytes, against 189 before. In a
 table with placeholders, each insert also leaves about 95 dead bytes until the next vacuum.
 
+## After chunks
+
+`experiments/bulk_write_cost.py` with 50,000 rows and one office, on a virtual machine with 8 shared cores. Each statement covers its whole table, which
+makes the plain delete much cheaper than in `rowship bench writes`. These are medians of three rounds, as multiples of the plain table's time. The releases ran one
+after the other, and equal code differs by a third between rows.
+
+| Table | Insert | Update | Delete | Re-insert | Key update |
+|---|---|---|---|---|---|
+| Ordinary, release 0.1.0 | 10.3 | 4.5 | 32.2 | 13.6 | 10.6 |
+| Ordinary | 3.5 | 2.7 | 12.1 | 6.5 | 6.4 |
+| Partitioned, release 0.1.0 | 9.5 | 3.6 | 24.1 | 10.3 | 11.1 |
+| Partitioned | 4.9 | 2.8 | 11.3 | 7.6 | **17.5** |
+| With a `CHECK` | 5.4 | 2.6 | 9.4 | 5.6 | 6.8 |
+| With a second unique index | 3.7 | 2.8 | 13.2 | 5.3 | 4.8 |
+| With a domain | 5.2 | 2.5 | 11.1 | 6.0 | 7.6 |
+| With a foreign key | 2.5 | 3.1 | 9.6 | 3.7 | 8.0 |
+| Text key | 3.6 | 2.7 | 5.1 | 6.3 | 6.5 |
+| UUID key | 3.3 | 2.1 | 5.3 | 4.6 | 4.6 |
+| Composite key | 4.3 | 2.9 | 9.1 | 6.0 | 6.1 |
+| Protected | 4.4 | 2.5 | 8.4 | 6.7 | 6.0 |
+
+So in this setting **most kinds miss the goals for updates, deletes and re-inserts, and most with placeholders that for inserts.** In thousands of instructions a row:
+
+| Statement | Plain | Replicated | What bounds it |
+|---|---|---|---|
+| Insert | 23 | 84, or 99 with placeholders | A placeholder is a heap insert, an index insert and a delete. It cost 34 as an upsert, and costs 15 as a plain insert in a subtransaction |
+| Update | 40 | 109 | 31 in the `BEFORE` trigger, which only C could shorten much, and 33 for the image and its chunk |
+| Delete | 6 | 48 | The tombstone alone takes 15, the counter and the two tuplestores about 10, and the chunk 14 |
+| Re-insert | 32 | 216 | The lookup starts a statement for each row (60), and capture locks, joins and deletes the tombstones. Locking without an upsert saved 28 |
+
+The token guard now checks suspension once for a statement, and first tokens once for each home office, so protected rows cost 2 to 4 more than others with placeholders.
+
 ## Traps
 
+- A restamp checks the row's foreign keys again, also unchanged ones. So an orphan could not take a deleted key, and key changes now always look up
+  their tombstone. That does not help a key that the same statement has freed: such a row is still refused with 23503 if its parent is missing,
+  or if an outer statement's cascade has not reached it yet. `RandomStatementIT` reaches that with seeds 203 and 205 and 600 transactions.
 - `ctid = ANY (ARRAY[x])` was meant to force one fetch for each row, as it does for an index. PostgreSQL has no such scan, and
   a re-insert of 30,000 rows was canceled after 8 minutes. The restamp now goes by key.
 - Decoding 150,000 subtransactions took 2 s once inserts had no placeholder, which hid the cause. With placeholders, 30,000 still took the

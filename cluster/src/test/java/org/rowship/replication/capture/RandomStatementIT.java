@@ -36,7 +36,10 @@ final class RandomStatementIT {
       CREATE TABLE @_first PARTITION OF @_low FOR VALUES FROM (0) TO (3); CREATE TABLE @_second PARTITION OF @_low DEFAULT;
       CREATE TABLE @_high (value int, n int NOT NULL, id int NOT NULL); ALTER TABLE @ ATTACH PARTITION @_high DEFAULT""";
 
-  /** Rows 0 to 5 are the parents of rows 6 to 11 that are inserted after them. With one child each, no cascade depends on the physical order of rows. */
+  /**
+   * Rows 0 to 5 are the parents of rows 6 to 11 that are inserted after them. With one child each,
+   * no cascade depends on the physical order of rows.
+   */
   private static final String CASCADE =
       ", parent_id int UNIQUE REFERENCES @ ON DELETE CASCADE ON UPDATE CASCADE";
 
