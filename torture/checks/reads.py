@@ -107,15 +107,23 @@ def needs_upgrade(history: History, operation: QueryError | TokenRequest) -> boo
     return "need this release of Rowship at all offices" in operation.message
 
 
+def is_copy_under_guard(history: History, operation: QueryError | TokenRequest) -> bool:
+    """After a first copy in place, a later transaction removes the row security policy, which prevents COPY FROM."""
+    contents = history.record.contents.get(operation.office)
+    merges_in_place = operation.office in history.upgraded_at or (contents is not None and contents.audit is not None)
+    is_copy = operation.error == "0A000" and "COPY FROM" in (operation.message or "")
+    return is_copy and merges_in_place and history.was_wiped(operation.office, operation.finished_at)
+
+
 def check_errors(history: History) -> Iterator[Violation]:
     """No client is a deadlock victim or gets an internal error."""
     record = history.record
     rebuilds = {office: list_rebuild_intervals(history, office) for office in record.settlement.digests}
     errors = [QueryError(t.office, t.commit_sent_at, t.finished_at, t.error, t.message) for t in record.transactions if t.error]
     for operation in [*errors, *record.token_requests, *record.query_errors]:
-        if not operation.error or operation.error in EXPECTED_ERRORS or needs_upgrade(history, operation):
+        if not operation.error or operation.error in EXPECTED_ERRORS:
             continue
-        if operation.error == "0A000" and history.was_wiped(operation.office, operation.finished_at):
+        if needs_upgrade(history, operation) or is_copy_under_guard(history, operation):
             continue
         if operation.error not in REBUILD_ERRORS or not any(
             start < operation.finished_at and operation.sent_at < end for start, end in rebuilds[operation.office]

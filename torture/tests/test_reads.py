@@ -79,3 +79,10 @@ class ReadsTest(RecordTestCase):
             with self.subTest(sent_at=sent_at, name=name):
                 self.record.query_errors = [QueryError("a", sent_at, 13, "42883", f"function rowship.{name}() does not exist")]
                 self.assert_violated(*([] if is_valid else ["no_client_error"]))
+
+    def test_accepts_refused_copy_only_after_rebuild_in_place(self) -> None:
+        self.record.faults = [FaultEvent("a", "wipe", 10, 11)]
+        self.record.query_errors = [QueryError("a", 12, 13, "0A000", "COPY FROM not supported with row-level security")]
+        self.assert_violated()
+        self.replace_contents(audit=None)
+        self.assert_violated("no_client_error")
