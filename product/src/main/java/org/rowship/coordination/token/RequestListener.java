@@ -1,4 +1,5 @@
 package org.rowship.coordination.token;
+import org.postgresql.core.BaseConnection;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,7 +21,7 @@ final class RequestListener {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
   private final TokenContext context;
-  private final PGConnection workerConnection;
+  private final BaseConnection workerConnection;
   private final Signal signal;
   private final AtomicBoolean hasTask = new AtomicBoolean();
   private volatile boolean isForwarding;
@@ -50,8 +51,8 @@ final class RequestListener {
         }
       }
     }
-    // The next step reads the requests of the notifications that the driver has queued.
-    workerConnection.getNotifications();
+    // The next step reads the requests of the notifications that the driver has queued. The connection's own method would also wait 1 ms for the socket.
+    workerConnection.getQueryExecutor().getNotifications();
   }
 
   private void forwardRequests() throws SQLException, InterruptedException {
@@ -73,8 +74,8 @@ final class RequestListener {
     }
   }
 
-  private static PGConnection startListening(Connection connection) throws SQLException {
+  private static BaseConnection startListening(Connection connection) throws SQLException {
     Sql.execute(connection, "LISTEN rowship_token_request");
-    return connection.unwrap(PGConnection.class);
+    return connection.unwrap(BaseConnection.class);
   }
 }
