@@ -30,6 +30,7 @@ import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.apply.Applier;
 import org.rowship.replication.apply.ApplyTrial;
 import org.rowship.replication.apply.ChannelTrial;
+import org.rowship.replication.capture.CaptureMaintenance;
 import org.rowship.replication.capture.SegmentWriter;
 import org.rowship.replication.capture.UnloggedChanges;
 import org.rowship.replication.exchange.ShadowCleaner;
@@ -103,7 +104,11 @@ final class Engine implements Replication {
     tasks.start("flush-requests", this::serveFlushRequests);
     if (office.pool.call(this::isNewIncarnation)) {
       // A restored office must know all that its disk holds before it meets a neighbor.
-      office.pool.call(segmentWriter::writeMarker).get();
+      // A marker waits until the slot has read its WAL again, which takes seconds after a crash.
+      if (!office.pool.call(
+          connection -> CaptureMaintenance.isOutboxCaptured(connection, office.log.getLogged()))) {
+        office.pool.call(segmentWriter::writeMarker).get();
+      }
       office.pool.run(
           connection ->
               Sql.update(

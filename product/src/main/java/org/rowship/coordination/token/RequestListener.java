@@ -1,11 +1,11 @@
 package org.rowship.coordination.token;
-import org.postgresql.core.BaseConnection;
 
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.Deadline;
 import org.rowship.platform.task.Signal;
@@ -51,7 +51,8 @@ final class RequestListener {
         }
       }
     }
-    // The next step reads the requests of the notifications that the driver has queued. The connection's own method would also wait 1 ms for the socket.
+    // The next step reads the requests of the notifications that the driver has queued. The
+    // connection's own method would also wait 1 ms for the socket.
     workerConnection.getQueryExecutor().getNotifications();
   }
 

@@ -134,6 +134,12 @@ public final class CaptureMaintenance {
         connection, "SELECT DISTINCT origin FROM " + table + " WHERE table_id <> 0");
   }
 
+  /** Returns whether {@code logged} has each visible change of the outbox. */
+  public static boolean isOutboxCaptured(Connection connection, VersionVector logged)
+      throws SQLException {
+    return isCaptured(connection, "rowship.outbox", logged);
+  }
+
   private static boolean isCaptured(Connection connection, String table, VersionVector logged)
       throws SQLException {
     for (long origin : readOrigins(connection, table)) {
