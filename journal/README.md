@@ -27,6 +27,9 @@ and *witness* for history sample.
 - [Links](links.md): liveness counts bytes, and a child dials beside a silent link.
 - [The live path](live-path.md): the log commits asynchronously and at a limited rate.
 - [Live CPU](live-cpu.md): the log's commit interval grows with the load, at a cost in delay.
+- [Live delay](live-delay.md): collections and run queues in a catch-up, a hub's crash, and 200 offices.
+- [The WAL sender](wal-sender.md): an origin filter would save 1% of a catch-up.
+- [A command's start](command-start.md): each command loads only what it needs.
 - [Live bytes](live-bytes.md): each direction of a link is one compression stream.
 - [Retention](retention.md): the log has a budget in bytes, and a neighbor behind it gets a snapshot transfer.
 

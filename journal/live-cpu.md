@@ -19,7 +19,27 @@ handoff, keeps its delay. Three alternating runs on 32 idle cores, with the comp
 | p99, ms | 86 / 86 / 85 | 107 / 114 / 102 |
 
 A depot falls from 0.86 to 0.54 cores, for 21 ms at p99. The target of 0.35 is missed. A hub's WAL sender, which only discards
-applied rows, takes 0.02 cores. Filtering those by replication origin needs PostgreSQL 16 and a slot for each apply connection, and was not built.
+applied rows, takes 0.02 cores. `wal-sender.md` has its cost in a catch-up.
+
+## Rounds
+
+A warm depot among 40 offices still had no hot spot. Its agent spent 32% in apply, which is about ten statements a batch, 17% in
+the log writer, 21% on its link and 8% in the scheduler. A longer interval alone would be waited for three times on the way up the tree.
+So the applier and the children now get entries once in a round of 32 ms, and the parent also in the middle of it.
+
+40 offices on ten hosts of 4 cores, with 200,000 rows and 3,000 edits/s. The agents switched variants every 10 s. These are the last
+three periods of each, in cores for one office of the median host, without the JIT compiler's threads:
+
+| | 20 ms, no rounds | **Rounds of 32 ms** | Rounds of 48 ms |
+|---|---|---|---|
+| Agent | 0.31 / 0.31 / 0.31 | 0.28 / 0.29 / 0.27 | 0.27 / 0.25 / 0.24 |
+| Backends | 0.28 / 0.28 / 0.29 | 0.25 / 0.26 / 0.25 | 0.25 / 0.22 / 0.24 |
+| With the WAL sender | 0.63 / 0.63 / 0.63 | 0.57 / 0.58 / 0.54 | 0.56 / 0.51 / 0.52 |
+
+That gains a tenth. On 8 hosts with 2 ms round trips, the p50 went from 76 / 60 / 63 ms to 69 / 61 / 60, and the p99 from
+94 / 71 / 75 to 107 / 99 / 98. Extrapolated, an endless round would still cost about 0.46 cores on these hosts, so no interval
+reaches 0.35. The guess that most of the cost is fixed for each batch no longer holds: it is now about a fifth. The compiler adds
+0.2 cores for the first minute. A comparison on one machine of 32 cores was lost in its host's noise.
 
 ## The replication socket's small window is gone
 

@@ -183,3 +183,13 @@ What bounds the rate:
   grant and write, so this run does not show the manager's own limit.
 - Each client waits for its call, so the rate is at most the number of waiting keys divided by the latency.
   2,000 handoffs/s at 200 ms need 400 waiting keys.
+
+## One idle connection
+
+The token service held three connections, and an idle agent may hold only one for it. Requests and rows now share that one.
+The driver's wait for a notification cannot be woken, so an idle worker polls for messages every 5 ms, and a second connection
+listens while tokens move.
+
+The first version raised an uncontended handoff from 29 to 36 ms. Polling was a wrong guess: the second connection alone did not
+help. The driver's non-blocking `getNotifications` waits 1 ms for the socket, in each step. Without that call, three alternating
+pairs on a busy machine took 34.9 / 35.5 / 26.5 ms, against 33.9 / 25.4 / 25.9 with three connections. A smaller cost may remain.
