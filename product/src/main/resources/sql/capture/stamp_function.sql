@@ -77,6 +77,7 @@ BEGIN
       NEW := rowship.look_up_base_${table_id}(NEW);
     END IF;
   END IF;
+  ${value_guard}
   NEW._origin := rowship.get_origin();
   NEW._origin_counter := drawn_counter;
   NEW._source := ${office_id};

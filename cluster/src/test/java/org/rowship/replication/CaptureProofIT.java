@@ -7,6 +7,7 @@ import static org.rowship.replication.Fixtures.waitUntilAppliedInOrder;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -128,6 +129,23 @@ class CaptureProofIT {
     insertEvent(id + 1);
     cluster.start(ORIGIN, ProcessKind.AGENT);
     waitUntilAppliedInOrder(cluster, "head", id, id + 1);
+  }
+
+  /** The old primary of a switchback still has its slot when it is promoted again. */
+  @Test
+  void slotOfAnEarlierTimelineIsReplaced() throws Exception {
+    stopAgent();
+    insertEvent(27);
+    cluster.kill(ORIGIN, ProcessKind.DATABASE);
+    Files.createFile(
+        cluster.getOffice(ORIGIN).getServer().dataDirectory().resolve("standby.signal"));
+    cluster.start(ORIGIN, ProcessKind.DATABASE);
+    cluster.executeAsAdmin(ORIGIN, "SELECT pg_promote()");
+    insertEvent(28);
+    cluster.start(ORIGIN, ProcessKind.AGENT);
+    waitUntilAppliedInOrder(cluster, "head", 27, 28);
+    cluster.waitUntilValue(
+        ORIGIN, "SELECT max(left(fingerprint, 8)) FROM rowship.slot_state", "00000002");
   }
 
   @Test

@@ -97,6 +97,22 @@ class VerifyIT {
   }
 
   @Test
+  void deliversASavedChangeThatTheMajorityLacks() throws Exception {
+    cluster.execute("depot-1", "INSERT INTO item (id) VALUES (50000)");
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      if (!office.equals("depot-1")) {
+        executeWithoutCapture(office, "DELETE FROM public.item WHERE id = 50000");
+      }
+    }
+    cluster.runCommand("verify", "--repair").assertSuccess();
+    cluster.assertCopiesEqual();
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM item WHERE id = 50000")).isOne();
+    cluster.execute("head", "DELETE FROM item WHERE id = 50000");
+    cluster.waitUntilConverged();
+  }
+
+  @Test
   void needsASourceWithoutAMajority() throws Exception {
     cluster.execute("head", "INSERT INTO item (id) VALUES (40000)");
     cluster.waitUntilConverged();

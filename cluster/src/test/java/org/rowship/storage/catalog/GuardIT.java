@@ -2,6 +2,7 @@ package org.rowship.storage.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -149,6 +150,12 @@ final class GuardIT {
           CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE line (id int REFERENCES t ON DELETE CASCADE) | replicate both tables
           """)
   void refusesTableAtSetup(String schema, String expectedError) throws SQLException {
+    assumeTrue(
+        !schema.contains("provider = icu")
+            || cluster.queryLong(
+                    "head",
+                    "SELECT count(*) FROM pg_collation WHERE collprovider = 'i' AND collname = 'und-x-icu'")
+                > 0);
     Database database = createDatabase("");
     try (var connection = database.connectWithDefaults()) {
       Sql.execute(connection, schema);

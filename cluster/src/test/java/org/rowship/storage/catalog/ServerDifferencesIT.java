@@ -1,6 +1,7 @@
 package org.rowship.storage.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.sql.Connection;
@@ -40,7 +41,7 @@ class ServerDifferencesIT {
       new TestCluster(
               "head: {id: 1}\nhub: {id: 2, parent: head}",
               "lease: {}",
-              "CREATE TABLE lease (id int PRIMARY KEY, duration interval)")
+              "CREATE TABLE lease (id int PRIMARY KEY, duration interval, pauses interval[])")
           .withOtherPostgres("hub");
 
   private static SchemaDescription describeSchema(String office, String locale, String script)
@@ -145,6 +146,20 @@ class ServerDifferencesIT {
   }
 
   @Test
+  void refusesTheFiniteIntervalsThatLaterVersionsReadAsInfinite() throws Exception {
+    assumeTrue(cluster.queryLong("head", "SHOW server_version_num") < 170000);
+    String largest = "interval '178956970 years 7 mons 2147483647 days 2562047788:00:54.775807'";
+    for (String values :
+        List.of(largest + ", NULL", "NULL, ARRAY[-" + largest + " - '1 mon 1 day 1 us']")) {
+      assertThatThrownBy(
+              () -> cluster.execute("head", "INSERT INTO lease VALUES (2, " + values + ")"))
+          .hasMessageContaining("reads as infinite");
+    }
+    cluster.execute(
+        "head", "BEGIN; INSERT INTO lease VALUES (2, " + largest + " - '1 us'); ROLLBACK");
+  }
+
+  @Test
   void reportsARowWhosePeriodIsOnlyPartlyCovered() throws Exception {
     assumeTrue(cluster.queryLong("hub", "SHOW server_version_num") >= 180000);
     try (TestCluster network =
@@ -153,7 +168,7 @@ class ServerDifferencesIT {
                 "contract: {}\nbooking: {}",
                 """
         CREATE TABLE contract (id int PRIMARY KEY, number int4range, days int4range, UNIQUE (number, days WITHOUT OVERLAPS));
-        CREATE TABLE booking (id int PRIMARY KEY, number int4range, days int4range,
+        CREATE TABLE booking (id int PRIMARY KEY CHECK (id < 0) NOT ENFORCED, number int4range, days int4range,
           FOREIGN KEY (number, PERIOD days) REFERENCES contract (number, PERIOD days))
         """)
             .withSeed("INSERT INTO contract VALUES (1, '[1,2)', '[0,10)'), (2, '[1,2)', '[10,30)')")

@@ -91,7 +91,9 @@ final class SchemaChecks {
           WHERE g.oid IS NULL OR g.tgenabled NOT IN ('O', 'A')
           UNION ALL
           SELECT relation, format('the partition %s is half detached, and its rows are hidden', inhrelid::regclass),
-            'as a superuser with session_replication_role = replica, run DETACH PARTITION ... FINALIZE and ATTACH it again'
+            format('as a superuser, run SET session_replication_role = replica; ALTER TABLE %1$s DETACH PARTITION %2$s FINALIZE; '
+              'ALTER TABLE %1$s ATTACH PARTITION %2$s %3$s; then drop the CHECK constraint that FINALIZE has added',
+              part, inhrelid::regclass, (SELECT pg_get_expr(relpartbound, oid) FROM pg_class WHERE oid = inhrelid))
           FROM member JOIN pg_inherits ON inhparent = part AND inhdetachpending
           UNION ALL
           SELECT relation, format('%s is unlogged', part), format('ALTER TABLE %s SET LOGGED', part)

@@ -1,10 +1,12 @@
 package org.rowship.operations.verify;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
@@ -19,7 +21,8 @@ final class Repairer {
   private final boolean isDryRun;
   private long repairedCopyCount;
 
-  private record Route(Office source, Office receiver) {}
+  /** A merge adds the saved changes that the receiver lacks, as anti-entropy does. */
+  private record Route(Office source, Office receiver, boolean isMerge) {}
 
   /** Without {@code source}, each row is taken from the largest group of offices that agree. */
   Repairer(SnapshotSet snapshots, @Nullable Office source, boolean isDryRun) {
@@ -46,16 +49,13 @@ final class Repairer {
             difference.key(), "not repaired: no copy has a majority; choose one with --source");
         continue;
       }
-      difference
-          .copies()
-          .forEach(
-              (office, copy) -> {
-                if (copy.differsFrom(sourceCopy) && copy.isReplaceableBy(sourceCopy)) {
-                  repairs
-                      .computeIfAbsent(new Route(from, office), route -> new LinkedHashMap<>())
-                      .put(difference.key(), copy.digests());
-                }
-              });
+      for (Route route : findRoutes(difference, from, sourceCopy)) {
+        repairs
+            .computeIfAbsent(route, unused -> new LinkedHashMap<>())
+            .put(
+                difference.key(),
+                Objects.requireNonNull(difference.copies().get(route.receiver())).digests());
+      }
     }
     for (Map.Entry<Route, Map<String, List<HeadDigest>>> repair : repairs.entrySet()) {
       Route route = repair.getKey();
@@ -69,7 +69,7 @@ final class Repairer {
           isDryRun
               ? List.copyOf(repair.getValue().keySet())
               : snapshots.repairRows(
-                  route.source(), route.receiver(), repair.getValue(), /* merges= */ false)) {
+                  route.source(), route.receiver(), repair.getValue(), route.isMerge())) {
         outcomes.merge(key, outcome, (first, second) -> first + "; " + second);
         repairedCopyCount++;
       }
@@ -79,5 +79,27 @@ final class Repairer {
             outcomes.putIfAbsent(
                 difference.key(), "not repaired: the row is being edited; run the repair again"));
     return outcomes;
+  }
+
+  /** A majority that lacks a saved change must not replace it. */
+  private List<Route> findRoutes(RowDifference difference, Office from, RowCopy sourceCopy) {
+    boolean isMerge =
+        source == null
+            && snapshots.isExtended()
+            && difference.copies().values().stream().anyMatch(sourceCopy::lacksChangeOf);
+    List<Route> routes = new ArrayList<>();
+    for (Map.Entry<Office, RowCopy> receiver : difference.copies().entrySet()) {
+      RowCopy copy = receiver.getValue();
+      if (isMerge) {
+        difference.variants().stream()
+            .filter(variant -> copy.lacksChangeOf(variant.copy()))
+            .forEach(
+                variant ->
+                    routes.add(new Route(variant.offices().get(0), receiver.getKey(), true)));
+      } else if (copy.differsFrom(sourceCopy) && copy.isReplaceableBy(sourceCopy)) {
+        routes.add(new Route(from, receiver.getKey(), false));
+      }
+    }
+    return routes;
   }
 }

@@ -66,7 +66,7 @@ final class CounterOwners {
             connection,
             "SELECT count(*) FROM pg_prepared_xacts WHERE database = current_database() AND prepared < pg_postmaster_start_time()");
     if (inheritedCount < previousCount) {
-      ComparisonRequests.requestComparison(connection);
+      ComparisonRequests.requestUrgentComparison(connection);
     }
   }
 

@@ -103,7 +103,7 @@ public final class ObstacleFinder {
             tables);
     Lists.reverse(dependents).forEach(dependent -> scriptParts.add(dependent.dropStatement()));
     addObstacles(
-        "SELECT o.* FROM (SELECT ?::regclass[]) t (tables), rowship.find_column_obstacles(tables) o WHERE %s OR relation <> ALL (tables) ORDER BY 1"
+        "SELECT o.* FROM (SELECT ?::regclass[]) t (tables), rowship.find_column_obstacles(tables) o WHERE %s OR relation <> ALL (tables) OR column_name IN (SELECT attname FROM rowship.get_unique_serial_columns(relation)) ORDER BY 1"
             .formatted(areTablesNew),
         tables);
     Sql.forEachRow(

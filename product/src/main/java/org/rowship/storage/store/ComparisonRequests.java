@@ -20,6 +20,11 @@ public final class ComparisonRequests {
     insertRequests(connection, Office.NONE, null, null);
   }
 
+  /** Requests a comparison with each neighbor that {@code rowship wait} waits for. */
+  public static void requestUrgentComparison(Connection connection) throws SQLException {
+    insertRequests(connection, Office.NONE, VersionVectorStore.encode(VersionVector.EMPTY), null);
+  }
+
   /**
    * Must commit before gaps among {@code changeIds} are closed without proof, and before a link
    * opens.
