@@ -11,7 +11,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.operations.conflict.ConcurrentEdits;
+import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TableReader;
 import org.rowship.testing.TestCluster;
 
 /** Merge functions, and merging by hand. */
@@ -210,10 +214,25 @@ class MergeIT {
     editConcurrently(cluster, edits, edits);
     assertEverywhere(
         cluster, selectConflicts("item", "> 0", "state"), "resolved", "open", "resolved", "open");
+    assertOutdatedTableHasNoCandidates();
     cluster.execute("head", "UPDATE item SET note = 'later' WHERE id = 3");
     String conflictId = cluster.queryString("head", selectConflicts("item", "= 3", "conflict_id"));
     assertThat(cluster.runCommand("conflict", "show", conflictId).assertSuccess().stdout())
         .containsPattern("note +x +x");
+  }
+
+  private static void assertOutdatedTableHasNoCandidates() throws Exception {
+    try (Connection admin = cluster.connectAsAdmin("head")) {
+      Database.applySettings(admin);
+      Table outdated = CatalogReader.readCatalog(admin).getUserTable("public.item");
+      cluster.applyMigration("ALTER TABLE item ADD weight int").assertSuccess();
+      Sql.execute(admin, "BEGIN; UPDATE rowship.conflict_entry SET is_examined = false");
+      MergeQueue queue = new MergeQueue(admin);
+      assertThat(queue.readPage(outdated, null, 0)).isEmpty();
+      assertThat(queue.readPage(TableReader.readTable(admin, outdated.id()), null, 0))
+          .filteredOn(candidate -> candidate.rule().isEqual())
+          .hasSize(2);
+    }
   }
 
   @Test

@@ -39,6 +39,7 @@ record MergeQueue(Connection connection) {
         EXISTS (SELECT FROM rowship.missing_base m WHERE (m.table_id, m.key) = (e.table_id, e.key) AND m.sequence_number > ? OFFSET 0)
       FROM (SELECT *, sum(length(row_values)) OVER (ORDER BY key, conflict_id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS preceding_bytes
           FROM (SELECT * FROM rowship.conflict_entry WHERE %2$s AND table_id = ? AND (key, conflict_id) > (?, ?)
+              AND NOT EXISTS (SELECT FROM rowship.earlier_shape s WHERE s.shape_id = ?)
             ORDER BY key, conflict_id LIMIT %3$s) e) e
         LEFT JOIN LATERAL (SELECT t._version, t._token_holder, CASE WHEN greatest(t._version, e.version) <= 1 THEN %5$s = e.row_values END AS is_equal_insert
           FROM %6$s t WHERE %7$s OFFSET 0) w ON true
@@ -86,7 +87,8 @@ record MergeQueue(Connection connection) {
 
   /**
    * Returns the next candidates in key order. Missing bases up to {@code destroyedSequenceNumber}
-   * are ignored.
+   * are ignored. There are none if a migration has outdated {@code table}, since equal rows would
+   * differ.
    */
   List<Candidate> readPage(Table table, @Nullable Candidate after, long destroyedSequenceNumber)
       throws SQLException {
@@ -113,7 +115,8 @@ record MergeQueue(Connection connection) {
         destroyedSequenceNumber,
         table.id(),
         after == null ? new byte[0] : after.key(),
-        after == null ? -1 : after.conflictId());
+        after == null ? -1 : after.conflictId(),
+        table.schemaVersion().id());
   }
 
   /**
