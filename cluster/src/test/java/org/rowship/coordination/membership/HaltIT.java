@@ -161,6 +161,29 @@ class HaltIT {
     UncheckedRollbackIT.assertValues(cluster, 500, "9");
   }
 
+  /**
+   * The head office has no sample of the edit, and the depot has lost nothing of its incarnation.
+   */
+  @Test
+  void logsNoConflictForACompleteBackupWithoutASample() throws Exception {
+    cluster.kill(DEPOT, ProcessKind.AGENT);
+    cluster.execute(DEPOT, "UPDATE item SET name = 'backup' WHERE id = 501");
+    Path backup = cluster.copyDisk(DEPOT);
+    cluster.start(DEPOT, ProcessKind.DATABASE);
+    // Without outbox rows, the edit travels in a snapshot.
+    cluster.executeAsAdmin(
+        DEPOT,
+        "TRUNCATE rowship.outbox_0, rowship.outbox_1, rowship.outbox_2; UPDATE rowship.local_state SET slot_name = NULL");
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilValue("head", "SELECT name FROM item WHERE id = 501", "backup");
+    cluster.execute("head", "UPDATE item SET name = 'later' WHERE id = 501");
+
+    cluster.restoreDisk(DEPOT, backup);
+    cluster.start(DEPOT, ProcessKind.BOTH);
+    cluster.waitUntilConverged();
+    UncheckedRollbackIT.assertValues(cluster, 501, "later");
+  }
+
   /** Makes the origin survive a restart, and returns the statement that undoes this. */
   static String pinOrigin(TestCluster cluster, String office) throws Exception {
     String definition =

@@ -14,6 +14,7 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.HistoryCheck;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.replication.snapshot.OutgoingSnapshots;
@@ -123,8 +124,16 @@ public final class HistoryGuard implements HistoryCheck {
             .subtract(OwnHistory.CHECKED.readChanges(connection))
             .union(history.withdrawRequests(proof::hasMatchIn))
             .subtract(proof.getProvenChanges());
-    history.recordChanges(unproven);
     VersionVector own = log.getLogged().filterOffice(officeId);
+    // Otherwise nothing suggests a step back in time, and the peer's samples or the comparison
+    // decide.
+    VersionVector lost = claimed.subtract(own);
+    history.recordChanges(
+        unproven
+            .filterOrigins(earlier -> !lost.getCounters(earlier).isEmpty())
+            .union(unproven.intersect(OwnHistory.DISCARDED.readChanges(connection))),
+        /* needsStaging= */ true);
+    history.recordChanges(unproven, /* needsStaging= */ false);
     if (!own.containsAll(claimed)) {
       // This peer has the history that went on, so the other neighbors can prove nothing more.
       OwnHistory.CHECKED.addChanges(connection, claimed);
@@ -136,7 +145,7 @@ public final class HistoryGuard implements HistoryCheck {
     return !requested.containsAll(unproven);
   }
 
-  /** A new neighbor has got this office's changes through the others. */
+  /** After a move, the new neighbor has got this office's changes through the others. */
   private static VersionVector readDeliveredChanges(Connection connection, int peerId, Mark mark)
       throws SQLException {
     VersionVector.Builder delivered = mark.versionVector().toBuilder();
@@ -144,7 +153,11 @@ public final class HistoryGuard implements HistoryCheck {
     if (sent != null) {
       delivered.add(sent.covered());
     }
-    if (mark.versionVector().isEmpty()) {
+    if (mark.versionVector().isEmpty()
+        && Sql.queryBoolean(
+            connection,
+            "SELECT EXISTS (SELECT FROM rowship.office_move WHERE office_id IN (?, rowship.get_office_id()))",
+            peerId)) {
       Marks marks = new Marks(connection);
       for (int otherId : UnprovenHistory.readPeerIds(connection)) {
         delivered.add(marks.get(otherId).versionVector());

@@ -27,7 +27,7 @@ record UnprovenHistory(Connection connection, int peerId) {
       throws SQLException {
     for (int peerId : readPeerIds(connection)) {
       if (peerId != halt.peerId()) {
-        new UnprovenHistory(connection, peerId).recordChanges(changes);
+        new UnprovenHistory(connection, peerId).recordChanges(changes, /* needsStaging= */ true);
       }
     }
   }
@@ -45,14 +45,15 @@ record UnprovenHistory(Connection connection, int peerId) {
         .reduce(VersionVector.EMPTY, VersionVector::union);
   }
 
-  void recordChanges(VersionVector changes) throws SQLException {
+  void recordChanges(VersionVector changes, boolean needsStaging) throws SQLException {
     VersionVector newChanges = changes.subtract(readChanges());
     if (!newChanges.isEmpty()) {
       Sql.update(
           connection,
-          "INSERT INTO rowship.comparison_request (peer_id, is_urgent, unproven, needs_staging) VALUES (?, true, ?, true)",
+          "INSERT INTO rowship.comparison_request (peer_id, is_urgent, unproven, needs_staging) VALUES (?, true, ?, ?)",
           peerId,
-          VersionVectorStore.encode(newChanges));
+          VersionVectorStore.encode(newChanges),
+          needsStaging);
     }
   }
 

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.codec.Decoder;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
@@ -89,7 +90,15 @@ public final class ComparisonRequests {
    * would drop that office's heads under those IDs as ancestors of the snapshot's rows.
    */
   public static VersionVector readDoubtfulClaims(Connection connection) throws SQLException {
-    return readUnion(connection, "coalesce(unproven, hidden)", "true");
+    // A head under any other unproven ID is a history sample, which the handshake has checked.
+    VersionVector.Builder discarded = new VersionVector.Builder();
+    Sql.forEachRow(
+        connection,
+        "SELECT encoded FROM rowship.own_history WHERE kind = 'DISCARDED'",
+        row -> discarded.add(new Decoder(row.getBytes(1)).readVersionVector()));
+    return readUnproven(connection)
+        .intersect(discarded.build())
+        .union(readUnion(connection, "hidden", "true"));
   }
 
   private static VersionVector readUnion(Connection connection, String expression, String condition)
