@@ -82,6 +82,47 @@ class ExchangeIsolationIT {
     }
   }
 
+  /** The test replays the delete itself, so that it certainly falls into the exchange. */
+  @Test
+  void replayedDeleteThatSnapshotReplacesIsNoConflict() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.kill("depot", ProcessKind.AGENT);
+    String tombstones =
+        cluster.queryString(
+            "head",
+            "SELECT 'rowship.tombstone_' || table_id FROM rowship.replicated_table WHERE relation = 'account'::regclass");
+
+    String insert = "INSERT INTO account VALUES (30000, 0);";
+    cluster.execute("head", insert);
+    cluster.execute("head", "DELETE FROM account WHERE id = 30000");
+    String tombstone =
+        cluster.queryString(
+            "head", "SELECT t::text FROM " + tombstones + " t WHERE compact_key = int8send(30000)");
+
+    // A transfer needs each key in both tables.
+    SnapshotFixtures.raiseLogStart(
+        cluster,
+        insert + "INSERT INTO reserve VALUES (30000, 0);" + AccountClients.REMOTE_TRANSFER);
+    try (Connection report = cluster.connect("depot");
+        AccountClients clients = new AccountClients(cluster)) {
+      Sql.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      cluster.start("depot", ProcessKind.AGENT);
+      waitUntilStatusContains("exchanging", "waiting for client backend");
+      cluster.executeAsAdmin(
+          "depot",
+          "SET session_replication_role = replica; SELECT setval('rowship_shadow.mirror_deadline', 9999999999); INSERT INTO %1$s SELECT (%2$s::%1$s).*"
+              .formatted(tombstones, Sql.quoteLiteral(tombstone)));
+      Sql.execute(report, "COMMIT");
+      waitUntilTransferIsVisible();
+      assertThat(clients.getWrongReadCount()).isZero();
+    }
+    assertThat(
+            cluster.queryLong(
+                "depot", "SELECT count(*) FROM rowship.conflict WHERE row_key ->> 'id' = '30000'"))
+        .isZero();
+    assertThat(SnapshotFixtures.waitUntilMerged(cluster)).contains("by a table exchange");
+  }
+
   @Test
   void detectsWriteSkewAcrossExchange() throws Exception {
     SnapshotFixtures.waitUntilMerged(cluster);

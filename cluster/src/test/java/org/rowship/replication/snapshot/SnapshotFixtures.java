@@ -2,13 +2,19 @@ package org.rowship.replication.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.core.version.VersionVector;
+import org.rowship.storage.log.VersionVectorStore;
+import org.rowship.storage.store.VisibleVersionVector;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** Makes a depot catch up by a snapshot transfer from the head office. */
 final class SnapshotFixtures {
   static final String OFFICES = "head: {id: 1}\ndepot: {id: 2, parent: head}\n";
+
   private static final String LEFTOVER_COUNT =
       "SELECT (SELECT count(*) FROM pg_class WHERE relnamespace = 'rowship_shadow'::regnamespace) + (SELECT count(*) FROM pg_trigger WHERE tgname LIKE 'rowship_mirror%')";
 
@@ -24,11 +30,14 @@ final class SnapshotFixtures {
   }
 
   static void raiseLogStart(TestCluster cluster, String script) throws Exception {
-    String loggedRowCount =
-        "SELECT coalesce(max(row_total), 0) FROM rowship.segment WHERE lane = 1";
-    long previousRowCount = cluster.queryLong("head", loggedRowCount);
+
     cluster.execute("head", script);
-    cluster.waitUntilValue("head", "SELECT (" + loggedRowCount + ") > " + previousRowCount, "t");
+    try (Connection connection = cluster.connectAsAdmin("head")) {
+      VersionVector saved = VisibleVersionVector.readVersionVector(connection);
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(VersionVectorStore.APPLIED.read(connection).containsAll(saved)).isTrue());
+    }
     cluster.kill("head", ProcessKind.AGENT);
     cluster.executeAsAdmin(
         "head",

@@ -28,7 +28,7 @@ public record ExchangeSource(
     return kind == Kind.TRANSACTION;
   }
 
-  /** Returns whether the snapshot supplied this version of a row, rather than the live table. */
+  /** Returns whether the snapshot adds this change to what the office had before the load. */
   boolean isNew(ChangeId id) {
     return id.origin() != localOrigin && !initial.contains(id) && covered.contains(id);
   }

@@ -2,11 +2,13 @@ package org.rowship.replication.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,9 +134,7 @@ record KeyMerger(
     Map<RowKey, StoredRow> liveRows = readLiveRows(connection, table.getLive(), conflicts, keys);
     ShadowWriter writer =
         new ShadowWriter(connection, table.getShadow(), source, constraints, keys);
-    List<Change> saved = new SavedVersions(connection, source).readChanges(keys);
-    ListMultimap<RowKey, Change> received =
-        Multimaps.index(Iterables.concat(saved, writer.getReceivedVersions()), Change::key);
+    ListMultimap<RowKey, Change> received = readReceivedChanges(connection, keys, writer);
     VersionVector known = applied.getAfterCommits();
     Predicate<ChangeId> isKnown = id -> id.origin() == source.localOrigin() || known.contains(id);
     Map<RowKey, ChangeId> bases =
@@ -167,7 +167,33 @@ record KeyMerger(
     }
     conflictWriter.writeDifferences(conflicts, table.getLive());
 
-    return writer.writeDifferences();
+    return writer.writeDifferences(
+        version ->
+            received.get(version.key()).stream()
+                .anyMatch(
+                    change ->
+                        SnapshotRole.of(change) == SnapshotRole.HEAD
+                            && change.id().equals(version.id())));
+  }
+
+  /**
+   * Replay can mirror other changes that the snapshot covers, such as a tombstone beside its
+   * successor. The snapshot's winner outranks them all, and its losers were saved by the load.
+   */
+  private ListMultimap<RowKey, Change> readReceivedChanges(
+      Connection connection, List<Change> keys, ShadowWriter writer) throws SQLException {
+    List<Change> versions = Lists.newArrayList(writer.getStoredVersions());
+    ListMultimap<RowKey, Change> received = ArrayListMultimap.create();
+    new SavedVersions(connection)
+        .readChanges(keys, versions::add)
+        .forEach(change -> received.put(change.key(), change));
+    versions.sort(Comparator.comparing(Change::stamp).reversed());
+    for (Change version : versions) {
+      if (source.isNew(version.id()) && !received.containsKey(version.key())) {
+        received.put(version.key(), version);
+      }
+    }
+    return received;
   }
 
   /** The shadow's conflict entries equal the live ones at this point. */

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.platform.database.Sql;
@@ -11,7 +12,7 @@ import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.StoredChanges;
 
 /** Reads and writes {@code rowship_shadow.saved_version}. */
-record SavedVersions(Connection connection, ExchangeSource source) {
+record SavedVersions(Connection connection) {
   /** Takes changes of the snapshot, with their roles. */
   void saveChanges(List<Change> changes) throws SQLException {
     if (!changes.isEmpty()) {
@@ -27,8 +28,12 @@ record SavedVersions(Connection connection, ExchangeSource source) {
     }
   }
 
-  /** Returns the snapshot's saved changes for {@code keys}, possibly with duplicates. */
-  List<Change> readChanges(List<Change> keys) throws SQLException {
+  /**
+   * Returns the snapshot's saved changes for {@code keys}, possibly with duplicates. Passes the
+   * other versions that were removed from the shadow to {@code removedConsumer}.
+   */
+  List<Change> readChanges(List<Change> keys, Consumer<Change> removedConsumer)
+      throws SQLException {
     ChangeRelation relation = new ChangeRelation(keys).withRowKey();
     List<Change> changes = new ArrayList<>();
     Sql.forEachRow(
@@ -39,11 +44,8 @@ record SavedVersions(Connection connection, ExchangeSource source) {
         row -> {
           if (row.getBytes(1) == null) {
             changes.addAll(BlockCodec.decode(row.getBytes(2)));
-            return;
-          }
-          Change removed = StoredChanges.readChange(row);
-          if (source.isNew(removed.id())) {
-            changes.add(removed);
+          } else {
+            removedConsumer.accept(StoredChanges.readChange(row));
           }
         },
         relation.getParameters());

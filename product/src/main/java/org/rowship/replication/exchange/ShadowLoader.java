@@ -93,7 +93,7 @@ final class ShadowLoader {
     if (!saved.isEmpty()) {
       workers.submit(
           Change.sumByteCounts(saved),
-          connection -> new SavedVersions(connection, source).saveChanges(saved));
+          connection -> new SavedVersions(connection).saveChanges(saved));
     }
   }
 

@@ -1,13 +1,14 @@
 package org.rowship.replication.exchange;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
@@ -49,9 +50,8 @@ final class ShadowWriter {
         Maps.uniqueIndex(new TombstoneStore(connection, shadow).readTombstones(keys), Change::key);
   }
 
-  /** Returns the stored versions that the snapshot supplied. */
-  List<Change> getReceivedVersions() {
-    return filterReceived(storedRows.values(), storedTombstones.values());
+  Iterable<Change> getStoredVersions() {
+    return Iterables.concat(storedRows.values(), storedTombstones.values());
   }
 
   void setWinner(RowKey key, @Nullable Change winner) {
@@ -70,23 +70,23 @@ final class ShadowWriter {
     }
   }
 
-  /** Returns whether any row was written. */
-  boolean writeDifferences() throws SQLException {
+  /**
+   * Returns whether any row was written. It saves each removed version that is a head of the
+   * sender.
+   */
+  boolean writeDifferences(Predicate<Change> isSenderHead) throws SQLException {
     TombstoneStore tombstones = new TombstoneStore(connection, shadow);
-    new SavedVersions(connection, source)
-        .saveChanges(filterReceived(removedRows, removedTombstones));
+    new SavedVersions(connection)
+        .saveChanges(
+            Stream.concat(removedRows.stream(), removedTombstones.stream())
+                .filter(isSenderHead)
+                .toList());
     new RowStore(connection, shadow)
         .deleteRows(removedRows.stream().map(row -> row.withBase(row.id())).toList());
     tombstones.deleteTombstones(removedTombstones);
     tombstones.writeTombstones(newTombstones);
     constraints.insertRows(connection, shadow, newRows, source::getArrival);
     return !removedRows.isEmpty() || !newRows.isEmpty();
-  }
-
-  private List<Change> filterReceived(Collection<Change> rows, Collection<Change> tombstones) {
-    return Stream.concat(rows.stream(), tombstones.stream())
-        .filter(version -> source.isNew(version.id()))
-        .toList();
   }
 
   private static boolean isEqual(@Nullable Change stored, @Nullable Change winner) {

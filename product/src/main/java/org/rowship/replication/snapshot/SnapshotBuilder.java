@@ -49,6 +49,9 @@ final class SnapshotBuilder {
   private static final int READER_COUNT =
       Ints.constrainToRange(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
+  /** A scan that sends few of its rows ends within seconds, and other neighbors may wait for it. */
+  private static final int SPARSE_READER_COUNT = 2 * READER_COUNT;
+
   private static final String FORKED_KEYS =
       "(SELECT key FROM rowship.conflict_entry WHERE table_id = %1$s AND is_head UNION SELECT key FROM rowship.missing_base WHERE table_id = %1$s)";
 
@@ -91,7 +94,10 @@ final class SnapshotBuilder {
         buffer);
     buffer.flush();
     if (!parallelScans.isEmpty()) {
-      runParallelScans();
+      runParallelScans(
+          estimate < SnapshotEstimator.estimateTableRowCount(connection) / 3
+              ? SPARSE_READER_COUNT
+              : READER_COUNT);
     }
     connection.setAutoCommit(true);
     return output.finish();
@@ -100,13 +106,13 @@ final class SnapshotBuilder {
   /**
    * The lock timeout ends a wait behind DDL that itself waits for this builder's own connection.
    */
-  private void runParallelScans() throws SQLException, InterruptedException {
+  private void runParallelScans(int readerCount) throws SQLException, InterruptedException {
     try (ConnectionWorkers readers =
         ConnectionWorkers.open(
             "snapshot-reader",
             context.database(),
             context.tasks(),
-            READER_COUNT,
+            readerCount,
             "%s; SET lock_timeout = '10s'; SET max_parallel_workers_per_gather = 0; LOCK TABLE %s IN ACCESS SHARE MODE"
                 .formatted(
                     PageRanges.exportSnapshot(connection), String.join(", ", largeTables)))) {
@@ -146,7 +152,7 @@ final class SnapshotBuilder {
               + isNotForked.formatted(tombstones.getCompactKey("t"));
       Sql.execute(connection, "LOCK TABLE " + leaf + " IN ACCESS SHARE MODE");
       List<String> ranges =
-          PageRanges.splitTable(connection, leaf, hasLargeValues(leaf) ? 1 : READER_COUNT);
+          PageRanges.splitTable(connection, leaf, hasLargeValues(leaf) ? 1 : SPARSE_READER_COUNT);
       if (ranges.size() == 1) {
         writeRows(connection, schemaVersion, query, buffer);
         continue;
