@@ -102,3 +102,30 @@ No memory snapshot is available to the tests. They pin `rowship.get_origin()` an
 agent the same state. The test's two clones run one after the other. Two that ran at once, from a base backup, were tried
 once outside the suite: the older halted, and after `office recover` the edits of both were there. The check's first catch was
 `BadInputIT`, whose mock depot stated an invented origin and thereby halted the real one.
+
+## Histories without a segment
+
+Witnesses are called history samples in the code. Retention deleted them with their segments, and a snapshot could then replace an
+edit under a reused ID.
+
+| Change | What it gains by itself |
+|---|---|
+| Retention archives each channel's 8 newest samples, and 4,096 own ones beyond a neighbor's mark | A rollback after a long outage halts, and an ordinary outage needs no comparison |
+| An office with unproven changes reconnects and asks for samples of their origins | A neighbor's head under a reused ID is found also if no counter was lost |
+| A proof against the neighbor that has the lost changes counts for all neighbors | By reading, the cause of 37 false conflicts: a restored hub proved its backup again to a rebuilt child. The original run was not repeated |
+| A snapshot does not claim unproven IDs whose segments its sender has deleted | The receiver's head from the first history survives as a conflict |
+
+Three wrong steps were found by fault runs, of which 7 of about 23 with restores had false conflicts:
+
+- Staging each unproven change made a cold backup's last edits conflicts. A complete incarnation is now only compared. So an edit can
+  still be lost if every counter was reused, and the neighbor has neither a segment nor a head of the first history.
+- Withholding every unproven ID from snapshots kept ancestors as losers at the receiver, and anti-entropy spread them unevenly.
+- An office asked for samples only if it had lost nothing, but a cold backup lacks a later incarnation.
+
+## The original wins
+
+Halting the older of two copies let a staging copy stop production after an outage. Each database now stores a priority: the time
+of its set-up or last `office recover`, or the negated time of its last start at another host, directory, port or database. The parent's
+refusal names the connected agent's priority. A higher one replaces the link, and a lower one halts. The price is that a replaced server
+that starts again halts its restored successor, until `office recover` is run there. Asking for a confirmation of each restore
+would also keep the copy's edits out, but restores are documented to need no notice.
