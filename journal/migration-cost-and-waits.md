@@ -53,3 +53,9 @@ PostgreSQL gives SQL no object, so the guard reads the name from `current_query(
 An ordinary backfill has the same version as an offline edit and a later time, so it hid 100 of 100. Keeping the version would break
 the rule that a change follows its base by one. A fixed early time would hide which losers also hold a real edit. Keeping the row's
 previous edit time hid 0 of 110, and that time tells which conflicts can be resolved unseen.
+
+## A migration that is lost with the head office's disk
+
+Its segment could reach a child before its offer, and then blocked the head office's channel permanently (seed lock-2501). So its
+transaction also stores a copy in `discarded_entry`, which a blocked office reads from its log. The row is never deleted, since
+sealing could coalesce the insert with the delete. No copy is stored while an office runs 0.1.0, whose view would show it.

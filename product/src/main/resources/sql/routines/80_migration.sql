@@ -5,7 +5,7 @@ SELECT e.version AS migration, e.table_name, e.row_key, e.row_values, rowship.ge
 FROM rowship.discarded_entry e
   LEFT JOIN rowship.replicated_table t USING (table_id)
   LEFT JOIN pg_class c ON c.oid = t.relation
-WHERE CASE WHEN c.oid IS NULL THEN has_table_privilege('rowship.discarded_entry', 'SELECT')
+WHERE e.table_id <> 1 AND CASE WHEN c.oid IS NULL THEN has_table_privilege('rowship.discarded_entry', 'SELECT')
   ELSE has_schema_privilege(c.relnamespace, 'USAGE') AND has_table_privilege(c.oid, 'SELECT') AND NOT row_security_active(c.oid) END;
 GRANT SELECT ON rowship.discarded_value TO PUBLIC;
 

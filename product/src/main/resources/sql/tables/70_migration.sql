@@ -20,6 +20,7 @@ CREATE TABLE rowship.earlier_shape (shape_id int PRIMARY KEY, step bytea);
 CREATE TABLE rowship.schema_version (id bigint PRIMARY KEY DEFAULT rowship.next_key(), version int NOT NULL);
 
 -- Replicated. Values that a migration discarded at their origin before the head office had seen them.
+-- A row with table_id 1 is instead a copy of the migration, in table_name: see MigrationRecovery.
 CREATE TABLE rowship.discarded_entry (
   id bigint PRIMARY KEY DEFAULT rowship.next_key(),
   version int NOT NULL,

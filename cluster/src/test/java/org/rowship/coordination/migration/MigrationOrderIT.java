@@ -147,6 +147,35 @@ final class MigrationOrderIT {
         .containsExactly("(1,loser,low)");
   }
 
+  /** The hub receives the migration's segment, but no offer from the head office succeeds. */
+  @Test
+  void recoversAMigrationFromTheChannel() throws Exception {
+    cluster.runCommand("wait").assertSuccess();
+    cluster.executeAsAdmin(
+        "hub-1", "ALTER TABLE rowship.migration ADD CONSTRAINT refusal CHECK (false) NOT VALID");
+    int logLength = cluster.readAgentLog("hub-1").length();
+    cluster.applyMigration("ALTER TABLE gate ADD recovered text DEFAULT 'é'").assertSuccess();
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.readAgentLog("hub-1").substring(logLength))
+                .contains("this office does not know"));
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.executeAsAdmin("hub-1", "ALTER TABLE rowship.migration DROP CONSTRAINT refusal");
+    cluster.start("hub-1", ProcessKind.AGENT);
+    for (String office : List.of("hub-1", "depot-1")) {
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(cluster.queryString(office, "SELECT min(recovered) FROM gate"))
+                  .isEqualTo("é"));
+    }
+    cluster.start("head", ProcessKind.AGENT);
+    waitUntilEqual("gate");
+    try (var admin = cluster.connectAsAdmin("hub-1")) {
+      assertThat(Sql.queryInt(admin, "SELECT count(*) FROM rowship.discarded_value")).isZero();
+    }
+  }
+
   @Test
   void refusesAConstraintThatExistingRowsMayViolate() throws Exception {
     cluster

@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import org.rowship.coordination.migration.MigrationRecovery;
 import org.rowship.coordination.migration.MigrationService;
 import org.rowship.platform.routing.Rpc;
 
@@ -15,6 +16,6 @@ final class UpgradeWiring {
             engine,
             engine.snapshots.maintenance::isMergeFinishing,
             office.tasks)
-        .start(rpc, office.scheduler);
+        .start(rpc, office.scheduler, new MigrationRecovery(engine, office.log, office.marks));
   }
 }

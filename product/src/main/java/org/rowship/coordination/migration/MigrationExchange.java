@@ -87,14 +87,24 @@ final class MigrationExchange {
       checkSameHistory(connection, senderId, offer.lastVersion(), offer.lastId());
     }
     Migration migration = offer.migration();
-    if (migration != null && migration.version() == lastVersion + 1) {
-      checkSameHistory(connection, senderId, lastVersion, migration.previousId());
-      MigrationStore.insertMigration(connection, migration);
+    if (migration != null && storeIfNext(connection, senderId, migration)) {
       lastVersion++;
-      onArrival.run();
     }
     recordVersion(connection, senderId, offer.lastVersion(), lastVersion);
     return new Reply(lastVersion);
+  }
+
+  /** Returns whether {@code migration} had the next version and was stored. */
+  synchronized boolean storeIfNext(Connection connection, int senderId, Migration migration)
+      throws SQLException {
+    int lastVersion = MigrationStore.readLastVersion(connection);
+    if (migration.version() != lastVersion + 1) {
+      return false;
+    }
+    checkSameHistory(connection, senderId, lastVersion, migration.previousId());
+    MigrationStore.insertMigration(connection, migration);
+    onArrival.run();
+    return true;
   }
 
   private void checkSameHistory(Connection connection, int senderId, int version, int id)

@@ -128,6 +128,7 @@ public final class MigrationIssuer {
                 : VisibleVersionVector.readVersionVector(connection),
             options.allowsConstraints() || beforeRemoval != null));
     MigrationStore.markApplied(connection, version);
+    MigrationRecovery.publishCopy(connection, version);
 
     List<String> warnings = DdlGuard.findLocalCascades(connection);
     if (!options.isDryRun()) {

@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class MigrationService {
   private static final Logger LOG = LoggerFactory.getLogger(MigrationService.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration RECOVERY_INTERVAL = Duration.ofSeconds(1);
 
   /** The awaited changes may have been destroyed with the only offices that had them. */
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(5);
@@ -65,11 +66,15 @@ public final class MigrationService {
     this.tasks = tasks;
   }
 
-  public void start(Rpc rpc, JobScheduler scheduler) {
+  public void start(Rpc rpc, JobScheduler scheduler, MigrationRecovery recovery) {
     Signal arrival = new Signal();
     MigrationExchange exchange = new MigrationExchange(replication, rpc, arrival::notifyWaiter);
     exchange.registerEndpoint(pool);
     scheduler.schedule("migration-exchange", POLL_INTERVAL, exchange::sendOffers);
+    tasks.startPeriodic(
+        "migration-recovery",
+        RECOVERY_INTERVAL,
+        () -> pool.run(connection -> recovery.recoverMigrations(connection, exchange)));
     tasks.startPeriodic(
         "migration",
         Duration.ZERO,

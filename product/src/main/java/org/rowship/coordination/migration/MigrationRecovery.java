@@ -1,0 +1,111 @@
+package org.rowship.coordination.migration;
+
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowImage;
+import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.segment.Segment;
+import org.rowship.platform.config.Json;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.progress.Replication;
+import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.ChunkReader;
+import org.rowship.storage.log.LogEntry;
+import org.rowship.storage.log.Marks;
+import org.rowship.storage.log.SegmentLog;
+
+/**
+ * Reads a migration from the head office's channel, if that is blocked for lack of it. The head
+ * office may have lost its disk after sending the segment and before {@link MigrationExchange} ran.
+ */
+public final class MigrationRecovery {
+  /** The index of {@code discarded_entry.table_name} among the non-key columns in name order. */
+  private static final int COPY_COLUMN_INDEX = 4;
+
+  private static final String COPY_PREFIX = "migration:";
+
+  private final Replication replication;
+  private final SegmentLog log;
+  private final Marks marks;
+  private ChannelPosition scannedPosition = ChannelPosition.START;
+
+  public MigrationRecovery(Replication replication, SegmentLog log, Marks marks) {
+    this.replication = replication;
+    this.log = log;
+    this.marks = marks;
+  }
+
+  /** Adds a copy of the migration to its transaction, unless format 1 would show it as a value. */
+  static void publishCopy(Connection connection, int version) throws SQLException {
+    Sql.update(
+        connection,
+        """
+        INSERT INTO rowship.discarded_entry (version, table_id, table_name, row_key, row_values, edited_at)
+        SELECT version, ?, ? || encode(encoded, 'base64'), '{}', '{}', now()
+        FROM rowship.migration WHERE version = ? AND rowship.get_outdated_offices() = '{}'""",
+        Change.MIGRATION_TABLE_ID,
+        COPY_PREFIX,
+        version);
+  }
+
+  /** Reads each unapplied segment once. */
+  void recoverMigrations(Connection connection, MigrationExchange exchange) throws SQLException {
+    int headId = replication.getTopology().getHead().id();
+    if (replication.getBlockedChannels().stream().noneMatch(status -> status.officeId() == headId)
+        || MigrationStore.readPendingVersion(connection) != 0) {
+      return;
+    }
+    int tableId =
+        Sql.queryInt(
+            connection,
+            "SELECT table_id FROM rowship.replicated_table WHERE relation = 'rowship.discarded_entry'::regclass");
+    ChannelPosition mark = marks.get(replication.getOfficeId()).getPosition(headId);
+    ChannelCursor cursor =
+        new ChannelCursor(
+            log, headId, mark.position() > scannedPosition.position() ? mark : scannedPosition);
+    for (LogEntry entry; (entry = cursor.peek()) != null; cursor.advance()) {
+      Segment segment = entry.segment();
+      List<Migration> copies = findCopies(segment.decodeBlock(), tableId);
+      if (segment.chunkedPayload() != null) {
+        ChunkReader reader = new ChunkReader(log.getStore(), segment.chunkedPayload());
+        while (reader.hasNextBlock()) {
+          copies.addAll(findCopies(reader.readBlock(), tableId));
+        }
+      }
+      for (Migration migration : copies) {
+        exchange.storeIfNext(connection, headId, migration);
+      }
+      scannedPosition = entry.end();
+    }
+  }
+
+  private static List<Migration> findCopies(List<Change> changes, int tableId) {
+    List<Migration> copies = new ArrayList<>();
+    for (Change change : changes) {
+      byte[] image = change.values();
+      if (change.key().tableId() != tableId || image == null) {
+        continue;
+      }
+      int offset = RowImage.FIRST_COLUMN_OFFSET;
+      for (int index = 0; index < COPY_COLUMN_INDEX; index++) {
+        offset = RowImage.getNextOffset(image, offset);
+      }
+      String text =
+          new String(
+              image,
+              offset + RowImage.COLUMN_HEADER_BYTES,
+              RowImage.getLength(image, offset),
+              StandardCharsets.UTF_8);
+      if (text.startsWith(COPY_PREFIX)) {
+        byte[] encoded = Base64.getMimeDecoder().decode(text.substring(COPY_PREFIX.length()));
+        copies.add(Json.decode(encoded, Migration.class));
+      }
+    }
+    return copies;
+  }
+}
