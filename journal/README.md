@@ -43,6 +43,7 @@ and *witness* for history sample.
 - [Large transactions](large-transactions.md): they are streamed and encoded while they are open.
 - [Snapshot transfer in place](state-transfer.md): the merge of release 0.1.0, and why one backend missed the goal.
 - [Table exchange](table-exchange.md): a large snapshot is built in shadow tables, whose files then replace the live ones.
+- [Table exchange tuning](table-exchange-tuning.md): convergence beside backlogs and migrations, full disks, and why CPU bounds a catch-up.
 - [Replay on four cores](replay-four-cores.md): what bounds a catch-up of the heavy workload, and why its goal is missed.
 - [Replay tuning](replay-tuning.md): a backlog gets one connection for each core, but no larger batches.
 - [Server settings](server-settings.md): set-up sizes the buffers and the write-ahead log for a catch-up.

@@ -68,7 +68,7 @@ The goal of 60 s is missed. The phases of the 62 and 75 s runs:
 | 37 / 37 | 9 / 13 | 11 / 18 | 3 / 6 | 0.3 / 0.4 |
 
 The link (36 s) and the indexes are the roofline. The two scans of the live table are not, and the cores are mostly idle during the transfer,
-so the choice to read live rows afterwards costs 12 to 19 s; the guess was 3 to 5. Overlapping them with the transfer is the next step. At 3,000
+so the choice to read live rows afterwards costs 12 to 19 s; the guess was 3 to 5. [The later tuning](table-exchange-tuning.md) made them one join. At 3,000
 local edits/s, the applications take 40% of the CPU and every phase doubles.
 
 The gains of the parallel sender, of sharing and of analyzing the shadows were not measured by themselves. The exchange of a large
