@@ -46,6 +46,7 @@ and *witness* for history sample.
 - [Table exchange tuning](table-exchange-tuning.md): convergence beside backlogs and migrations, full disks, and why CPU bounds a catch-up.
 - [Replay on four cores](replay-four-cores.md): what bounds a catch-up of the heavy workload, and why its goal is missed.
 - [Replay tuning](replay-tuning.md): a backlog gets one connection for each core, but no larger batches.
+- [Replay limits](replay-limits.md): larger buffers, a heap that follows the host, and where each remaining core-second goes.
 - [Server settings](server-settings.md): set-up sizes the buffers and the write-ahead log for a catch-up.
 
 ## Conflicts and tokens

@@ -36,7 +36,7 @@ each read every chunk: five hubs with it had ratios of 0.79 to 1.09, but another
 ## Two offices
 
 `TokenGate` was a wrong guess for the regression. The whole scheduler thread uses 1 µs a row, of which the gate is about 0.4.
-The cause remains unknown. With 300,000 changes of 500,000 rows on 16 idle cores and PostgreSQL 18:
+`replay-limits.md` continues the search. With 300,000 changes of 500,000 rows on 16 idle cores and PostgreSQL 18:
 
 | Variant | Rowship, s | Native, s |
 |---|---|---|

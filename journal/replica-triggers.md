@@ -41,3 +41,24 @@ transaction's tuple counters for these tables grew by exactly the number of chan
 A run ends at a change of another table, a repeated key, or a key of a batch that is still running. Only the first run of a
 batch is parallel, and each later one costs a round trip. The workload `hot-row-audit` has runs of 5 and 1, and reaches
 0.14 to 0.35 times native. `audit` on PostgreSQL 18, at a load average of 75, reached 1.2 in a new agent and then 1.8.
+
+## Alternating tables and hot keys
+
+`MERGE` has one target, so `RowRun` replaced it with a data-modifying CTE for each table and operation. PostgreSQL runs a CTE
+only as far as it is read, so the main query reads them in the changes' order, and then waits for the lock. Each read starts at the
+CTE's first row, which limits a run to 1,000 alternations. A table with a `BEFORE` trigger shares no run with another table.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| CTEs instead of `MERGE`, and half-size batches; at a load average of 60 | `audit` | 1.7 / 1.1 / 1.7 times native | 1.5 / 1.2 / 1.5 |
+| Half-size batches, which share fewer keys | `two-audits` | 3.5 / 3.7 s | 2.7 / 2.6 s |
+| `RowLoop` for short runs, with the token epoch unassigned | `hot-row-audit` | 16.5 / 14.1 s, 0.20 / 0.23 times native | 4.1 / 3.7 s, 0.48 / 0.51 |
+
+A batch that shares a key now writes ahead only once at most two batches precede it; that was not timed alone. On a quiet machine,
+single runs of the three workloads reached 2.4, 1.3 and 0.46 times native. `audit` is bound by its trigger: 9 µs for each of a
+batch's 800 changes, in a commit cycle of 7 to 8 ms.
+
+The hot key misses the goal of 1.5. One statement cannot write a row twice, and triggers fire when their statement ends, so each
+repetition ends a statement, and all of them are serial. The loop took 59 µs for a change where native replication, which starts
+no executor, took 29. Nesting the statements in reverse order would write them in parallel and still fire them in order. It was
+not built: it needs hundreds of open executors on one stack, for an estimated 1.4.

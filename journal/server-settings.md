@@ -24,3 +24,4 @@ catch-up that needs about 5 GB, so pages are logged twice and recovery reads mor
 it differs, is in another file or appears twice. The JVM's memory is the wrong host's for a remote server, so a superuser's probe runs there.
 
 `replay-four-cores.md` measured this rule, raised the share of the disk to two fifths and added `wal_compression = lz4`.
+`replay-limits.md` raised the share of the memory to two fifths.
