@@ -58,6 +58,17 @@ One run of 33.1 s had 132 core-seconds:
 | Idle | 8 | More connections use it, at the cost of commit latency |
 | The sender, the link proxy, the measurement and kernel threads | 10 | By subtraction |
 
+## Forty hosts
+
+Commit 692e23ef, three runs on the same hosts, against the three earlier runs on other hosts, so the comparison is rough. The slowest office fell from
+74 to 88 s to 60 to 63 s, and the median from 46 to 40 s. The median depot's mean commit rose from 6.5 to 9.7 ms, and its p99 from 20 to 33 ms.
+The fourth connection and the larger `shared_buffers` had each shown such a cost by themselves. Such a commit takes 5.7 ms without a catch-up,
+so the goal of 3 ms is out of reach on these hosts.
+
+The median depot used 138 to 144 core-seconds: 94 to 98 in backends, 17 to 21 in the agent and 13 in the WAL sender, with its cores
+about 92% busy. In the first two runs the slowest office was one hub on a slow host, with 218 and 238 core-seconds. Its backends alone
+needed 128 and 141, which is 32 to 35 s of four cores. So CPU bounds the catch-up, and the goal of 35 s leaves that host nothing for the agent.
+
 ## Many cores
 
 With a young generation of 40 MB, collections paused the agent for a sixth of a catch-up. 200 MB gave 0.88 and 0.79 of the time
