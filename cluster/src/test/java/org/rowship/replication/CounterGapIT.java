@@ -102,6 +102,8 @@ final class CounterGapIT {
   @ValueSource(booleans = {false, true})
   void backlogOfSmallUpsertsIsCapturedWithoutItsGaps(boolean restartsDatabase) throws Exception {
     long origin = readOrigin();
+    // A database restart would keep the previous test's gaps open.
+    waitUntilCompact(origin, 3);
     cluster.kill("depot", ProcessKind.AGENT);
     cluster.execute(
         "depot",
