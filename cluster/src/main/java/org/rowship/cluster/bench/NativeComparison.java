@@ -15,7 +15,10 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.rowship.cluster.process.Parallel;
+import org.rowship.core.version.ChangeId;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.log.VersionVectorStore;
 
 /**
  * Times the same catch-up in Rowship and in PostgreSQL's logical replication, in turn. Both use the
@@ -131,21 +134,23 @@ public final class NativeComparison {
   private void setSubscribed(BenchOffice publisher, BenchOffice subscriber, boolean isSubscribed)
       throws SQLException, InterruptedException {
     subscriber.executeAsAdmin("ALTER SUBSCRIPTION native " + (isSubscribed ? "ENABLE" : "DISABLE"));
-    waitUntilTrue(
+    waitUntil(
         publisher,
-        "SELECT active = "
-            + isSubscribed
-            + " FROM pg_replication_slots WHERE slot_name = 'native'");
+        "the subscription to " + (isSubscribed ? "start" : "stop"),
+        connection ->
+            Sql.queryBoolean(
+                connection,
+                "SELECT active = ? FROM pg_replication_slots WHERE slot_name = 'native'",
+                isSubscribed));
   }
 
-  private void waitUntilTrue(BenchOffice office, String query)
+  private void waitUntil(
+      BenchOffice office, String description, ConnectionPool.Query<Boolean> condition)
       throws SQLException, InterruptedException {
     try (Connection connection = office.connectAsAdmin()) {
-      for (long startNanos = System.nanoTime();
-          !Sql.queryBoolean(connection, query);
-          Thread.sleep(5)) {
+      for (long startNanos = System.nanoTime(); !condition.run(connection); Thread.sleep(5)) {
         if (System.nanoTime() - startNanos > options.timeout().toNanos()) {
-          throw new SQLException("timed out at " + office.name() + " waiting for: " + query);
+          throw new SQLException("timed out at " + office.name() + " waiting for " + description);
         }
       }
     }
@@ -154,15 +159,23 @@ public final class NativeComparison {
   /** The backlog was written faster than the agent captures it, unlike one of a real outage. */
   private Markers writeMarkerAndAwaitCapture(int round, BenchOffice sender)
       throws IOException, SQLException, InterruptedException {
-    try (Connection connection = sender.connectAsAdmin()) {
-      String endLsn = Sql.queryString(connection, "SELECT pg_current_wal_insert_lsn()::text");
-      Markers markers = Markers.write(round, List.of(sender));
-      waitUntilTrue(
-          sender,
-          "SELECT count(*) = 0 FROM pg_replication_slots WHERE database = current_database() AND slot_name <> 'native' AND confirmed_flush_lsn < "
-              + Sql.quoteLiteral(endLsn));
-      return markers;
+    Markers markers = Markers.write(round, List.of(sender));
+    boolean hasAgent = sender.equals(deployment.getHead());
+    if (hasAgent) {
+      waitUntil(
+          sender, "the capture of the backlog", connection -> isMarkerCaptured(connection, round));
     }
+    return markers;
+  }
+
+  private static boolean isMarkerCaptured(Connection connection, int round) throws SQLException {
+    return Sql.query(
+            connection,
+            "SELECT _origin, _origin_counter FROM marker WHERE round = ?",
+            row -> new ChangeId(row.getLong(1), row.getLong(2)),
+            round)
+        .stream()
+        .anyMatch(VersionVectorStore.APPLIED.read(connection)::contains);
   }
 
   private ScenarioResult.Usage measureCatchUp(
