@@ -366,3 +366,72 @@ lost with their only disk. 81% of the token requests timed out. It **missed the 
 
 Anti-entropy found nothing in any run, but on 12 million rows only 13 of the 40 offices had completed a comparison. After the check, rows
 were deleted behind the triggers and an urgent comparison was requested. The checker's reader found its first repair after about 2 minutes.
+
+## Beside the last speed work for 0.2.0
+
+Networks of 5 to 7 offices ran throughout, with fresh seeds on the newest commit: two at a time on each of two saturated 8-core
+virtual machines, with PostgreSQL 15 and 18 mixed, and one on a busy 32-core machine. Each run had 150 s of workload, except the first few.
+
+| | All runs | Commit 655635e5, after the last fix |
+|---|---|---|
+| Runs, including those on 40 hosts | 108 | 14 |
+| Runs with a violation | 24, of which 5 were errors of the tool | 1, on 40 hosts |
+| Committed transactions | 1,723,490 | 381,339 |
+| Of those, prepared | 34,123 | 7,620 |
+| Fault records | 5,833 | 736 |
+| Snapshot transfers, including first copies | 2,096 | 309 |
+| Of those, exchanges | 1,145 | 171 |
+| Wipes | 915, at least 556 under load | 102, 72 under load |
+| Restores | 629, at least 395 under load | 66, 39 under load |
+| Migrations, moves, held commits, upgrades from c697abc | 129, 93, 110, 59 | 19, 14, 16, 14 |
+| Readers' snapshots | 308,278 | 58,912 |
+| Of those, across an exchange | 353 | 81 |
+
+A further wipe interrupted some rebuilds. 19 runs had the short options of `TortureIT`, and all of those passed.
+
+### Changes to the tool
+
+- 2% of the transactions are prepared. A separate client commits or rolls back those that a crash or a restore has abandoned.
+- The checker ignored the errors of token and delivery calls. Checking them gave finding 16 in the first upgrade run.
+- It accepted a rebuild's errors for the rest of the run, and now only until the office's next commit. The first version forgot that
+  a backup can be taken during a rebuild, and raised false alarms in three runs.
+- A resolved delete needed only some other delete of its row. It now needs a rival of its version too.
+- Three runs destroyed every copy, because wipes overtook the rebuilds. A plan now leaves one office without wipes.
+- On saturated hosts a fault's command took up to two minutes, so many faults came after the workload. The report now counts those.
+  Earlier counts of faults include them.
+- The schedule of run 11 had not been kept. `torture/forty_hosts.txt` is reconstructed from its logs, except for three short cuts, the
+  one-way cut and the slow disks, which left no trace and are new.
+
+### Findings
+
+| | Symptom | Cause | State |
+|---|---|---|---|
+| 13 | `losing_row` differed after a dropped column, in 2 runs | See above | 677358ac |
+| 15 | `COPY FROM` is refused after a first copy | The policy is removed in a later transaction | Fixed for exchanges in 25f46f1a. The checker still accepts it after a first copy in place |
+| 16 | `acquire_token` failed with `42883` for 2 to 4 s during every upgrade | New routines called functions that a later step created | 29dd1e41 |
+| 17 | One restore of a cold copy published 8 to 11 edits as conflicts | A regression in 671d2b54: a complete incarnation got no samples | fdc09e79 |
+| 18 | **An agent never replicated again** | An interrupt failed a static initializer that read the jar through a channel | 78ffeb95 |
+| 19 | Token transfers were never applied, and merging never resumed | After a rollback, an older grant was deferred behind a newer one | ce371993 |
+| 20 | 221 deletes became losers at one of 40 offices | An exchange took a tombstone that was replayed meanwhile for a head of the sender | f0d1395d |
+| 21 | Ancestors became losers after a restore, in 4 runs. In 2, the offices' conflicts stayed different | A snapshot did not claim the restored office's doubtful changes | 88f6a4b8 |
+| 22 | Equal inserts stayed open after a migration | The merger compared them by stale columns | 2c8fa3b6 |
+| 23 | **The head office's channel was blocked everywhere, for good** | Its disk was lost 5 s after a migration. A segment that needed the migration had left it, but the migration had not | 984e621b, unless an office runs 0.1.0 |
+| 24 | 9 to 18 edits were published as unproven although later inserts had arrived, in 4 runs with several restores | Partly the regression of finding 17. Otherwise the state equals that of a memory rollback | Reduced by 88f6a4b8, and not seen since. It remains a limit |
+
+Findings 17, 19 and 21 were regressions of the same day.
+
+### On 40 hosts
+
+The hosts and options were those of run 11, with prepared transactions. Each run had 139 faults.
+
+| Commit | Commits | Lost with their only disk | Exchanges, in place | Snapshots across an exchange | Convergence | Findings |
+|---|---|---|---|---|---|---|
+| fdc09e79 | 227,753 | 13 | 71, 30 | 42 | Never; the last merge ended after 184 s | 20, and presumably 19 |
+| 655635e5 | 228,238 | 121 | 68, 3 | 52 | **134 s** | No other |
+
+In the first run, the head office merged a hub's snapshot 52 s after the workload. That small snapshot then crossed the tree in 8 to 10 s
+a hop, and several depots took it as a whole exchange. Nothing prevents that cascade, although the second run had none.
+
+The second run still **missed the 2 minutes**. `depot-8` was killed twice during its transfer, and then made two exchanges in succession,
+of 56 and 70 s. The last ended 122 s after the workload. The rest is its remaining backlog and the checker's own comparison of 40 copies.
+`verify` then found 40 identical copies. No disk filled up in either run. 87% of the token requests timed out, as the faults overlap throughout.
