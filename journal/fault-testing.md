@@ -433,5 +433,5 @@ In the first run, the head office merged a hub's snapshot 52 s after the workloa
 a hop, and several depots took it as a whole exchange. Nothing prevents that cascade, although the second run had none.
 
 The second run still **missed the 2 minutes**. `depot-8` was killed twice during its transfer, and then made two exchanges in succession,
-of 56 and 70 s. The last ended 122 s after the workload. The rest is its remaining backlog and the checker's own comparison of 40 copies.
+of 56 and 70 s. The last ended 122 s after the workload. The rest was not measured; it includes the checker's own comparison of 40 copies.
 `verify` then found 40 identical copies. No disk filled up in either run. 87% of the token requests timed out, as the faults overlap throughout.
