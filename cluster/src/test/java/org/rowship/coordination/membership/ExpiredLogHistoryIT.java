@@ -94,12 +94,7 @@ class ExpiredLogHistoryIT {
     cluster.kill(DEPOT, ProcessKind.AGENT);
     updateItem(DEPOT, 6, "later");
 
-    cluster.restoreDisk(HUB, snapshot);
-    cluster.start(HUB, ProcessKind.DATABASE);
-    cluster.executeAsAdmin(
-        HUB,
-        "SELECT setval('rowship.change_counter', greatest(1, %1$s - 1), %1$s > 1)"
-            .formatted(counter));
+    HaltIT.rollBackDatabase(cluster, HUB, snapshot, counter);
     cluster.execute(
         HUB,
         "BEGIN; UPDATE item SET name = 'second' WHERE id IN (5, 6); UPDATE item SET name = 'third' WHERE id = 5; COMMIT");

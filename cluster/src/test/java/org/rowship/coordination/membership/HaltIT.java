@@ -195,6 +195,17 @@ class HaltIT {
     return definition;
   }
 
+  /** Starts the database from {@code snapshot}. Its next change gets {@code nextCounter}. */
+  static void rollBackDatabase(TestCluster cluster, String office, Path snapshot, long nextCounter)
+      throws Exception {
+    cluster.restoreDisk(office, snapshot);
+    cluster.start(office, ProcessKind.DATABASE);
+    cluster.executeAsAdmin(
+        office,
+        "SELECT setval('rowship.change_counter', greatest(1, %1$s - 1), %1$s > 1)"
+            .formatted(nextCounter));
+  }
+
   /** The second run has no link, so only the stored halt can stop it. */
   private static void assertStaysHalted(String expectedCause) throws Exception {
     cluster.runCommand("run", "--office", DEPOT).assertFailure(expectedCause);

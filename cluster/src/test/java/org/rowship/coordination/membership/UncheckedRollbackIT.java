@@ -166,12 +166,7 @@ class UncheckedRollbackIT {
    */
   private static void resumeSnapshot(
       Path snapshot, long counter, String secondEdit, String definition) throws Exception {
-    cluster.restoreDisk(DEPOT, snapshot);
-    cluster.start(DEPOT, ProcessKind.DATABASE);
-    cluster.executeAsAdmin(
-        DEPOT,
-        "SELECT setval('rowship.change_counter', greatest(1, %1$s - 1), %1$s > 1)"
-            .formatted(counter));
+    HaltIT.rollBackDatabase(cluster, DEPOT, snapshot, counter);
     cluster.execute(DEPOT, secondEdit);
     cluster.executeAsAdmin(DEPOT, definition);
     cluster.start(DEPOT, ProcessKind.AGENT);
