@@ -71,7 +71,7 @@ public final class PortRange {
     }
   }
 
-  private static boolean tryReservePorts(int basePort, int count) throws IOException {
+  static synchronized boolean tryReservePorts(int basePort, int count) throws IOException {
     if (lockChannel == null) {
       String fileName = "rowship-ports-" + System.getProperty("user.name") + ".lock";
       lockChannel =
@@ -81,11 +81,21 @@ public final class PortRange {
               StandardOpenOption.WRITE,
               LinkOption.NOFOLLOW_LINKS);
     }
+    // The lock comes first, because the check binds each port, which would make its owner fail.
+    FileLock lock;
+    try {
+      lock = lockChannel.tryLock(basePort, count, false);
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+    if (lock == null) {
+      return false;
+    }
     try {
       checkPortsFree(basePort, count);
-      FileLock lock = lockChannel.tryLock(basePort, count, false);
-      return lock != null;
-    } catch (BindException | OverlappingFileLockException e) {
+      return true;
+    } catch (BindException e) {
+      lock.release();
       return false;
     }
   }
