@@ -1,7 +1,7 @@
 CREATE OR REPLACE FUNCTION rowship.defer_replaced_row() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF rowship.get_outdated_offices() = '{}' THEN
+  IF rowship.get_outdated_offices(2) = '{}' THEN
     RETURN NEW;
   END IF;
   INSERT INTO rowship.format1_replaced_row

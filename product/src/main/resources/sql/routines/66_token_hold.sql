@@ -34,13 +34,13 @@ BEGIN
   END IF;
   -- An office that has just joined or been upgraded announces its release within seconds.
   FOR attempt IN 1..30 LOOP
-    EXIT WHEN NOT is_whole_table OR rowship.get_outdated_offices() = '{}' OR clock_timestamp() > deadline;
+    EXIT WHEN NOT is_whole_table OR rowship.get_outdated_offices(2) = '{}' OR clock_timestamp() > deadline;
     PERFORM pg_sleep(0.1);
   END LOOP;
-  IF is_whole_table AND rowship.get_outdated_offices() <> '{}' THEN
+  IF is_whole_table AND rowship.get_outdated_offices(2) <> '{}' THEN
     RAISE object_not_in_prerequisite_state USING
-      MESSAGE = format('the tokens of the whole table %s need this release of Rowship at all offices; upgrade %s',
-        "table", array_to_string(rowship.get_outdated_offices(), ', ')),
+      MESSAGE = format('the tokens of the whole table %s need Rowship 0.2.0 or later at all offices; upgrade %s',
+        "table", array_to_string(rowship.get_outdated_offices(2), ', ')),
       HINT = 'The condition ''true'' acquires the tokens of all existing rows, also from an older release.';
   END IF;
   PERFORM rowship.end_token_holds(NULL);

@@ -1,9 +1,5 @@
 -- Starts the upgrade of a database of format 1.
 
--- The tables that still have the triggers of format 1.
-CREATE TABLE rowship.pending_upgrade (table_id int PRIMARY KEY);
-INSERT INTO rowship.pending_upgrade SELECT table_id FROM rowship.replicated_table;
-
 -- Format 1 has the tables of these scripts, and DatabaseUpgrade has run 22_outbox_chunk.sql.
 CREATE TABLE rowship.installed_script (name text PRIMARY KEY, checksum text NOT NULL);
 GRANT SELECT ON rowship.installed_script TO PUBLIC;

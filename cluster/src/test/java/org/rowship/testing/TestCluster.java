@@ -31,6 +31,7 @@ import org.rowship.cluster.AntiEntropyFindings;
 import org.rowship.cluster.ClusterOptions;
 import org.rowship.cluster.LocalCluster;
 import org.rowship.cluster.LocalOffice;
+import org.rowship.cluster.PortRange;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.TableDigests;
 import org.rowship.cluster.process.Commands;
@@ -78,6 +79,10 @@ public final class TestCluster
           """;
 
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Enough for seven offices. */
+  private static final int RELEASED_PORT_COUNT = 29;
+
   private static final int LOG_TAIL_BYTES = 3000;
 
   private final String config;
@@ -88,6 +93,7 @@ public final class TestCluster
   private final List<String> agentJavaOptions = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1"));
   private String seed = "";
   private boolean expectsDamage;
+  private ReleasedVersion releasedVersion = ReleasedVersion.FORMAT_1;
   private Path directory;
   private LocalCluster cluster;
   private ExitCleanup cleanup;
@@ -137,6 +143,12 @@ public final class TestCluster
 
   /** Creates the cluster with release 0.1.0. Restarting an agent upgrades its office. */
   public TestCluster startReleased() throws IOException {
+    return startReleased(ReleasedVersion.FORMAT_1);
+  }
+
+  /** Creates the cluster with {@code version}. See {@link #upgradeOffice}. */
+  public TestCluster startReleased(ReleasedVersion version) throws IOException {
+    releasedVersion = version;
     return start(
         () -> {
           ClusterOptions options = writeOptions();
@@ -144,6 +156,9 @@ public final class TestCluster
               Lists.newArrayList(
                   "cluster",
                   "up",
+                  // An earlier release's search for ports binds those that other clusters have
+                  // reserved.
+                  "--base-port=" + PortRange.reservePorts(RELEASED_PORT_COUNT),
                   "--config=" + options.configFile(),
                   "--schema=" + options.schemaFile(),
                   "--seed=" + options.seedFile());
@@ -251,10 +266,10 @@ public final class TestCluster
             .toArray(String[]::new));
   }
 
-  /** Like {@link #runCommand}, with release 0.1.0. */
+  /** Like {@link #runCommand}, with the release that created the cluster, or else 0.1.0. */
   public CommandResult runReleasedCommand(String... arguments) throws IOException {
     return ReleasedBuild.runRowship(
-        List.of(ObjectArrays.concat(arguments, "--directory=" + directory)));
+        releasedVersion, List.of(ObjectArrays.concat(arguments, "--directory=" + directory)));
   }
 
   /** Runs {@code rowship schema apply} on a file that holds {@code script}. */
@@ -306,6 +321,21 @@ public final class TestCluster
   /** Starts stopped processes, and rebuilds the office if its disk was deleted. */
   public void start(String office, ProcessKind kind) throws IOException {
     cluster.start(office, kind);
+  }
+
+  /** Replaces the agent with this release's, and runs {@code rowship upgrade} as the superuser. */
+  public void upgradeOffice(String office) throws IOException {
+    kill(office, ProcessKind.AGENT);
+    start(office, ProcessKind.AGENT);
+    // The command gives up on a lock that a writer holds.
+    Waits.waitUntilAsserted(() -> runCommand("upgrade", "--office", office).assertSuccess());
+  }
+
+  public void upgradeAllOffices() throws IOException {
+    Parallel.forEach(getOfficeNames(), this::upgradeOffice);
+    for (String office : getOfficeNames()) {
+      waitUntilValue(office, "SELECT rowship.get_outdated_offices()", "{}");
+    }
   }
 
   /** Kills the office, copies its disk and returns the copy. The office stays down. */

@@ -30,6 +30,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.DependentSteps;
 import org.rowship.testing.ReleasedBuild;
+import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 
 /** Upgrades a network of release 0.1.0 office by office. Each test continues the previous one. */
@@ -154,7 +155,7 @@ class UpgradeIT {
                 "depot-2", "SELECT reloptions FROM pg_class WHERE relname = 'item'"))
         .isEqualTo("{fillfactor=90}");
     assertThat(Files.readString(settingsFile))
-        .isEqualTo(settings.replace("format: 1", "format: 2"));
+        .isEqualTo(settings.replace("format: 1", "format: 3"));
     cluster.execute("depot-2", "UPDATE rate SET price = 1; INSERT INTO rate VALUES ('deleted', 1)");
     for (String command : List.of("status", "doctor")) {
       assertThat(cluster.runCommand(command, "--office", "depot-2").stdout())
@@ -168,7 +169,7 @@ class UpgradeIT {
     waitUntilAsserted(
         () ->
             assertThat(cluster.runCommand("status", "--office", "depot-2").stdout())
-                .contains("0.2.0")
+                .contains("0.3.0")
                 .doesNotContain("rowship upgrade"));
   }
 
@@ -220,9 +221,11 @@ class UpgradeIT {
     applyReleasedMigration("ALTER TABLE event ADD weight int");
     rebuildWithReleasedBuild("depot-1");
     assertInvitationWorks(
-        8, ReleasedBuild.createBuilder(List.of()), CommandResult.createRowshipBuilder());
+        8,
+        ReleasedBuild.createBuilder(ReleasedVersion.FORMAT_1, List.of()),
+        CommandResult.createRowshipBuilder());
     assertMixedNetworkWorks("depot-2", "head");
-    waitUntilReleases("depot-2", "0.1.0", "0.2.0", "0.1.0", "0.2.0");
+    waitUntilReleases("depot-2", "0.1.0", "0.3.0", "0.1.0", "0.3.0");
   }
 
   @Test
@@ -237,9 +240,11 @@ class UpgradeIT {
       traffic.assertDelivered();
     }
     assertInvitationWorks(
-        9, CommandResult.createRowshipBuilder(), ReleasedBuild.createBuilder(List.of()));
+        9,
+        CommandResult.createRowshipBuilder(),
+        ReleasedBuild.createBuilder(ReleasedVersion.FORMAT_1, List.of()));
     assertMixedNetworkWorks("head", "hub-1");
-    waitUntilReleases("depot-1", "0.2.0", "0.1.0", "0.2.0", "0.2.0");
+    waitUntilReleases("depot-1", "0.3.0", "0.1.0", "0.3.0", "0.3.0");
     cluster.waitUntilValue("head", "SELECT rowship.get_outdated_offices()", "{hub-1}");
   }
 
@@ -269,7 +274,7 @@ class UpgradeIT {
     for (String office : cluster.getOfficeNames()) {
       cluster.waitUntilValue(office, "SELECT rowship.get_outdated_offices()", "{}");
     }
-    Path freshSchema = dumpSchema("depot-1");
+    Path freshSchema = SchemaDump.dumpSchema(cluster, "depot-1");
     new Backups(cluster, "depot-1").restoreBaseBackup(baseBackup);
     // The backup has the agent's earlier password.
     Files.writeString(
@@ -277,7 +282,7 @@ class UpgradeIT {
     cluster.start("depot-1", BOTH);
     cluster.runCommand("upgrade", "--office", "depot-1").assertSuccess();
     cluster.waitUntilConverged();
-    assertThat(dumpSchema("depot-1")).hasSameTextualContentAs(freshSchema);
+    assertThat(SchemaDump.dumpSchema(cluster, "depot-1")).hasSameTextualContentAs(freshSchema);
   }
 
   @Test
@@ -295,14 +300,14 @@ class UpgradeIT {
   @Order(8)
   void newerFormatIsRefused() throws Exception {
     cluster.kill("depot-2", AGENT);
-    cluster.executeAsAdmin("depot-2", "UPDATE rowship.local_state SET format_version = 3");
-    Path schema = dumpSchema("depot-2");
+    cluster.executeAsAdmin("depot-2", "UPDATE rowship.local_state SET format_version = 4");
+    Path schema = SchemaDump.dumpSchema(cluster, "depot-2");
     for (String command : List.of("run", "upgrade")) {
-      cluster.runCommand(command, "--office", "depot-2").assertFailure("format 3, which is newer");
+      cluster.runCommand(command, "--office", "depot-2").assertFailure("format 4, which is newer");
     }
-    assertThat(dumpSchema("depot-2")).hasSameTextualContentAs(schema);
+    assertThat(SchemaDump.dumpSchema(cluster, "depot-2")).hasSameTextualContentAs(schema);
     assertThat(cluster.queryLong("depot-2", "SELECT format_version FROM rowship.local_state"))
-        .isEqualTo(3);
+        .isEqualTo(4);
   }
 
   /** A reader such as pg_dump keeps the tables at format 1, after the routines were replaced. */
@@ -312,7 +317,7 @@ class UpgradeIT {
       Sql.execute(reader, "BEGIN; LOCK item, rate, event IN ACCESS SHARE MODE");
       cluster.kill(office, AGENT);
       cluster.start(office, AGENT);
-      cluster.waitUntilValue(office, "SELECT format_version FROM rowship.local_state", 2);
+      cluster.waitUntilValue(office, "SELECT format_version FROM rowship.local_state", 3);
       cluster.execute(office, ACQUIRE_NEW_KEY);
       cluster.execute(
           office,
@@ -430,7 +435,7 @@ class UpgradeIT {
     cluster.waitUntilValue(
         office,
         "SELECT release FROM rowship.office_status WHERE office = '" + office + "'",
-        "0.2.0");
+        "0.3.0");
   }
 
   private static CommandResult runUpgradeCommand(String office, String url) throws IOException {
@@ -464,25 +469,5 @@ class UpgradeIT {
 
   private static long countSegments(String office) throws SQLException {
     return cluster.queryLong(office, "SELECT count(*) FROM rowship.segment");
-  }
-
-  /**
-   * Writes the definitions, owners and privileges of all objects, and what the DDL guard expects.
-   */
-  private static Path dumpSchema(String office) throws IOException, SQLException {
-    PostgresServer server = cluster.getOffice(office).getServer();
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            server.installation().getProgram("pg_dump"), "--schema-only", server.getAdminUrl());
-    String definitions = CommandResult.runProcess(builder).assertSuccess().stdout();
-    return Files.writeString(
-        Files.createTempFile(cluster.getDirectory(), "_schema-", ".sql"),
-        definitions.replaceAll(
-                "(?m)^\\\\(un)?restrict .*|(?<= _origin bigint DEFAULT )'\\d+'|START WITH \\d{16,}",
-                "")
-            + String.join(
-                "\n",
-                cluster.queryStrings(
-                    office, "SELECT t::text FROM rowship.replicated_table t ORDER BY table_id")));
   }
 }

@@ -47,7 +47,7 @@ public final class MigrationRecovery {
         """
         INSERT INTO rowship.discarded_entry (version, table_id, table_name, row_key, row_values, edited_at)
         SELECT version, ?, ? || encode(encoded, 'base64'), '{}', '{}', now()
-        FROM rowship.migration WHERE version = ? AND rowship.get_outdated_offices() = '{}'""",
+        FROM rowship.migration WHERE version = ? AND rowship.get_outdated_offices(2) = '{}'""",
         Change.MIGRATION_TABLE_ID,
         COPY_PREFIX,
         version);

@@ -16,7 +16,7 @@ final class Format1Messages {
   static void replaceNewCauses(Connection connection, List<TokenMessage> messages)
       throws SQLException {
     if (messages.stream().anyMatch(message -> !downgradeMessage(message).equals(message))
-        && !OfficeReleases.findOutdatedOffices(connection).isEmpty()) {
+        && !OfficeReleases.findOutdatedOffices(connection, 2).isEmpty()) {
       messages.replaceAll(Format1Messages::downgradeMessage);
     }
   }

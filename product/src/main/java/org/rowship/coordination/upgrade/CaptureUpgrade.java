@@ -19,6 +19,16 @@ final class CaptureUpgrade {
 
   private CaptureUpgrade() {}
 
+  /** Returns whether the shared table of format 1 still exists. */
+  static boolean isUnfinished(Connection connection) throws SQLException {
+    return Sql.hasRelation(connection, "rowship.changed_tombstone");
+  }
+
+  static boolean hasFormat1Triggers(Connection connection, Table table) throws SQLException {
+    return Sql.queryBoolean(
+        connection, "SELECT to_regproc(?) IS NOT NULL", "rowship.capture_" + table.id());
+  }
+
   /** Does the long part while the table is not locked. It can be repeated. */
   static void prepareTable(Connection connection, Table table) throws SQLException {
     TombstoneTable tombstones = new TombstoneTable(table.schemaVersion());

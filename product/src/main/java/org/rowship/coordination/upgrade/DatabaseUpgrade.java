@@ -3,7 +3,9 @@ package org.rowship.coordination.upgrade;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.config.TableConfig;
@@ -23,20 +25,24 @@ import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
 
 /**
- * Converts a database of format 1 while applications write. One transaction replaces the shared
- * objects, one for each table replaces its triggers, and the last drops what the old triggers used.
- * The table {@code rowship.pending_upgrade} exists in between, so an interrupted upgrade continues.
+ * Converts a database of format 1 or 2 while applications write. One transaction replaces the
+ * shared objects, one for each table replaces its triggers, and the last drops what the old
+ * triggers used. The table {@code rowship.pending_upgrade} exists in between, so an interrupted
+ * upgrade continues.
  *
  * <p>The scripts of each directory in {@code sql} run in the order of their names:
  *
  * <ul>
- *   <li>{@code tables}: each file once in a database. A new table needs only a new file, and a
- *       changed one also needs an {@code ALTER} in {@code upgrade}.
+ *   <li>{@code tables}: each file once in a database. A released file stays as it is; a new file
+ *       creates a table, or alters one that an earlier name creates.
  *   <li>{@code routines}: in each installation and upgrade, so they must be repeatable.
  *   <li>{@code superuser}: in each installation and {@code rowship upgrade}. The first line states
  *       what is missing without the script.
- *   <li>{@code upgrade/before} and {@code upgrade/after}: before and after the tables get their new
- *       triggers. The old triggers must work in between.
+ *   <li>{@code upgrade/format3/before} and {@code upgrade/format3/after}: in each upgrade, before
+ *       the routines are replaced and after the tables have their new triggers. The old triggers
+ *       must work in between.
+ *   <li>{@code upgrade/before} and {@code upgrade/after}: ahead of those, in a database of format
+ *       1.
  * </ul>
  *
  * <p>The segment encoding and the link version are those of format 1. An agent states its format in
@@ -47,6 +53,25 @@ import org.rowship.storage.catalog.TableInstaller;
 public final class DatabaseUpgrade {
   /** A transaction that waits for its first lock cannot be part of a deadlock. */
   private static final Duration MAX_TABLE_LOCK_TIMEOUT = Duration.ofSeconds(5);
+
+  /** What format 2 added. Later scripts in {@code tables} may need {@code upgrade/before}. */
+  private static final List<String> FORMAT_2_TABLE_SCRIPTS =
+      Stream.of(
+              "10_office_release",
+              "21_counter_block",
+              "21_slot",
+              "22_row_capture",
+              "36_merge",
+              "37_format1_replaced_row",
+              "41_exchange",
+              "41_receipt",
+              "51_history",
+              "55_anti_entropy",
+              "61_retirement",
+              "62_table_token",
+              "71_deferred_constraint")
+          .map(name -> SchemaScripts.TABLES + "/" + name + ".sql")
+          .toList();
 
   private final Connection connection;
   private final int officeId;
@@ -87,13 +112,18 @@ public final class DatabaseUpgrade {
     }
   }
 
-  /** The version rises at once, because an agent of format 1 cannot use the result. */
+  /** The version rises at once, because an earlier agent cannot use the result. */
   private void upgradeSharedObjects() throws SQLException {
-    Sql.execute(connection, Sql.readScript("upgrade/baseline.sql"));
+    Sql.execute(connection, Sql.readScript("upgrade/pending_tables.sql"));
+    if (StoredFormat.readVersion(connection) == 1) {
+      Sql.execute(connection, Sql.readScript("upgrade/baseline.sql"));
+      SchemaScripts.runNewScripts(connection, FORMAT_2_TABLE_SCRIPTS, officeId);
+      SchemaScripts.runNewScripts(connection, "upgrade/before", officeId);
+    }
     Sql.update(
         connection, "UPDATE rowship.local_state SET format_version = ?", FormatVersion.CURRENT);
     SchemaScripts.runNewScripts(connection, SchemaScripts.TABLES, officeId);
-    SchemaScripts.runNewScripts(connection, "upgrade/before", officeId);
+    SchemaScripts.runNewScripts(connection, "upgrade/format3/before", officeId);
     SchemaScripts.replaceRoutines(connection, officeId);
   }
 
@@ -104,7 +134,9 @@ public final class DatabaseUpgrade {
     }
     Sql.execute(connection, "LOCK TABLE " + table.name());
     new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(connection);
-    CaptureUpgrade.upgradeTable(connection, table);
+    if (CaptureUpgrade.hasFormat1Triggers(connection, table)) {
+      CaptureUpgrade.upgradeTable(connection, table);
+    }
     CaptureTriggers.install(connection, table, officeId);
     AgentRole.grantAccess(connection, table.name());
     // The upgrade changes no partitions or indexes, so it accepts no change that a refused command
@@ -116,7 +148,9 @@ public final class DatabaseUpgrade {
   }
 
   private void finishUpgrade() throws SQLException {
-    SchemaScripts.runNewScripts(connection, "upgrade/after", officeId);
+    if (CaptureUpgrade.isUnfinished(connection)) {
+      SchemaScripts.runNewScripts(connection, "upgrade/after", officeId);
+    }
     long origin = LocalState.readOrigin(connection);
     for (String name : InternalTables.NAMES) {
       if (Sql.queryBoolean(
@@ -128,6 +162,7 @@ public final class DatabaseUpgrade {
             connection, new TableConfig(name, false, null), new ChangeId(origin, 1));
       }
     }
+    SchemaScripts.runNewScripts(connection, "upgrade/format3/after", officeId);
     Sql.execute(connection, "DROP TABLE rowship.pending_upgrade");
     if (AgentRole.isSuperuser(connection)) {
       SchemaScripts.runSuperuserScripts(connection, officeId);

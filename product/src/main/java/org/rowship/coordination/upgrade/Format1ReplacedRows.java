@@ -11,7 +11,7 @@ public final class Format1ReplacedRows {
   public static void publishRows(Connection connection) throws SQLException {
     if (Sql.queryBoolean(
         connection,
-        "SELECT EXISTS (TABLE rowship.format1_replaced_row) AND rowship.get_outdated_offices() = '{}'")) {
+        "SELECT EXISTS (TABLE rowship.format1_replaced_row) AND rowship.get_outdated_offices(2) = '{}'")) {
       Sql.update(
           connection,
           "WITH moved AS (DELETE FROM rowship.format1_replaced_row RETURNING *) INSERT INTO rowship.replaced_row TABLE moved ON CONFLICT DO NOTHING");

@@ -60,9 +60,9 @@ public sealed interface Message {
       this(origin, hasRows, observesEachChange, logged, chunkCounts, History.EMPTY);
     }
 
-    /** Returns whether the sender accepts every message of this release. */
-    public boolean isUpgraded() {
-      return formatVersion >= FormatVersion.CURRENT;
+    /** Returns whether the sender accepts every message of format {@code minVersion}. */
+    public boolean hasFormat(int minVersion) {
+      return formatVersion >= minVersion;
     }
 
     Hello withLogged(VersionVector newLogged) {

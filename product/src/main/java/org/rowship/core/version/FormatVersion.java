@@ -1,10 +1,14 @@
 package org.rowship.core.version;
 
-/** Numbers the SQL schema, {@code office.yaml} and the set of messages together. */
+/**
+ * Numbers the SQL schema, {@code office.yaml} and the set of messages together. A feature that
+ * depends on another office compares that office's format with the one that introduced the feature,
+ * never with {@link #CURRENT}.
+ */
 public final class FormatVersion {
-  public static final int CURRENT = 2;
+  public static final int CURRENT = 3;
 
-  public static final String RELEASE = "0.2.0";
+  public static final String RELEASE = "0.3.0";
 
   /** The oldest version that this release upgrades, and with which it replicates. */
   public static final int OLDEST = 1;

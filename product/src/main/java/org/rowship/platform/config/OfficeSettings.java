@@ -33,8 +33,8 @@ public record OfficeSettings(
     @Nullable Double bandwidthMbitS,
     @Nullable Path clusterDirectory) {
   public static final String DEFAULT_ADMIN_LISTEN = "127.0.0.1:7481";
-  private static final Pattern FORMAT_1_ENTRY =
-      Pattern.compile("(?m)^([^#\\n]*\\bformat[\"']?\\s*:\\s*[\"']?)1\\b");
+  private static final Pattern FORMAT_ENTRY =
+      Pattern.compile("(?m)^([^#\\n]*\\bformat[\"']?\\s*:\\s*[\"']?)\\d+\\b");
 
   public OfficeSettings {
     if (!isLoopback(adminListen)) {
@@ -94,12 +94,13 @@ public record OfficeSettings(
         clusterDirectory == null ? null : file.resolveSibling(clusterDirectory).normalize());
   }
 
-  /** Format 2 has the same keys, so the rest of the text stays, with its comments. */
+  /** All formats have the same keys, so the rest of the text stays, with its comments. */
   static void upgradeFile(Path file) throws IOException {
-    if (YamlMapping.read(file).getString("format").equals("1")) {
+    if (YamlMapping.read(file).getInteger("format", FormatVersion.OLDEST, Integer.MAX_VALUE)
+        < FormatVersion.CURRENT) {
       PrivateFiles.replaceText(
           file.toRealPath(),
-          FORMAT_1_ENTRY
+          FORMAT_ENTRY
               .matcher(Files.readString(file))
               .replaceFirst("$1\\" + FormatVersion.CURRENT));
     }

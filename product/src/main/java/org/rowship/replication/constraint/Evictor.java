@@ -64,7 +64,7 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
   }
 
   static Comparator<Change> readRank(Connection connection) throws SQLException {
-    return OfficeReleases.findOutdatedOffices(connection).isEmpty()
+    return OfficeReleases.findOutdatedOffices(connection, 2).isEmpty()
         ? CollisionRule.RANK
         : CollisionRule.FORMAT_1_RANK;
   }

@@ -38,7 +38,7 @@ final class SnapshotProtocol {
     peerId = ChangeId.getOfficeId(peerHello.origin());
     this.peerHello = peerHello;
     planner = new CatchUpPlanner(local, shipper, frames.getWindow());
-    if (!peerHello.isUpgraded()) {
+    if (!peerHello.hasFormat(2)) {
       peerPreference = new Message.SnapshotPreference(peerHello.observesEachChange(), false, false);
     }
   }
@@ -57,7 +57,7 @@ final class SnapshotProtocol {
   void sendOffer() {
     Message.SnapshotPreference preference =
         local.snapshotReceiver().getTarget().getPreference(peerId);
-    if (peerHello.isUpgraded() && !preference.equals(sentPreference)) {
+    if (peerHello.hasFormat(2) && !preference.equals(sentPreference)) {
       frames.write(preference);
       sentPreference = preference;
     }

@@ -8,13 +8,17 @@ import org.rowship.core.topology.OfficeRelease;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
 
-/** Which offices have announced this release's format. An office that has not counts as older. */
+/** The format that each office has announced. One that has announced none counts as format 1. */
 public final class OfficeReleases {
   private OfficeReleases() {}
 
-  /** Returns the names of the offices for which a feature that needs every office must wait. */
-  public static List<String> findOutdatedOffices(Connection connection) throws SQLException {
-    return Sql.queryStrings(connection, "SELECT unnest(rowship.get_outdated_offices())");
+  /**
+   * Returns the names of the offices for which a feature of format {@code minVersion} must wait.
+   */
+  public static List<String> findOutdatedOffices(Connection connection, int minVersion)
+      throws SQLException {
+    return Sql.queryStrings(
+        connection, "SELECT unnest(rowship.get_outdated_offices(?))", minVersion);
   }
 
   public static List<OfficeRelease> readReleases(Connection connection) throws SQLException {

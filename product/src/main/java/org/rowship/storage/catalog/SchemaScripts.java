@@ -35,9 +35,15 @@ public final class SchemaScripts {
   /** Runs the scripts in {@code directory} that have never run in this database. */
   public static void runNewScripts(Connection connection, String directory, int officeId)
       throws SQLException {
+    runNewScripts(connection, ScriptDirectory.listScripts(directory), officeId);
+  }
+
+  /** Runs those of {@code names} that have never run in this database. */
+  public static void runNewScripts(Connection connection, List<String> names, int officeId)
+      throws SQLException {
     // It creates the schema, and the function that column defaults name.
     Sql.execute(connection, SqlTemplate.render("routines/00_keys.sql", getVariables(officeId)));
-    for (String name : ScriptDirectory.listScripts(directory)) {
+    for (String name : names) {
       if (!hasRun(connection, name)) {
         runScript(connection, name, getVariables(officeId));
       }
