@@ -9,20 +9,23 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   FROM pg_class WHERE oid = live
 $$;
 
--- definition follows the table's name in CREATE INDEX. Equal indexes of two tables have one signature,
--- whose ordinal pairs duplicate indexes one to one.
+-- definition follows the table's name in CREATE INDEX. An index and its shadow, whose name has that index's OID, have one signature.
+-- It omits the text of expressions and predicates, which can change when that text is parsed again.
 CREATE OR REPLACE FUNCTION rowship.describe_indexes(table_oid oid) RETURNS TABLE (index_oid oid, definition text, signature text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN QUERY SELECT indexrelid, suffix, summary || row_number() OVER (PARTITION BY summary ORDER BY indexrelid)
+  RETURN QUERY SELECT indexrelid, suffix, concat((
+    CASE WHEN i.relnamespace = to_regnamespace('rowship_shadow') THEN i.relname::text ELSE 'index_' || indexrelid END,
+    i.relam, i.reloptions, i.reltablespace, indkey, indnkeyatts, indclass, indcollation, indoption, indpred IS NULL,
+    indisunique, indnullsnotdistinct, indisexclusion, indisvalid, indisready,
+    ARRAY(SELECT (atttypid, attoptions)::text FROM pg_attribute WHERE attrelid = indexrelid ORDER BY attnum)))
   FROM pg_index JOIN pg_class i ON i.oid = indexrelid,
     substr(pg_get_indexdef(indexrelid), 1 + length(format('CREATE %sINDEX %I ON %s%s',
-      CASE WHEN indisunique THEN 'UNIQUE ' END, i.relname, CASE i.relkind WHEN 'I' THEN 'ONLY ' END, table_oid::regclass))) suffix,
-    concat((suffix, indisunique, indisexclusion, indisvalid, indisready, i.reltablespace)) summary
+      CASE WHEN indisunique THEN 'UNIQUE ' END, i.relname, CASE i.relkind WHEN 'I' THEN 'ONLY ' END, table_oid::regclass))) suffix
   WHERE indrelid = table_oid;
 END $$;
 
--- Exchanges the heaps, indexes and TOAST tables of two tables, without locks or checks.
+-- Exchanges the heaps, indexes and TOAST tables of a table and its shadow, given in that order, without locks or checks.
 CREATE OR REPLACE FUNCTION rowship.swap_storage(tables oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   pair oid[];
@@ -35,15 +38,17 @@ BEGIN
       relfrozenxid = source.relfrozenxid, relminmxid = source.relminmxid,
       relpages = source.relpages, reltuples = source.reltuples, relallvisible = source.relallvisible
     FROM pg_class source WHERE target.oid = ANY (pair) AND source.oid = ANY (pair) AND target.oid <> source.oid;
-    -- The layout of a dropped column and the default of one that was added without a rewrite describe the files.
-    UPDATE pg_attribute target SET atthasmissing = source.atthasmissing, attmissingval = source.attmissingval,
-      attlen = source.attlen, attalign = source.attalign, attbyval = source.attbyval, attstorage = source.attstorage
-    FROM pg_attribute source WHERE target.attrelid = ANY (pair) AND source.attrelid = ANY (pair) AND target.attrelid <> source.attrelid
-      AND target.attnum = source.attnum AND (target.atthasmissing OR source.atthasmissing OR target.attisdropped);
-    -- So does the flag for broken HOT chains.
+    -- The flag for broken HOT chains describes the files.
     UPDATE pg_index target SET indcheckxmin = source.indcheckxmin FROM pg_index source
     WHERE target.indexrelid = ANY (pair) AND source.indexrelid = ANY (pair) AND target.indcheckxmin <> source.indcheckxmin;
   END LOOP;
+  -- The old files need the layout of the dropped columns, and the defaults of those that were added without a rewrite.
+  -- The table keeps both, because they also describe stored values of its row type. Its new rows have every column,
+  -- with null in the dropped ones, so they are valid in any layout.
+  UPDATE pg_attribute target SET atthasmissing = source.atthasmissing, attmissingval = source.attmissingval,
+    attlen = source.attlen, attalign = source.attalign, attbyval = source.attbyval, attstorage = source.attstorage
+  FROM pg_attribute source WHERE target.attrelid = tables[2] AND source.attrelid = tables[1]
+    AND target.attnum = source.attnum AND (source.atthasmissing OR source.attisdropped);
   -- A TOAST pointer contains the OID of its TOAST table, so that table moves with the heap. The toast.* options do not.
   UPDATE pg_depend SET refobjid = parent.oid FROM pg_class parent
   WHERE parent.oid = ANY (tables) AND classid = 'pg_class'::regclass AND objid = parent.reltoastrelid AND deptype = 'i';
@@ -117,6 +122,18 @@ BEGIN
   END IF;
   PERFORM rowship.promote_predicate_locks(live::oid, shadow::oid);
   PERFORM rowship.swap_storage(ARRAY[live, shadow]::oid[]);
+END $$;
+
+-- An exchange by format 1 or 2 gave each dropped column the layout of int. Only a string type has kept a trace of its own layout:
+-- its collation. The collation "C" can also mean the type name, which has a fixed length.
+DO $$
+DECLARE
+  damaged tid[] := ARRAY(SELECT a.ctid FROM pg_attribute a JOIN pg_attribute stamp USING (attrelid)
+    WHERE a.attisdropped AND a.attlen = 4 AND a.attcollation NOT IN (0, 'pg_catalog."C"'::regcollation) AND stamp.attname = '_origin_counter');
+BEGIN
+  IF damaged <> '{}' THEN
+    UPDATE pg_attribute SET attlen = -1, attbyval = false, attstorage = 'x' WHERE ctid = ANY (damaged);
+  END IF;
 END $$;
 
 -- A shadow lacks the policies of its table, so only the agent may use the schema, whatever the default privileges say.
