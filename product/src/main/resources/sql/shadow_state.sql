@@ -6,8 +6,9 @@ CREATE UNLOGGED TABLE rowship_shadow.changed_key (table_id int NOT NULL, key byt
   WITH (autovacuum_enabled = off);
 
 -- What the snapshot says about a key, unless that is just the shadow's row or tombstone. record is a version that was
--- removed from the shadow, which may also be a local one. block is a list of the snapshot's changes.
-CREATE UNLOGGED TABLE rowship_shadow.saved_version (table_id int NOT NULL, key bytea NOT NULL, record bytea, block bytea)
+-- removed from the shadow, which may also be a local one. block is a list of the snapshot's changes,
+-- and block_bytes their uncompressed size.
+CREATE UNLOGGED TABLE rowship_shadow.saved_version (table_id int NOT NULL, key bytea NOT NULL, record bytea, block bytea, block_bytes int)
   WITH (autovacuum_enabled = off);
 CREATE INDEX ON rowship_shadow.saved_version (table_id, key);
 

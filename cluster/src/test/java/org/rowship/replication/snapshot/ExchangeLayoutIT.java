@@ -35,19 +35,23 @@ class ExchangeLayoutIT {
   void keepsStoredValuesOfRowType() throws Exception {
     cluster.applyMigration("ALTER TABLE shipment ADD lane int DEFAULT 7").assertSuccess();
     cluster.waitUntilConverged();
-    cluster.execute("depot", "CREATE TABLE shipment_history AS SELECT s AS old_row FROM shipment s");
+    cluster.execute(
+        "depot", "CREATE TABLE shipment_history AS SELECT s AS old_row FROM shipment s");
     cluster.applyMigration("ALTER TABLE shipment DROP remark, DROP sealed").assertSuccess();
     cluster.waitUntilConverged();
     List<String> expectedAttributes = cluster.queryStrings("depot", ATTRIBUTES);
 
     SnapshotFixtures.withholdChanges(
-        cluster, "INSERT INTO shipment SELECT generate_series(2, 40000), 1, 1, NULL");
+        cluster, "INSERT INTO shipment (id, weight_kg, price_cents, lane) SELECT generate_series(2, 40000), 1, 1, NULL");
     cluster.start("depot", ProcessKind.AGENT);
 
     assertThat(SnapshotFixtures.waitUntilMerged(cluster)).contains("by a table exchange");
     assertThat(cluster.queryString("depot", HISTORY)).isEqualTo("1 120 45900");
     assertThat(cluster.queryStrings("depot", ATTRIBUTES)).isEqualTo(expectedAttributes);
-    assertThat(cluster.queryString("depot", "SELECT string_agg(id || ' ' || lane, ',') FROM shipment WHERE lane IS NOT NULL"))
+    assertThat(
+            cluster.queryString(
+                "depot",
+                "SELECT string_agg(id || ' ' || lane, ',') FROM shipment WHERE lane IS NOT NULL"))
         .isEqualTo("1 7");
     SnapshotFixtures.checkStorage(cluster);
   }

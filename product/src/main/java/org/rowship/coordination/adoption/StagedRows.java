@@ -1,10 +1,12 @@
 package org.rowship.coordination.adoption;
 
+import static java.util.Objects.requireNonNull;
+
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +16,8 @@ import org.rowship.core.codec.BlockCodec;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.SchemaVersion;
-import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
-import org.rowship.storage.store.TombstoneStore;
+import org.rowship.storage.store.WinnerReader;
 
 /** Reads the rows that were set aside, a page at a time, and compares them with the first copy. */
 final class StagedRows {
@@ -61,21 +62,25 @@ final class StagedRows {
 
   List<Comparison> compareRows(Catalog catalog, List<Change> staged) throws SQLException {
     List<Change> page = catalog.upgradeChanges(staged);
-    Map<RowKey, Change> stored = new HashMap<>();
+    IdentityHashMap<Change, Outcome> outcomes = new IdentityHashMap<>();
     for (List<Change> group : Change.groupByTable(page)) {
       SchemaVersion schemaVersion = catalog.getTable(group.get(0).key().tableId()).schemaVersion();
-      new TombstoneStore(connection, schemaVersion)
-          .readTombstones(group)
-          .forEach(row -> stored.put(row.key(), row));
-      new RowStore(connection, schemaVersion)
-          .readRows(group, false)
-          .forEach(row -> stored.put(row.key(), row));
+      new WinnerReader(connection, schemaVersion)
+          .forEachGroup(
+              group,
+              winners -> {
+                Map<RowKey, Change> stored = new HashMap<>();
+                winners.getWinners().forEach(row -> stored.put(row.key(), row));
+                winners
+                    .keys()
+                    .forEach(
+                        change ->
+                            outcomes.put(change, compareRow(change, stored.get(change.key()))));
+              });
     }
-    List<Comparison> comparisons = new ArrayList<>();
-    page.forEach(
-        change ->
-            comparisons.add(new Comparison(change, compareRow(change, stored.get(change.key())))));
-    return comparisons;
+    return page.stream()
+        .map(change -> new Comparison(change, requireNonNull(outcomes.get(change))))
+        .toList();
   }
 
   private static Outcome compareRow(Change staged, @Nullable Change stored) {

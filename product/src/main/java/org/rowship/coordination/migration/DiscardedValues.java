@@ -79,7 +79,7 @@ final class DiscardedValues {
         connection,
         "SELECT %s FROM %s t WHERE t.origin >> 48 = ? AND %s"
             .formatted(
-                StoredChanges.getTombstoneRecord(schemaVersion),
+                StoredChanges.getTombstoneStampRecord(schemaVersion),
                 new TombstoneTable(schemaVersion).getSubquery(),
                 StoredChanges.getUnknownCondition(
                     migration.headVersionVector().filterOffice(officeId), "t.origin", "t.counter")),

@@ -57,9 +57,10 @@ public final class ViolatingRows {
   }
 
   /**
-   * Returns the rows that block the next migration, or none if no rows do. Of rows that collide,
-   * the one that the head office had stays, or else the oldest. {@code connection} must be in
-   * auto-commit mode. The violating tables are locked while their rows are copied twice.
+   * Returns the rows that block the next migration, without their values, or none if no rows do. Of
+   * rows that collide, the one that the head office had stays, or else the oldest. {@code
+   * connection} must be in auto-commit mode. The violating tables are locked while their rows are
+   * copied twice.
    */
   public static List<Change> findRows(Connection connection, int officeId) throws SQLException {
     int version = MigrationStore.readPendingVersion(connection);
@@ -184,7 +185,7 @@ public final class ViolatingRows {
       String query =
           "SELECT %s FROM %s t WHERE %s IN (SELECT unnest(?::bytea[])) AND %s"
               .formatted(
-                  StoredChanges.getRowRecord(schemaVersion),
+                  StoredChanges.getRowStampRecord(schemaVersion),
                   schemaVersion.tableName(),
                   schemaVersion.getKeyImage("t"),
                   filter);

@@ -63,8 +63,8 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
           tokens.keySet().stream().map(key -> Iterables.get(losersByKey.get(key), 0)).toList();
       for (Change winner :
           Iterables.concat(
-              new RowStore(connection, table).readRows(candidates, false),
-              new TombstoneStore(connection, table).readTombstones(candidates))) {
+              new RowStore(connection, table).readStamps(candidates, false),
+              new TombstoneStore(connection, table).readStamps(candidates))) {
         losersByKey.get(winner.key()).stream()
             .filter(loser -> StaleTransfer.hidesEdit(winner.stamp(), loser.stamp()))
             .max(Comparator.comparing(Change::stamp))

@@ -2,7 +2,6 @@ package org.rowship.operations.comparison;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
@@ -35,6 +35,7 @@ import org.rowship.storage.store.RowPartitioner;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.TombstoneStore;
+import org.rowship.storage.store.WinnerReader;
 
 /**
  * Replaces the heads of some keys by another office's, or merges the two, and logs the replaced
@@ -68,12 +69,12 @@ final class RepairJob implements ApplyJob {
     this.sourceId = sourceId;
   }
 
-  /** Returns the winner and the losers that are heads, for each key. */
-  static List<Change> readHeads(
-      Connection connection, SchemaVersion schemaVersion, List<Change> keys) throws SQLException {
-    List<Change> heads =
-        new ArrayList<>(new RowStore(connection, schemaVersion).readRows(keys, false));
-    heads.addAll(new TombstoneStore(connection, schemaVersion).readTombstones(keys));
+  /** Returns the winner and the losers that are heads, for each key of {@code group}. */
+  static List<Change> readHeads(Connection connection, WinnerReader.Group group)
+      throws SQLException {
+    List<Change> keys = group.keys();
+    List<Change> heads = new ArrayList<>(group.rows());
+    heads.addAll(group.tombstones());
     ChangeRelation relation = new ChangeRelation(keys).withRowKey();
     heads.addAll(
         Sql.query(
@@ -84,25 +85,19 @@ final class RepairJob implements ApplyJob {
     return heads;
   }
 
-  /** Splits {@code keys} into groups whose heads fit in memory, and keeps their order. */
-  static List<List<Change>> partitionKeys(
+  /** Returns the memory that the losers of each key need. */
+  static ToLongFunction<Change> measureLosers(
       Connection connection, SchemaVersion table, List<Change> keys) throws SQLException {
-    ChangeRelation relation = new ChangeRelation(keys).withRowKey();
-    if (!Sql.queryBoolean(
-        connection,
-        LOSERS.formatted("sum(length(t.row_values)) > " + MAX_LOSER_BYTES, relation.toSql()),
-        relation.getParameters())) {
-      return RowPartitioner.partitionByRowSize(connection, table, keys);
-    } else if (keys.size() == 1) {
+    ToLongFunction<Change> loserBytes =
+        RowPartitioner.measureEntries(
+            connection, keys, "rowship.conflict_entry", "t.is_head", "length(t.row_values)");
+    if (keys.stream().anyMatch(key -> loserBytes.applyAsLong(key) > MAX_LOSER_BYTES)) {
       throw new SQLException(
           "the conflicts of one row of %s have more than %s bytes; rebuild the office instead"
               .formatted(table.tableName(), MAX_LOSER_BYTES));
     }
-    List<List<Change>> groups = new ArrayList<>();
-    for (List<Change> half : Lists.partition(keys, (keys.size() + 1) / 2)) {
-      groups.addAll(partitionKeys(connection, table, half));
-    }
-    return groups;
+    ToLongFunction<Change> stampBytes = new ConflictStore(connection).measureHeadStamps(keys);
+    return key -> loserBytes.applyAsLong(key) + stampBytes.applyAsLong(key);
   }
 
   List<String> getRepairedKeys() {
@@ -124,9 +119,10 @@ final class RepairJob implements ApplyJob {
     Connection connection = transaction.getConnection();
     repairedKeys.clear();
     List<Change> keys = new HeadQueries(schemaVersion).toChanges(List.copyOf(expected.keySet()));
-    for (List<Change> group : partitionKeys(connection, schemaVersion, keys)) {
-      repairKeys(transaction, group);
-    }
+    RowPartitioner.forEachGroup(
+        keys,
+        measureLosers(connection, schemaVersion, keys),
+        group -> repairKeys(transaction, group));
     if (unproven != null && !repairedKeys.isEmpty()) {
       ComparisonRequests.recordRepair(
           connection, sourceId, repairedKeys.size(), deliveredIds.build());
@@ -139,9 +135,17 @@ final class RepairJob implements ApplyJob {
       throws SQLException {
     Connection connection = transaction.getConnection();
     new TombstoneStore(connection, schemaVersion).lockKeys(candidates);
-    new RowStore(connection, schemaVersion).readRows(candidates, true);
-    List<Change> keys = filterKeys(connection, candidates, true);
-    List<Change> heads = readHeads(connection, schemaVersion, keys);
+    new RowStore(connection, schemaVersion).readStamps(candidates, true);
+    new WinnerReader(connection, schemaVersion)
+        .forEachGroup(
+            filterKeys(connection, candidates, true), group -> repairGroup(transaction, group));
+  }
+
+  private void repairGroup(ApplyTransaction transaction, WinnerReader.Group group)
+      throws SQLException {
+    Connection connection = transaction.getConnection();
+    List<Change> keys = group.keys();
+    List<Change> heads = readHeads(connection, group);
     newHeads.clear();
     newHeads.putAll(sourceHeads);
     if (unproven != null) {
@@ -153,7 +157,7 @@ final class RepairJob implements ApplyJob {
       }
     }
     logReplacedHeads(transaction, heads);
-    clearKeys(transaction, keys);
+    clearKeys(transaction, group);
     transaction
         .getChecks()
         .applyBisecting(
@@ -226,12 +230,14 @@ final class RepairJob implements ApplyJob {
    * Leaves no head that the merge would keep. A row that stays gets an ID that the source lacks and
    * is not deleted, because an application that waits for its lock would then miss it.
    */
-  private void clearKeys(ApplyTransaction transaction, List<Change> keys) throws SQLException {
+  private void clearKeys(ApplyTransaction transaction, WinnerReader.Group group)
+      throws SQLException {
+    List<Change> keys = group.keys();
     Connection connection = transaction.getConnection();
     RowStore rows = new RowStore(connection, schemaVersion);
     List<Change> updates = new ArrayList<>();
     List<Change> deletes = new ArrayList<>();
-    for (Change row : rows.readRows(keys, false)) {
+    for (Change row : group.rows()) {
       if (newHeads.containsKey(row.key())) {
         updates.add(withNewId(connection, row));
       } else {

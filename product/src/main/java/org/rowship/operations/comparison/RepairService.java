@@ -2,6 +2,7 @@ package org.rowship.operations.comparison;
 
 import com.google.common.collect.Maps;
 import java.io.ByteArrayOutputStream;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.routing.RpcException;
 import org.rowship.replication.apply.Applier;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.store.RowPartitioner;
+import org.rowship.storage.store.WinnerReader;
 
 /** Copies rows from the source office's snapshot to the office that is repaired. */
 final class RepairService {
@@ -39,15 +42,18 @@ final class RepairService {
    */
   static HeadSlice readHeads(OfficeSnapshot snapshot, ReadHeads request) throws SQLException {
     SchemaVersion table = snapshot.getScannedSchemaVersion();
-    List<Change> keys =
-        RepairJob.partitionKeys(
-                snapshot.getConnection(), table, snapshot.getQueries().toChanges(request.keys()))
-            .get(0);
-    List<Change> heads = RepairJob.readHeads(snapshot.getConnection(), table, keys);
+    Connection connection = snapshot.getConnection();
+    List<Change> keys = snapshot.getQueries().toChanges(request.keys());
+    WinnerReader.Group group =
+        new WinnerReader(connection, table)
+            .readFirstGroup(
+                RowPartitioner.partitionKeys(keys, RepairJob.measureLosers(connection, table, keys))
+                    .get(0));
+    List<Change> heads = RepairJob.readHeads(connection, group);
     byte[] block = heads.isEmpty() ? new byte[0] : BlockCodec.encode(heads);
     int end = Math.min(block.length, request.offset() + SLICE_BYTES);
     return new HeadSlice(
-        keys.size(), Arrays.copyOfRange(block, request.offset(), end), end == block.length);
+        group.keys().size(), Arrays.copyOfRange(block, request.offset(), end), end == block.length);
   }
 
   /** Returns the keys that were repaired. */

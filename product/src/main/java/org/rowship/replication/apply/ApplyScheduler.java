@@ -36,6 +36,9 @@ public final class ApplyScheduler {
   /** A channel with more pending changes has a backlog. */
   private static final int BACKLOG_ROW_COUNT = 1000;
 
+  /** A decoded change takes about 400 bytes of heap, however small its image is. */
+  private static final int MAX_DECODED_ROW_COUNT = 100_000;
+
   private static final int STALLED_FAILURE_COUNT = 3;
 
   /** The log's commits already space the live batches, so this only bounds their rate. */
@@ -156,7 +159,10 @@ public final class ApplyScheduler {
   private boolean scheduleBacklogBatch(VersionVector applied, long nowNanos) throws SQLException {
     for (ApplyChannel channel : roundRobin) {
       LogEntry next = channel.peekEntry(applied, nowNanos);
-      if (next == null || !needsOwnBatch(channel, next) || waitsForStream(channel, next)) {
+      if (next == null
+          || !needsOwnBatch(channel, next)
+          || waitsForStream(channel, next)
+          || waitsForMemory(next)) {
         continue;
       }
       LockPolicy policy = channel.getLockPolicy(next, nowNanos);
@@ -181,6 +187,14 @@ public final class ApplyScheduler {
       return true;
     }
     return false;
+  }
+
+  /** A transaction is never split, so it can have many times the rows of a batch. */
+  private boolean waitsForMemory(LogEntry next) {
+    return next.segment().rowCount() > BATCH_ROW_COUNT
+        && !ScheduledBatch.isStreamed(next.segment())
+        && running.stream().mapToLong(ScheduledBatch::getDecodedRowCount).sum()
+            > MAX_DECODED_ROW_COUNT;
   }
 
   /**

@@ -140,7 +140,7 @@ public final class FastPath {
   private static List<Change> undoInsertsOverTombstones(
       RowStore rows, TombstoneStore tombstones, List<Change> inserted) throws SQLException {
     List<Change> undone =
-        excludeKeys(inserted, excludeKeys(inserted, tombstones.readTombstones(inserted)));
+        excludeKeys(inserted, excludeKeys(inserted, tombstones.readStamps(inserted)));
     rows.deleteRows(undone.stream().map(change -> change.withBase(change.id())).toList());
     return undone;
   }

@@ -22,6 +22,7 @@ final class MergeWriter {
   private final List<Change> inserts = new ArrayList<>();
   private final List<Change> tombstones = new ArrayList<>();
   private final ConflictWriter conflicts = new ConflictWriter();
+  private long promotedBytes;
 
   MergeWriter(ApplyTransaction transaction) {
     this.transaction = transaction;
@@ -33,16 +34,25 @@ final class MergeWriter {
     conflicts.addRow(stored.losers, stored.missingBases, merged);
   }
 
+  /** Returns the size of the stored losers that it has read because they became winners. */
+  long getPromotedBytes() {
+    return promotedBytes;
+  }
+
   /** Stored losers are read without their values, which only a promoted one needs. */
   private Change readValues(StoredRow stored, Change winner) throws SQLException {
-    return stored.losers.stream().anyMatch(loser -> loser.change().id().equals(winner.id()))
-        ? new ConflictStore(transaction.getConnection())
+    if (stored.losers.stream().noneMatch(loser -> loser.change().id().equals(winner.id()))) {
+      return winner;
+    }
+    Change promoted =
+        new ConflictStore(transaction.getConnection())
             .findHeads(List.of(winner)).stream()
                 .findAny()
                 .orElseThrow(
                     () -> new RetryException("loser " + winner.id() + " expired meanwhile"))
-                .change()
-        : winner;
+                .change();
+    promotedBytes += promoted.getByteCount();
+    return promoted;
   }
 
   private void addWinner(@Nullable Change stored, boolean isInTable, Change winner)

@@ -122,9 +122,7 @@ final class ObservedWriter {
     // A local insert can commit just before the key lock is granted.
     locked.putAll(rows.lockRows(absent));
     Map<RowKey, ChangeId> tombstoneIds = new HashMap<>();
-    tombstones
-        .readTombstones(absent)
-        .forEach(stored -> tombstoneIds.put(stored.key(), stored.id()));
+    tombstones.readStamps(absent).forEach(stored -> tombstoneIds.put(stored.key(), stored.id()));
     List<Change> matches = new ArrayList<>();
     for (Change change : netChanges) {
       RowKey key = change.key();

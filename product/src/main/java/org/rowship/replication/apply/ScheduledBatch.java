@@ -71,6 +71,11 @@ public final class ScheduledBatch {
     return changes;
   }
 
+  /** Returns the number of changes that it holds in memory together. */
+  long getDecodedRowCount() {
+    return isStreamed() ? 0 : entries.stream().mapToLong(entry -> entry.segment().rowCount()).sum();
+  }
+
   boolean isLive() {
     return isLive;
   }

@@ -3,7 +3,6 @@ package org.rowship.replication.apply;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -15,10 +14,8 @@ import org.rowship.core.conflict.RowHeads;
 import org.rowship.core.version.ChangeId;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.ConflictStore;
-import org.rowship.storage.store.ReadLimit;
 import org.rowship.storage.store.RowPartitioner;
-import org.rowship.storage.store.RowStore;
-import org.rowship.storage.store.TombstoneStore;
+import org.rowship.storage.store.WinnerReader;
 
 /** Locks rows, reads their heads, lets the caller merge into them, and stores the result. */
 public final class SlowPath {
@@ -43,8 +40,18 @@ public final class SlowPath {
    */
   public static void mergeRows(ApplyTransaction transaction, List<Change> changes, Merger merger)
       throws SQLException {
-    mergeRows(
-        transaction, changes, (store, keys, missingBases) -> store.readHeadStamps(keys), merger);
+    if (changes.isEmpty()) {
+      return;
+    }
+    RowPartitioner.forEachGroup(
+        changes,
+        new ConflictStore(transaction.getConnection()).measureHeadStamps(changes),
+        group ->
+            mergeRows(
+                transaction,
+                group,
+                (store, keys, missingBases) -> store.readHeadStamps(keys),
+                merger));
   }
 
   /**
@@ -72,37 +79,21 @@ public final class SlowPath {
     for (List<Change> tableChanges : Change.groupByTable(changes)) {
       SchemaVersion schemaVersion =
           transaction.getCatalog().getTable(tableChanges.get(0).key().tableId()).schemaVersion();
-      if (!tryMerge(
-          transaction,
-          schemaVersion,
-          tableChanges,
-          losers,
-          merger,
-          ReadLimit.createForKeys(tableChanges.size()))) {
-        for (List<Change> group :
-            RowPartitioner.partitionByRowSize(
-                transaction.getConnection(), schemaVersion, tableChanges)) {
-          tryMerge(transaction, schemaVersion, group, losers, merger, ReadLimit.createUnlimited());
-        }
-      }
+      new WinnerReader(transaction.getConnection(), schemaVersion)
+          .forEachLockedGroup(
+              tableChanges, group -> mergeGroup(transaction, schemaVersion, group, losers, merger));
     }
   }
 
-  /** Returns false, with nothing merged, if the stored rows exceed {@code limit}. */
-  private static boolean tryMerge(
+  private static void mergeGroup(
       ApplyTransaction transaction,
       SchemaVersion schemaVersion,
-      List<Change> changes,
+      WinnerReader.Group group,
       LoserReader losers,
-      Merger merger,
-      ReadLimit limit)
+      Merger merger)
       throws SQLException {
-    Map<RowKey, StoredRow> rows = new HashMap<>(changes.size() * 2);
-    changes.forEach(change -> rows.put(change.key(), new StoredRow()));
-    lockWinners(transaction, schemaVersion, changes, rows, limit);
-    if (limit.isExceeded()) {
-      return false;
-    }
+    List<Change> changes = group.keys();
+    Map<RowKey, StoredRow> rows = StoredRow.indexWinners(group);
     ConflictStore conflicts = new ConflictStore(transaction.getConnection());
     List<Change> missingBases = conflicts.readMissingBases(changes);
     missingBases.forEach(base -> requireNonNull(rows.get(base.key())).missingBases.add(base));
@@ -116,42 +107,11 @@ public final class SlowPath {
       RowHeads heads = row.toHeads();
       merger.merge(change.key(), heads, isKnown);
       writer.addRow(row, heads);
+      if (writer.getPromotedBytes() > RowPartitioner.MAX_GROUP_BYTES) {
+        writer.write(schemaVersion);
+        writer = new MergeWriter(transaction);
+      }
     }
     writer.write(schemaVersion);
-    return true;
-  }
-
-  /**
-   * A key without a row is locked through its tombstone entry, as the capture trigger does. A local
-   * insert can commit just before that lock is granted, so the table is read again after it.
-   */
-  private static void lockWinners(
-      ApplyTransaction transaction,
-      SchemaVersion schemaVersion,
-      List<Change> changes,
-      Map<RowKey, StoredRow> rows,
-      ReadLimit limit)
-      throws SQLException {
-    RowStore table = new RowStore(transaction.getConnection(), schemaVersion);
-    TombstoneStore tombstones = new TombstoneStore(transaction.getConnection(), schemaVersion);
-    List<Change> live = table.readRows(changes, true, limit);
-    setWinners(live, rows);
-    if (limit.isExceeded() || live.size() == changes.size()) {
-      return;
-    }
-    List<Change> absent = FastPath.excludeKeys(changes, live);
-    tombstones.lockKeys(absent);
-    tombstones
-        .readTombstones(absent)
-        .forEach(winner -> requireNonNull(rows.get(winner.key())).winner = winner);
-    setWinners(table.readRows(absent, true, limit), rows);
-  }
-
-  private static void setWinners(List<Change> live, Map<RowKey, StoredRow> rows) {
-    for (Change winner : live) {
-      StoredRow row = requireNonNull(rows.get(winner.key()));
-      row.winner = winner;
-      row.isInTable = true;
-    }
   }
 }

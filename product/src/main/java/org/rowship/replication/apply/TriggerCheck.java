@@ -17,8 +17,7 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
-import org.rowship.storage.store.RowStore;
-import org.rowship.storage.store.TombstoneStore;
+import org.rowship.storage.store.WinnerReader;
 
 /** A trigger that fires for applied changes can store another row than the origin has. */
 public final class TriggerCheck {
@@ -72,20 +71,23 @@ public final class TriggerCheck {
     for (Map.Entry<SchemaVersion, List<Change>> group :
         transaction.groupBySchemaVersion(changes).entrySet()) {
       SchemaVersion schemaVersion = group.getKey();
-      List<Change> rows =
-          new RowStore(transaction.getConnection(), schemaVersion)
-              .readRows(group.getValue(), false);
-      checkRows(schemaVersion, group.getValue(), rows);
-      // Whichever change wins, its key has a row or a tombstone, unless a trigger moved the row.
-      List<Change> absent = FastPath.excludeKeys(group.getValue(), rows);
-      List<Change> moved =
-          FastPath.excludeKeys(
-              absent,
-              new TombstoneStore(transaction.getConnection(), schemaVersion)
-                  .readTombstones(absent));
-      if (!moved.isEmpty()) {
-        throw createKeyException(schemaVersion, moved.get(0).key());
-      }
+      new WinnerReader(transaction.getConnection(), schemaVersion)
+          .forEachRowGroup(
+              group.getValue(), stored -> checkGroup(transaction, schemaVersion, stored));
+    }
+  }
+
+  private static void checkGroup(
+      ApplyTransaction transaction, SchemaVersion schemaVersion, WinnerReader.Group stored)
+      throws SQLException {
+    checkRows(schemaVersion, stored.keys(), stored.rows());
+    // Whichever change wins, its key has a row or a tombstone, unless a trigger moved the row.
+    List<Change> absent = FastPath.excludeKeys(stored.keys(), stored.rows());
+    List<Change> moved =
+        FastPath.excludeKeys(
+            absent, transaction.getTombstoneStore(schemaVersion).readStamps(absent));
+    if (!moved.isEmpty()) {
+      throw createKeyException(schemaVersion, moved.get(0).key());
     }
   }
 

@@ -15,7 +15,7 @@ import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.StoredChanges;
 
-/** The rows in the table that collide with one change, in descending rank. */
+/** The rows in the table that collide with one change, in descending rank and without values. */
 record Colliders(List<Collider> list) {
   record Collider(Change row, String keyJson, boolean isExclusion) {}
 
@@ -92,7 +92,7 @@ record Colliders(List<Collider> list) {
         .formatted(
             String.join(", ", values),
             index.predicate(),
-            StoredChanges.getRowRecord(schemaVersion),
+            StoredChanges.getRowStampRecord(schemaVersion),
             schemaVersion.joinKeyColumns("t.%s", ", "),
             index.isExclusion(),
             schemaVersion.tableName(),

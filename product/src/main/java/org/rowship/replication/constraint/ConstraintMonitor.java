@@ -19,7 +19,6 @@ import org.rowship.replication.constraint.TableConstraints.ForeignKey;
 import org.rowship.storage.catalog.CatalogCache;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.log.ChannelStatus;
-import org.rowship.storage.store.RowPartitioner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -217,11 +216,8 @@ public final class ConstraintMonitor {
       }
       return;
     }
-    for (List<Change> keys :
-        RowPartitioner.partitionChanges(
-            connection, table.schemaVersion(), checks.readKeys(table.schemaVersion(), checkIds))) {
-      checkRows(connection, table, keys, dependencyVector);
-    }
+    checkRows(
+        connection, table, checks.readKeys(table.schemaVersion(), checkIds), dependencyVector);
   }
 
   private void checkRows(

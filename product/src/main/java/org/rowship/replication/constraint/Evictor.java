@@ -23,6 +23,7 @@ import org.rowship.storage.catalog.OfficeReleases;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.TombstoneStore;
+import org.rowship.storage.store.WinnerReader;
 
 /**
  * Applies the {@link CollisionRule} to one table, inside the caller's transaction. An evicted row
@@ -35,6 +36,7 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
   private final TableConstraints table;
   private final DependencyVector dependencyVector;
   private final RowStore rows;
+  private final WinnerReader reader;
   private final TombstoneStore tombstones;
   private final ViolationStore violations;
   private final PendingChecks checks;
@@ -50,6 +52,7 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
     this.table = table;
     this.dependencyVector = dependencyVector;
     rows = new RowStore(connection, table.schemaVersion());
+    reader = new WinnerReader(connection, table.schemaVersion());
     tombstones = new TombstoneStore(connection, table.schemaVersion());
     violations = new ViolationStore(connection, table.schemaVersion(), ViolationStore.EVICTION);
     checks = new PendingChecks(connection);
@@ -78,8 +81,18 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
 
   @Override
   public void evictRow(Change row) throws SQLException {
-    storeEvicted(List.of(row.withBase(row.id())));
-    evictedDuplicates.add(row.key());
+    evictRows(List.of(row));
+  }
+
+  /** Evicts rows of the table, of which only the keys and stamps are given. */
+  void evictRows(List<Change> stamps) throws SQLException {
+    reader.forEachRowGroup(
+        stamps,
+        group -> {
+          checkUnchanged(toVersions(group.rows()).equals(toVersions(group.keys())));
+          storeEvicted(group.rows().stream().map(row -> row.withBase(row.id())).toList());
+        });
+    stamps.forEach(row -> evictedDuplicates.add(row.key()));
   }
 
   /** Stores winners as evicted. The base of each is the row that the table holds for it, if any. */
@@ -115,27 +128,35 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
     }
   }
 
-  /** Returns the rows with these keys that violate a deferrable constraint. */
+  /** Returns those of {@code keys} whose rows violate a deferrable constraint. */
   List<Change> findDuplicates(List<Change> keys) throws SQLException {
-    List<Change> stored = rows.readRows(keys, false);
-    List<Colliders> colliders =
-        Colliders.findColliders(connection, table, table.getIndexes(true), stored);
     List<Change> duplicates = new ArrayList<>();
-    for (int index = 0; index < stored.size(); index++) {
-      if (!colliders.get(index).list().isEmpty()) {
-        duplicates.add(stored.get(index));
-      }
-    }
+    reader.forEachRowGroup(
+        keys,
+        group -> {
+          List<Colliders> colliders =
+              Colliders.findColliders(connection, table, table.getIndexes(true), group.rows());
+          for (int index = 0; index < colliders.size(); index++) {
+            if (!colliders.get(index).list().isEmpty()) {
+              duplicates.add(
+                  Change.ofKey(group.rows().get(index).key(), table.schemaVersion().id()));
+            }
+          }
+        });
     return duplicates;
   }
 
-  void evictDuplicates(List<Change> duplicates) throws SQLException {
-    evictedDuplicates.clear();
-    for (Change row : duplicates) {
-      if (!evictedDuplicates.contains(row.key()) && !CollisionRule.tryAdmit(this, row)) {
-        evictRow(row);
-      }
-    }
+  void evictDuplicates(List<Change> keys) throws SQLException {
+    reader.forEachRowGroup(
+        keys,
+        group -> {
+          evictedDuplicates.clear();
+          for (Change row : group.rows()) {
+            if (!evictedDuplicates.contains(row.key()) && !CollisionRule.tryAdmit(this, row)) {
+              evictRow(row);
+            }
+          }
+        });
   }
 
   /**
@@ -188,9 +209,11 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
   }
 
   private Set<Version> readTombstoneIds(List<Change> changes) throws SQLException {
-    return tombstones.readTombstones(changes).stream()
-        .map(Version::new)
-        .collect(Collectors.toSet());
+    return toVersions(tombstones.readStamps(changes));
+  }
+
+  private static Set<Version> toVersions(List<Change> changes) {
+    return changes.stream().map(Version::new).collect(Collectors.toSet());
   }
 
   private void checkUnchanged(boolean isUnchanged) throws SQLException {

@@ -16,6 +16,7 @@ import org.rowship.replication.constraint.TableConstraints.ForeignKey;
 import org.rowship.replication.constraint.ViolationStore.Entry;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.StoredChanges;
+import org.rowship.storage.store.WinnerReader;
 
 /** Logs the rows of one table whose foreign key has no parent. The rows themselves stay. */
 final class OrphanChecker {
@@ -26,6 +27,8 @@ final class OrphanChecker {
   private final PendingChecks checks;
 
   /**
+   * Rows without their values.
+   *
    * @param undecided rows whose parent an open transaction is removing
    */
   private record Result(List<Change> orphans, List<Change> undecided) {}
@@ -46,10 +49,16 @@ final class OrphanChecker {
     logOrphans(result.orphans());
   }
 
-  /** Any queued change may have overtaken the one that supplies the parent or removes the child. */
+  /**
+   * Any queued change may have overtaken the one that supplies the parent or removes the child. A
+   * row that has changed since its check is logged as it is now, and checked again before its
+   * report.
+   */
   private void logOrphans(List<Change> orphans) throws SQLException {
     if (!orphans.isEmpty()) {
-      violations.insertEntries(orphans, checks.readDependencyVector());
+      DependencyVector awaited = checks.readDependencyVector();
+      new WinnerReader(connection, table.schemaVersion())
+          .forEachRowGroup(orphans, group -> violations.insertEntries(group.rows(), awaited));
     }
   }
 
@@ -98,7 +107,7 @@ final class OrphanChecker {
         connection,
         "SELECT %s, %s FROM %s, %s, LATERAL (SELECT *, tableoid FROM %s t WHERE %s OFFSET 0) t WHERE %s"
             .formatted(
-                StoredChanges.getRowRecord(table.schemaVersion()),
+                StoredChanges.getRowStampRecord(table.schemaVersion()),
                 matchAnyKey(false),
                 relation.toSql(),
                 table.selectKey(),

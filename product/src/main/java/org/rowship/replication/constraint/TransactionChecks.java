@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -175,7 +176,8 @@ public final class TransactionChecks {
       TableConstraints table = getTable(group.get(0));
       List<Colliders> colliders =
           Colliders.findColliders(connection, table, table.getIndexes(false), group);
-      Map<RowKey, Change> evicted = new HashMap<>();
+      List<Change> blocked = new ArrayList<>();
+      Map<RowKey, Change> outranked = new HashMap<>();
       Comparator<Change> rank = Evictor.readRank(connection);
       for (int index = 0; index < group.size(); index++) {
         Change winner = group.get(index);
@@ -184,14 +186,17 @@ public final class TransactionChecks {
           throw new SQLException(
               "the changes collide with each other's rows", SqlStates.UNIQUE_VIOLATION);
         } else if (CollisionRule.isBlocked(rank, winner, rows)) {
-          evicted.put(winner.key(), hasRows ? winner : winner.withBase(ChangeId.NONE));
+          blocked.add(hasRows ? winner : winner.withBase(ChangeId.NONE));
         } else {
-          rows.forEach(row -> evicted.put(row.key(), row.withBase(row.id())));
+          rows.forEach(row -> outranked.put(row.key(), row));
         }
       }
-      if (!evicted.isEmpty()) {
-        awaitDependencyVector(table).storeEvicted(List.copyOf(evicted.values()));
-        evictedKeys.addAll(evicted.keySet());
+      if (!blocked.isEmpty()) {
+        awaitDependencyVector(table).storeEvicted(blocked);
+        blocked.forEach(winner -> evictedKeys.add(winner.key()));
+      }
+      if (!outranked.isEmpty()) {
+        awaitDependencyVector(table).evictRows(List.copyOf(outranked.values()));
       }
     }
     winners.removeIf(winner -> evictedKeys.contains(winner.key()));

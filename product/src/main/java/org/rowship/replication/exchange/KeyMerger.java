@@ -3,16 +3,16 @@ package org.rowship.replication.exchange;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.conflict.RowHeads;
@@ -29,8 +29,7 @@ import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.ConflictWriter;
 import org.rowship.storage.store.RowPartitioner;
-import org.rowship.storage.store.RowStore;
-import org.rowship.storage.store.TombstoneStore;
+import org.rowship.storage.store.WinnerReader;
 
 /**
  * Sets the shadows of some keys to the merge of the live tables and the snapshot. The result does
@@ -63,16 +62,37 @@ record KeyMerger(
     if (table == null) {
       return false;
     }
-    boolean hasWritten = false;
-    for (List<Change> liveGroup : RowPartitioner.partitionByRowSize(connection, live, keys)) {
-      for (List<Change> group :
-          RowPartitioner.partitionByRowSize(connection, table.getShadow(), liveGroup)) {
-        hasWritten |= mergeGroup(connection, table, group);
-      }
-    }
+    AtomicBoolean hasWritten = new AtomicBoolean();
+    ToLongFunction<Change> savedBytes = new SavedVersions(connection).measureChanges(keys);
+    ToLongFunction<Change> loserBytes =
+        new ConflictStore(connection, "rowship_shadow").measureHeadStamps(keys);
+    RowPartitioner.forEachGroup(
+        keys,
+        key -> savedBytes.applyAsLong(key) + loserBytes.applyAsLong(key),
+        group ->
+            new WinnerReader(connection, live)
+                .forEachGroup(
+                    group, liveGroup -> mergeLiveGroup(connection, table, liveGroup, hasWritten)));
     // The merge can have deleted an unreported entry that the sender has reported.
     copyReceivedLosers(connection, keys);
-    return hasWritten;
+    return hasWritten.get();
+  }
+
+  private void mergeLiveGroup(
+      Connection connection,
+      ShadowSet.ShadowTable table,
+      WinnerReader.Group liveGroup,
+      AtomicBoolean hasWritten)
+      throws SQLException {
+    Map<RowKey, StoredRow> liveRows = readLiveRows(connection, liveGroup);
+    new WinnerReader(connection, table.getShadow())
+        .forEachGroup(
+            liveGroup.keys(),
+            shadowGroup -> {
+              if (mergeGroup(connection, table, liveRows, shadowGroup)) {
+                hasWritten.set(true);
+              }
+            });
   }
 
   private static void copyReceivedLosers(Connection connection, List<Change> keys)
@@ -128,12 +148,17 @@ record KeyMerger(
         parameters);
   }
 
-  private boolean mergeGroup(Connection connection, ShadowSet.ShadowTable table, List<Change> keys)
+  private boolean mergeGroup(
+      Connection connection,
+      ShadowSet.ShadowTable table,
+      Map<RowKey, StoredRow> liveRows,
+      WinnerReader.Group shadowGroup)
       throws SQLException {
+    List<Change> keys = shadowGroup.keys();
     ConflictStore conflicts = new ConflictStore(connection, "rowship_shadow");
-    Map<RowKey, StoredRow> liveRows = readLiveRows(connection, table.getLive(), conflicts, keys);
+
     ShadowWriter writer =
-        new ShadowWriter(connection, table.getShadow(), source, constraints, keys);
+        new ShadowWriter(connection, table.getShadow(), source, constraints, shadowGroup);
     ListMultimap<RowKey, Change> received = readReceivedChanges(connection, keys, writer);
     VersionVector known = applied.getAfterCommits();
     Predicate<ChangeId> isKnown = id -> id.origin() == source.localOrigin() || known.contains(id);
@@ -198,16 +223,10 @@ record KeyMerger(
 
   /** The shadow's conflict entries equal the live ones at this point. */
   private static Map<RowKey, StoredRow> readLiveRows(
-      Connection connection, SchemaVersion live, ConflictStore conflicts, List<Change> keys)
-      throws SQLException {
-    Map<RowKey, StoredRow> rows = new HashMap<>();
-    keys.forEach(key -> rows.put(key.key(), new StoredRow()));
-    for (Change winner :
-        Iterables.concat(
-            new TombstoneStore(connection, live).readTombstones(keys),
-            new RowStore(connection, live).readRows(keys, false))) {
-      requireNonNull(rows.get(winner.key())).winner = winner;
-    }
+      Connection connection, WinnerReader.Group group) throws SQLException {
+    Map<RowKey, StoredRow> rows = StoredRow.indexWinners(group);
+    List<Change> keys = group.keys();
+    ConflictStore conflicts = new ConflictStore(connection, "rowship_shadow");
     conflicts
         .readHeadStamps(keys)
         .forEach(loser -> requireNonNull(rows.get(loser.change().key())).losers.add(loser));

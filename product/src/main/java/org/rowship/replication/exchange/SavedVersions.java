@@ -5,10 +5,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.WireType;
 import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.RowPartitioner;
 import org.rowship.storage.store.StoredChanges;
 
 /** Reads and writes {@code rowship_shadow.saved_version}. */
@@ -19,13 +22,24 @@ record SavedVersions(Connection connection) {
       ChangeRelation relation =
           new ChangeRelation(changes)
               .withRowKey()
-              .withBytes("block", change -> BlockCodec.encode(List.of(change)));
+              .withBytes("block", change -> BlockCodec.encode(List.of(change)))
+              .withNumber("block_bytes", WireType.INT4, Change::getByteCount);
       Sql.update(
           connection,
-          "INSERT INTO rowship_shadow.saved_version SELECT table_id, key, NULL, block FROM "
+          "INSERT INTO rowship_shadow.saved_version SELECT table_id, key, NULL, block, block_bytes FROM "
               + relation.toSql(),
           relation.getParameters());
     }
+  }
+
+  /** Returns the memory that {@link #readChanges} needs for each of {@code keys}. */
+  ToLongFunction<Change> measureChanges(List<Change> keys) throws SQLException {
+    return RowPartitioner.measureEntries(
+        connection,
+        keys,
+        "rowship_shadow.saved_version",
+        "true",
+        "coalesce(t.block_bytes, length(t.record)) + " + StoredChanges.STAMP_HEAP_BYTES);
   }
 
   /**

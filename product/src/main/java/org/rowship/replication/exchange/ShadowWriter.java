@@ -17,10 +17,9 @@ import org.rowship.replication.constraint.ShadowConstraints;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.TombstoneStore;
+import org.rowship.storage.store.WinnerReader;
 
-/**
- * Reads the shadow's rows and tombstones of some keys, and replaces those that are not the winners.
- */
+/** Replaces those of the shadow's rows and tombstones of some keys that are not the winners. */
 final class ShadowWriter {
   private final Connection connection;
   private final SchemaVersion shadow;
@@ -38,16 +37,13 @@ final class ShadowWriter {
       SchemaVersion shadow,
       ExchangeSource source,
       ShadowConstraints constraints,
-      List<Change> keys)
-      throws SQLException {
+      WinnerReader.Group stored) {
     this.connection = connection;
     this.shadow = shadow;
     this.source = source;
     this.constraints = constraints;
-    storedRows =
-        Maps.uniqueIndex(new RowStore(connection, shadow).readRows(keys, false), Change::key);
-    storedTombstones =
-        Maps.uniqueIndex(new TombstoneStore(connection, shadow).readTombstones(keys), Change::key);
+    storedRows = Maps.uniqueIndex(stored.rows(), Change::key);
+    storedTombstones = Maps.uniqueIndex(stored.tombstones(), Change::key);
   }
 
   Iterable<Change> getStoredVersions() {

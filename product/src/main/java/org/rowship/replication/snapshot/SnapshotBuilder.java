@@ -32,11 +32,9 @@ import org.rowship.storage.store.ComparisonRequests;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.CopyCodec;
 import org.rowship.storage.store.PageRanges;
-import org.rowship.storage.store.RowPartitioner;
-import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
-import org.rowship.storage.store.TombstoneStore;
 import org.rowship.storage.store.VisibleVersionVector;
+import org.rowship.storage.store.WinnerReader;
 
 /**
  * Writes one snapshot to a chunked payload: each row that has a loser or a missing base, each other
@@ -214,21 +212,18 @@ final class SnapshotBuilder {
         Sql.execute(connection, "CLOSE forked");
         return hasForks;
       }
-      for (List<Change> group :
-          RowPartitioner.partitionByRowSize(connection, schemaVersion, keys)) {
-        writeForkedGroup(schemaVersion, group, buffer);
-      }
+      new WinnerReader(connection, schemaVersion)
+          .forEachGroup(keys, group -> writeForkedGroup(schemaVersion, group, buffer));
     }
   }
 
   private void writeForkedGroup(
-      SchemaVersion schemaVersion, List<Change> keys, SnapshotOutput.Buffer buffer)
+      SchemaVersion schemaVersion, WinnerReader.Group group, SnapshotOutput.Buffer buffer)
       throws SQLException, InterruptedException {
     ConflictStore conflicts = new ConflictStore(connection);
-    List<Change> changes =
-        new ArrayList<>(new RowStore(connection, schemaVersion).readRows(keys, false));
-    changes.addAll(new TombstoneStore(connection, schemaVersion).readTombstones(keys));
-
+    List<Change> keys = group.keys();
+    List<Change> changes = new ArrayList<>(group.rows());
+    changes.addAll(group.tombstones());
     conflicts
         .readMissingBases(keys)
         .forEach(base -> changes.add(SnapshotRole.MISSING_BASE.assignTo(base)));

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
@@ -53,12 +54,20 @@ public final class ConflictStore {
     return new Change(key, schemaVersionId, null, new Stamp(id, version, 0, 0, 0), ChangeId.NONE);
   }
 
-  /** Returns the losers that are heads, for the keys of {@code changes}. */
-  public List<Loser> readHeads(List<Change> changes) throws SQLException {
-    return readByKey(StoredChanges.LOSER_RECORD, changes, "t.is_head");
+  /** Returns the memory that {@link #readHeadStamps} needs for each of {@code keys}. */
+  public ToLongFunction<Change> measureHeadStamps(List<Change> keys) throws SQLException {
+    return RowPartitioner.measureEntries(
+        connection,
+        keys,
+        entryTable,
+        "t.is_head",
+        "length(t.key) + " + StoredChanges.STAMP_HEAP_BYTES);
   }
 
-  /** Like {@link #readHeads}, but each loser that is no delete has an empty array as its values. */
+  /**
+   * Returns the losers that are heads, for the keys of {@code changes}. Each that is no delete has
+   * an empty array as its values.
+   */
   public List<Loser> readHeadStamps(List<Change> changes) throws SQLException {
     return readByKey(STAMP_RECORD, changes, "t.is_head");
   }

@@ -2,100 +2,123 @@ package org.rowship.storage.store;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.ToLongFunction;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
-import org.rowship.platform.database.WireType;
-import org.rowship.storage.catalog.Column;
-import org.rowship.storage.catalog.SchemaVersion;
 
 /**
- * Splits keys into groups whose stored rows and losers fit in memory together. The size of a change
- * says nothing about that: a small delete can meet a large row.
+ * Splits keys into groups whose stored data fits in memory. The size of a change says nothing about
+ * that: a small delete can meet a large row.
  */
 public final class RowPartitioner {
-  static final int MAX_GROUP_BYTES = 2 << 20;
+  /** Only a group of one key is larger. */
+  public static final int MAX_GROUP_BYTES = 1 << 20;
 
-  /** Smaller values are not counted, because callers limit the number of keys. */
-  static final int MIN_COUNTED_BYTES = 1024;
+  /** Each key counts at least this much, which limits the number of keys in a group. */
+  static final int MIN_KEY_BYTES = 1024;
 
-  private static final String LOSERS_SIZE =
-      "coalesce((SELECT sum(length(e.row_values)) FROM rowship.conflict_entry e WHERE e.table_id = u.table_id AND e.key = u.key AND e.is_head), 0)";
+  /** Processing a row takes several copies of it, so the heap has room for one large group. */
+  private static final Lock LARGE_GROUP_LOCK = new ReentrantLock(true);
+
+  /** It ends a deadlock between that lock and the database's locks. */
+  private static final Duration LARGE_GROUP_TIMEOUT = Duration.ofSeconds(30);
 
   private RowPartitioner() {}
 
+  /** Processes one group, and keeps no reference to its values. */
+  @FunctionalInterface
+  public interface GroupConsumer<T, X extends Exception> {
+    void accept(T group) throws SQLException, X;
+  }
+
   /**
-   * Takes changes of the table of {@code schemaVersion} with distinct keys, and keeps their order.
+   * Passes {@code keys} to {@code consumer} in order. Among all threads, one at a time processes a
+   * group above {@link #MAX_GROUP_BYTES}.
    */
-  public static List<List<Change>> partitionChanges(
-      Connection connection, SchemaVersion schemaVersion, List<Change> changes)
-      throws SQLException {
-    return partitionBySize(changes, readSizes(connection, schemaVersion, changes, LOSERS_SIZE));
+  public static <X extends Exception> void forEachGroup(
+      List<Change> keys, ToLongFunction<Change> getBytes, GroupConsumer<List<Change>, X> consumer)
+      throws SQLException, X {
+    for (List<Change> group : partitionKeys(keys, getBytes)) {
+      if (getBytes.applyAsLong(group.get(0)) <= MAX_GROUP_BYTES) {
+        consumer.accept(group);
+        continue;
+      }
+      lockLargeGroup();
+      try {
+        consumer.accept(group);
+      } finally {
+        LARGE_GROUP_LOCK.unlock();
+      }
+    }
   }
 
-  /** Like {@link #partitionChanges}, for a caller that reads no values of losers. */
-  public static List<List<Change>> partitionByRowSize(
-      Connection connection, SchemaVersion schemaVersion, List<Change> changes)
-      throws SQLException {
-    return partitionBySize(changes, readSizes(connection, schemaVersion, changes, "0"));
-  }
-
-  private static List<List<Change>> partitionBySize(List<Change> changes, long[] sizes) {
+  public static List<List<Change>> partitionKeys(
+      List<Change> keys, ToLongFunction<Change> getBytes) {
     List<List<Change>> groups = new ArrayList<>();
     int start = 0;
     long groupBytes = 0;
-    for (int index = 0; index < sizes.length; index++) {
-      groupBytes += sizes[index];
-      if (groupBytes >= MAX_GROUP_BYTES || index == sizes.length - 1) {
-        groups.add(changes.subList(start, index + 1));
-        start = index + 1;
+    for (int index = 0; index < keys.size(); index++) {
+      long keyBytes = Math.max(MIN_KEY_BYTES, getBytes.applyAsLong(keys.get(index)));
+      if (index > start && groupBytes + keyBytes > MAX_GROUP_BYTES) {
+        groups.add(keys.subList(start, index));
+        start = index;
         groupBytes = 0;
       }
+      groupBytes += keyBytes;
+    }
+    if (start < keys.size()) {
+      groups.add(keys.subList(start, keys.size()));
     }
     return groups;
   }
 
-  private static long[] readSizes(
-      Connection connection, SchemaVersion schemaVersion, List<Change> changes, String losersSize)
+  /**
+   * Returns, for each of {@code keys}, the sum of the SQL expression {@code entryBytes} over its
+   * entries {@code t} in {@code sideTable} that match {@code condition}.
+   */
+  public static ToLongFunction<Change> measureEntries(
+      Connection connection,
+      List<Change> keys,
+      String sideTable,
+      String condition,
+      String entryBytes)
       throws SQLException {
-    long[] sizes = new long[changes.size()];
-    if (changes.size() <= 1) {
-      return sizes;
+    Map<RowKey, Long> bytesByKey = new HashMap<>();
+    if (!keys.isEmpty()) {
+      ChangeRelation relation = new ChangeRelation(keys).withRowKey();
+      Sql.forEachRow(
+          connection,
+          """
+          SELECT u.n, s.bytes FROM %s, LATERAL (SELECT sum(%s)::int8 FROM %s t
+            WHERE t.table_id = u.table_id AND t.key = u.key AND %s) s (bytes) WHERE s.bytes > %s
+          """
+              .formatted(relation.toSql(), entryBytes, sideTable, condition, MIN_KEY_BYTES),
+          row -> bytesByKey.put(keys.get(row.getInt(1)).key(), row.getLong(2)),
+          relation.getParameters());
     }
-    ChangeRelation relation = ChangeRelation.ofKeys(schemaVersion, changes).withRowKey();
-    Sql.forEachRow(
-        connection,
-        """
-        SELECT n, size FROM (SELECT u.n, coalesce((SELECT %s FROM %s t WHERE %s), 0) + %s AS size
-        FROM %s OFFSET 0) s WHERE size >= %s
-        """
-            .formatted(
-                getRowSize(schemaVersion),
-                schemaVersion.tableName(),
-                new RowStore(connection, schemaVersion).getKeyMatch(),
-                losersSize,
-                relation.toSql(),
-                MIN_COUNTED_BYTES),
-        row -> sizes[row.getInt(1)] = row.getLong(2),
-        relation.getParameters());
-    return sizes;
+    return change -> bytesByKey.getOrDefault(change.key(), 0L);
   }
 
-  /** Returns SQL for the size of the text and bytea values of the row {@code t}. */
-  static String getRowSize(SchemaVersion schemaVersion) {
-    return schemaVersion.valueColumns().stream()
-        .filter(column -> column.wireType() == WireType.TEXT || column.wireType() == WireType.BYTEA)
-        .map(column -> " + " + getSizeExpression(column))
-        .collect(Collectors.joining("", "0", ""));
-  }
-
-  /** The length of a text or bytea value is in its header, so the value is not read. */
-  private static String getSizeExpression(Column column) {
-    String value = "t." + column.getQuotedName();
-    return "coalesce(octet_length("
-        + (column.wireType() == WireType.TEXT ? column.toText(value) : value)
-        + "), 0)::int8";
+  private static void lockLargeGroup() throws SQLException {
+    try {
+      if (!LARGE_GROUP_LOCK.tryLock(LARGE_GROUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+        throw new RetryException(
+            "another transaction has used the memory for rows above %s bytes for %s s"
+                .formatted(MAX_GROUP_BYTES, LARGE_GROUP_TIMEOUT.toSeconds()));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SQLException("interrupted while waiting for the memory for a large row", e);
+    }
   }
 }

@@ -68,39 +68,38 @@ public final class RowStore {
     return new RowStore(connection, schemaVersion, uniqueColumns, RowSql.keepsEpoch(changes));
   }
 
-  /** Returns the condition that joins the table {@code t} to the key columns of {@code u}. */
-  String getKeyMatch() {
-    return keyMatch;
-  }
-
-  /** Returns the stored rows with the keys of {@code changes}, and locks them if {@code lock}. */
-  public List<Change> readRows(List<Change> changes, boolean lock) throws SQLException {
-    return readRows(changes, lock, ReadLimit.createUnlimited());
-  }
-
-  /** The result is incomplete if {@code limit} is exceeded afterwards. */
-  public List<Change> readRows(List<Change> changes, boolean lock, ReadLimit limit)
-      throws SQLException {
+  /**
+   * Returns the stored rows with the keys of {@code changes}, and locks them if {@code lock}. Each
+   * has an empty array as its values, which only a {@link WinnerReader} reads.
+   */
+  public List<Change> readStamps(List<Change> changes, boolean lock) throws SQLException {
     if (changes.isEmpty()) {
       return List.of();
     }
-    ChangeRelation relation =
-        new ChangeRelation(changes).withKeyColumns(schemaVersion.keyColumns());
-    String sql =
-        "SELECT "
-            + limit.guardRecord(
-                StoredChanges.getRowRecord(schemaVersion), RowPartitioner.getRowSize(schemaVersion))
-            + " FROM "
-            + relation.toSql()
-            + ", "
-            + schemaVersion.tableName()
-            + " t WHERE "
-            + keyMatch;
-    return limit.query(
+    ChangeRelation relation = ChangeRelation.ofKeys(schemaVersion, changes);
+    return Sql.query(
         connection.get(),
-        lock ? sql + " FOR NO KEY UPDATE OF t" : sql,
+        "SELECT %s FROM %s, %s"
+            .formatted(
+                StoredChanges.getRowStampRecord(schemaVersion), relation.toSql(), getLookup(lock)),
         StoredChanges::readChange,
         relation.getParameters());
+  }
+
+  List<Change> readRows(List<Change> changes, boolean lock, ReadLimit limit) throws SQLException {
+    return limit.readRecords(
+        connection.get(),
+        changes,
+        StoredChanges.getRowRecord(schemaVersion),
+        ChangeRelation.ofKeys(schemaVersion, changes),
+        getLookup(lock));
+  }
+
+  private String getLookup(boolean lock) {
+    return schemaVersion.tableName()
+        + " t WHERE "
+        + keyMatch
+        + (lock ? " FOR NO KEY UPDATE OF t" : "");
   }
 
   /** Locks the stored rows with the keys of {@code changes}. */

@@ -23,6 +23,9 @@ import org.rowship.storage.catalog.SchemaVersion;
 public final class StoredChanges {
   public static final int COLUMN_COUNT = 12;
 
+  /** The memory of a decoded change without its key and values. */
+  public static final int STAMP_HEAP_BYTES = 256;
+
   /** Selects {@code rowship.conflict_entry t}. */
   public static final String LOSER_RECORD = getSideRecord("t.shape_id", "t.row_values");
 
@@ -30,23 +33,42 @@ public final class StoredChanges {
   public static final String IS_EVICTION =
       "e.table_id = t.table_id AND e.cause = 'eviction' AND e.key = t.key AND e.origin = t.origin AND e.counter = t.counter";
 
+  private static final String OMITTED_VALUES = "''::bytea";
+
   private StoredChanges() {}
 
-  /** Selects a replicated table with the alias {@code t}. */
+  /**
+   * Selects a replicated table with the alias {@code t}. See {@link WinnerReader} for the memory.
+   */
   public static String getRowRecord(SchemaVersion schemaVersion) {
+    return getRowRecord(schemaVersion, schemaVersion.getValuesImage("t"));
+  }
+
+  /** Like {@link #getRowRecord}, with an empty array as the values. */
+  public static String getRowStampRecord(SchemaVersion schemaVersion) {
+    return getRowRecord(schemaVersion, OMITTED_VALUES);
+  }
+
+  private static String getRowRecord(SchemaVersion schemaVersion, String values) {
     return "record_send(ROW(t._origin, t._origin_counter, t._version, t._edited_at, t._token_epoch::int8, t._token_holder::int4, %s, 0::int8, 0::int8, %s, %s, %s))"
         .formatted(
-            schemaVersion.tableId(),
-            schemaVersion.id(),
-            schemaVersion.getKeyImage("t"),
-            schemaVersion.getValuesImage("t"));
+            schemaVersion.tableId(), schemaVersion.id(), schemaVersion.getKeyImage("t"), values);
   }
 
   /** Selects the tombstone subquery {@code t}, with values if it stands for an evicted row. */
   public static String getTombstoneRecord(SchemaVersion schemaVersion) {
+    return getTombstoneRecord(schemaVersion, "e.row_values");
+  }
+
+  /** Like {@link #getTombstoneRecord}, with an empty array as the values of an evicted row. */
+  public static String getTombstoneStampRecord(SchemaVersion schemaVersion) {
+    return getTombstoneRecord(schemaVersion, OMITTED_VALUES);
+  }
+
+  private static String getTombstoneRecord(SchemaVersion schemaVersion, String evictedValues) {
     return "coalesce((SELECT %s FROM %s.violation e WHERE %s), %s)"
         .formatted(
-            getSideRecord("e.shape_id", "e.row_values"),
+            getSideRecord("e.shape_id", evictedValues),
             schemaVersion.getSideSchema(),
             IS_EVICTION,
             getSideRecord(String.valueOf(schemaVersion.id()), "NULL::bytea"));

@@ -20,21 +20,40 @@ public final class TombstoneStore {
     table = new TombstoneTable(schemaVersion);
   }
 
-  public List<Change> readTombstones(List<Change> changes) throws SQLException {
+  /**
+   * Returns the tombstones with the keys of {@code changes}. That of an evicted row has an empty
+   * array as its values, which only a {@link WinnerReader} reads.
+   */
+  public List<Change> readStamps(List<Change> changes) throws SQLException {
     if (changes.isEmpty()) {
       return List.of();
     }
     ChangeRelation relation = createKeyRelation(changes);
     return Sql.query(
         connection,
-        "SELECT %s FROM %s, LATERAL (SELECT * FROM %s t WHERE t.compact_key = %s OFFSET 0) t"
+        "SELECT %s FROM %s, %s"
             .formatted(
-                StoredChanges.getTombstoneRecord(schemaVersion),
+                StoredChanges.getTombstoneStampRecord(schemaVersion),
                 relation.toSql(),
-                table.getSubquery(),
-                table.compactImage("u.key")),
+                getLookup()),
         StoredChanges::readChange,
         relation.getParameters());
+  }
+
+  List<Change> readTombstones(List<Change> changes, ReadLimit limit) throws SQLException {
+    return changes.isEmpty()
+        ? List.of()
+        : limit.readRecords(
+            connection,
+            changes,
+            StoredChanges.getTombstoneRecord(schemaVersion),
+            createKeyRelation(changes),
+            getLookup());
+  }
+
+  private String getLookup() {
+    return "LATERAL (SELECT * FROM %s t WHERE t.compact_key = %s OFFSET 0) t"
+        .formatted(table.getSubquery(), table.compactImage("u.key"));
   }
 
   /**
