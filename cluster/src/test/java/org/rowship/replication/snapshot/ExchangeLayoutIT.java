@@ -42,7 +42,8 @@ class ExchangeLayoutIT {
     List<String> expectedAttributes = cluster.queryStrings("depot", ATTRIBUTES);
 
     SnapshotFixtures.withholdChanges(
-        cluster, "INSERT INTO shipment (id, weight_kg, price_cents, lane) SELECT generate_series(2, 40000), 1, 1, NULL");
+        cluster,
+        "INSERT INTO shipment (id, weight_kg, price_cents, lane) SELECT generate_series(2, 40000), 1, 1, NULL");
     cluster.start("depot", ProcessKind.AGENT);
 
     assertThat(SnapshotFixtures.waitUntilMerged(cluster)).contains("by a table exchange");
