@@ -31,7 +31,8 @@ final class ConflictShowCommand extends ReportCommand {
   @Override
   public Integer call() throws IOException, SQLException {
     try (Connection connection = office.connect()) {
-      Conflict.Comparison comparison = new ConflictReader(connection).readComparison(conflictId);
+      Conflict.Comparison comparison =
+          new ConflictReader(connection).readComparison(conflictId, Long.MAX_VALUE);
       json.print(comparison, () -> formatComparison(comparison));
     }
     return 0;

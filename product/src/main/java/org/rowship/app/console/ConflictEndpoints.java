@@ -15,6 +15,10 @@ import org.rowship.platform.routing.Endpoint;
 /** The console's conflict browser. */
 public final class ConflictEndpoints {
   private static final int PAGE_SIZE = 50;
+
+  /** In characters. Two rows of the maximum size would not fit the agent's heap as JSON. */
+  private static final int MAX_COMPARISON_LENGTH = 2_000_000;
+
   private static final Endpoint<ListRequest, ListResponse> LIST =
       new Endpoint<>("console/conflicts", ListRequest.class, ListResponse.class);
   private static final Endpoint<Long, Detail> SHOW =
@@ -70,7 +74,7 @@ public final class ConflictEndpoints {
 
   private static Detail showConflict(Connection connection, long conflictId) throws SQLException {
     ConflictReader reader = new ConflictReader(connection);
-    Conflict.Comparison comparison = reader.readComparison(conflictId);
+    Conflict.Comparison comparison = reader.readComparison(conflictId, MAX_COMPARISON_LENGTH);
     return new Detail(
         comparison,
         comparison.conflict().kind().equals("foreign_key_violation")

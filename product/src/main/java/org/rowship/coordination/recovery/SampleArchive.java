@@ -20,12 +20,12 @@ public record SampleArchive(int officeId, SegmentStore store) implements LogRete
 
   private static final String NEWEST_SEGMENTS =
       """
-      SELECT position, encoded FROM (SELECT * FROM rowship.segment WHERE lane = ? ORDER BY position DESC LIMIT ?) s WHERE position <= ?
+      SELECT lane, position FROM (SELECT lane, position FROM rowship.segment WHERE lane = ? ORDER BY position DESC LIMIT ?) s WHERE position <= ?
       """;
 
   private static final String UNACKNOWLEDGED_SEGMENTS =
       """
-      SELECT position, encoded FROM rowship.segment WHERE lane = %1$s AND position > %2$s AND position <= ? ORDER BY position
+      SELECT lane, position FROM rowship.segment WHERE lane = %1$s AND position > %2$s AND position <= ? ORDER BY position
       LIMIT greatest(0, ? - (SELECT count(*) FROM rowship.history_sample WHERE lane = %1$s AND position > %2$s))
       """;
 
@@ -77,19 +77,23 @@ public record SampleArchive(int officeId, SegmentStore store) implements LogRete
   /** Returns whether {@code query} has found a segment. */
   private boolean archiveSegments(Connection connection, String query, Object... parameters)
       throws SQLException {
-    List<Map.Entry<Long, Segment>> entries =
-        Sql.query(
-            connection,
-            query,
-            row -> Map.entry(row.getLong(1), Segment.decode(new Decoder(row.getBytes(2)))),
-            parameters);
-    for (Map.Entry<Long, Segment> entry : entries) {
-      if (!entry.getValue().counters().isEmpty()) {
-        Sample sample = HistorySamples.createSample(store, entry.getValue());
+    // The segments are read one at a time, because together they can fill the heap.
+    List<Map.Entry<Integer, Long>> entries =
+        Sql.query(connection, query, row -> Map.entry(row.getInt(1), row.getLong(2)), parameters);
+    for (Map.Entry<Integer, Long> entry : entries) {
+      Segment segment =
+          Sql.queryOne(
+              connection,
+              "SELECT encoded FROM rowship.segment WHERE lane = ? AND position = ?",
+              row -> Segment.decode(new Decoder(row.getBytes(1))),
+              entry.getKey(),
+              entry.getValue());
+      if (!segment.counters().isEmpty()) {
+        Sample sample = HistorySamples.createSample(store, segment);
         Sql.update(
             connection,
             "INSERT INTO rowship.history_sample VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
-            entry.getKey(),
+            entry.getValue(),
             sample.id().origin(),
             sample.id().counter(),
             sample.editedAtMicros(),

@@ -3,6 +3,7 @@ package org.rowship.operations.conflict;
 import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,6 +13,22 @@ import org.rowship.platform.database.Sql;
 /** Reads the conflict log with the agent's role. */
 public final class ConflictReader {
   public static final int MAX_PAGE_SIZE = 10_000;
+
+  private static final String COMPARISON =
+      """
+      SELECT winner IS NOT NULL, losing_row IS NOT NULL, resolved_winning_row IS NOT NULL, key, is_different,
+        CASE WHEN length(winning) > share THEN left(winning, share) || '... (' || length(winning) || ' characters)' ELSE winning END,
+        CASE WHEN length(losing) > share THEN left(losing, share) || '... (' || length(losing) || ' characters)' ELSE losing END, %s
+      FROM (SELECT *, nullif(coalesce(resolved_winning_row, winning_row), 'null') AS winner FROM %s WHERE conflict_id = ? LIMIT 1) c
+      LEFT JOIN LATERAL (SELECT key, a.attnum, w.value #>> '{}', l.value #>> '{}',
+          coalesce(CASE WHEN resolved_winning_row IS NULL THEN key = ANY (differing_columns::text[]) END, w.value::text IS DISTINCT FROM l.value::text),
+          least(? / (2 * count(*) OVER ()), 2147483647)::int
+        FROM jsonb_each(winner) w FULL JOIN jsonb_each(losing_row) l USING (key)
+        LEFT JOIN pg_attribute a ON a.attrelid = table_name::regclass AND a.attname = key
+        WHERE coalesce(a.attgenerated, '') = '') compared (key, attnum, winning, losing, is_different, share) ON true
+      ORDER BY attnum, key
+      """
+          .formatted(Conflict.COLUMNS, Conflict.SOURCE);
 
   private final Connection connection;
 
@@ -75,52 +92,34 @@ public final class ConflictReader {
         conflictId);
   }
 
-  public Conflict.Comparison readComparison(long conflictId) throws SQLException {
-    record Rows(
-        Conflict conflict,
-        @Nullable String winner,
-        @Nullable String loser,
-        boolean isHistorical,
-        @Nullable String differingColumns) {}
-    Rows rows =
-        Sql.queryFirst(
-                connection,
-                "SELECT nullif(coalesce(resolved_winning_row, winning_row), 'null'), losing_row, resolved_winning_row IS NOT NULL,"
-                    + " CASE WHEN resolved_winning_row IS NULL THEN differing_columns::text END, "
-                    + Conflict.COLUMNS
-                    + " FROM "
-                    + Conflict.SOURCE
-                    + " WHERE conflict_id = ?",
-                row ->
-                    new Rows(
-                        Conflict.read(row),
-                        row.getString(1),
-                        row.getString(2),
-                        row.getBoolean(3),
-                        row.getString(4)),
-                conflictId)
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "conflict " + conflictId + " does not exist at this office"));
-    List<Conflict.Column> columns =
-        Sql.query(
+  /**
+   * Each value is truncated to an equal share of {@code maxLength} characters, and then ends with
+   * its full length. The columns are compared in full.
+   */
+  public Conflict.Comparison readComparison(long conflictId, long maxLength) throws SQLException {
+    List<Conflict.Column> columns = new ArrayList<>();
+    return Sql.queryFirst(
             connection,
-            """
-            SELECT key, w.value #>> '{}', l.value #>> '{}', coalesce(key = ANY (?::text[]), w.value::text IS DISTINCT FROM l.value::text)
-            FROM jsonb_each(?::jsonb) w FULL JOIN jsonb_each(?::jsonb) l USING (key)
-              LEFT JOIN pg_attribute a ON a.attrelid = ?::regclass AND a.attname = key
-            WHERE coalesce(a.attgenerated, '') = '' ORDER BY a.attnum, key
-            """,
-            row ->
-                new Conflict.Column(
-                    row.getString(1), row.getString(2), row.getString(3), row.getBoolean(4)),
-            rows.differingColumns(),
-            rows.winner(),
-            rows.loser(),
-            rows.conflict().tableName());
-    return new Conflict.Comparison(
-        rows.conflict(), rows.winner() != null, rows.loser() != null, rows.isHistorical(), columns);
+            COMPARISON,
+            row -> {
+              if (row.getString(4) != null) {
+                columns.add(
+                    new Conflict.Column(
+                        row.getString(4), row.getString(6), row.getString(7), row.getBoolean(5)));
+              }
+              return new Conflict.Comparison(
+                  Conflict.read(row),
+                  row.getBoolean(1),
+                  row.getBoolean(2),
+                  row.getBoolean(3),
+                  columns);
+            },
+            conflictId,
+            maxLength)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "conflict " + conflictId + " does not exist at this office"));
   }
 
   List<Long> findIds(Conflict.Filter filter, @Nullable Long afterId, int limit)

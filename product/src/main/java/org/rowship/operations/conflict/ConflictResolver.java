@@ -140,7 +140,7 @@ public final class ConflictResolver {
     checkArgument(
         Collections.disjoint(winnerColumns, loserColumns),
         "a column cannot take the values of both the winner and the loser");
-    Conflict.Comparison comparison = new ConflictReader(connection).readComparison(conflictId);
+    Conflict.Comparison comparison = new ConflictReader(connection).readComparison(conflictId, 0);
     checkArgument(
         comparison.winnerExists() && comparison.loserExists(),
         "conflict %s has a delete, which cannot be merged; resolve it",

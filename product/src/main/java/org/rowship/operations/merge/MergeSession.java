@@ -8,19 +8,24 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
+import org.rowship.core.change.Change;
 import org.rowship.operations.conflict.ConflictResolver;
 import org.rowship.platform.database.ApplicationSettings;
+import org.rowship.platform.database.BinaryArray;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.database.WireType;
 import org.rowship.platform.task.TaskGroup;
+import org.rowship.storage.store.RowPartitioner;
 
 /**
  * Calls merge functions and saves their results, as the table's owner, on a connection of its own.
@@ -34,9 +39,29 @@ final class MergeSession {
 
   private static final int SPLIT_FACTOR = 16;
   private static final String SAVE =
-      "SELECT * FROM rowship.merge_conflicts(?::regclass, ?::text[], '{}', ?, ?::text[], ?::jsonb[])";
+      "SELECT * FROM rowship.merge_conflicts(?::regclass, ?::text[], '{}', ?, ?::text[], ?::text[]::jsonb[])";
 
-  private record Result(long conflictId, String winningChange, String[] rows) {}
+  private static final long MAX_GROUP_RESULT_BYTES = 2L * RowPartitioner.MAX_GROUP_BYTES;
+
+  /** The largest row, with its bytea values in hexadecimal. */
+  private static final long MAX_RESULT_BYTES = 2L * Change.MAX_IMAGE_BYTES + (1 << 20);
+
+  /** A function's results can have any size. The server omits those beyond a byte limit. */
+  private static final String LIMITED_CALL =
+      """
+      SELECT id, winning_change, pg_catalog.cardinality(results), bytes, CASE WHEN pg_catalog.sum(bytes) OVER (ROWS UNBOUNDED PRECEDING) <= %s THEN results[1] END
+      FROM (%s OFFSET 0) c (id, winning_change, results), pg_catalog.octet_length(results[1]) bytes
+      """;
+
+  /**
+   * {@code json} is the function's first row in UTF-8, or null if there is none or it was omitted.
+   */
+  private record Result(
+      long conflictId, String winningChange, int rowCount, long byteCount, byte @Nullable [] json) {
+    boolean isOmitted() {
+      return rowCount == 1 && json == null;
+    }
+  }
 
   private final Database database;
   private final TaskGroup tasks;
@@ -63,14 +88,30 @@ final class MergeSession {
     if (refusal != null) {
       return new HashMap<>(Maps.toMap(conflictIds, id -> refusal));
     }
+    return mergeGroup(function, conflictIds, destroyedSequenceNumber, MAX_GROUP_RESULT_BYTES);
+  }
+
+  private Map<Long, String> mergeGroup(
+      MergeFunction function, List<Long> conflictIds, long destroyedSequenceNumber, long maxBytes)
+      throws SQLException {
     Connection current = getConnection();
     Map<Long, String> errorsById = new HashMap<>();
+    Map<Long, Long> bytesByUnsavedId = new LinkedHashMap<>();
     try {
-      List<Result> results = callFunction(current, function, conflictIds, destroyedSequenceNumber);
-      saveResults(current, function, results, errorsById);
+      List<Result> results =
+          callFunction(current, function, conflictIds, destroyedSequenceNumber, maxBytes);
+      results.stream()
+          .filter(Result::isOmitted)
+          .forEach(result -> bytesByUnsavedId.put(result.conflictId(), result.byteCount()));
+      saveResults(
+          current,
+          function,
+          results.stream().filter(result -> !result.isOmitted()).toList(),
+          errorsById);
     } catch (SQLException e) {
       String cause = recoverFromFailure(current, e);
       errorsById.clear();
+      bytesByUnsavedId.clear();
       if (conflictIds.size() > 1) {
         for (List<Long> subset :
             Lists.partition(conflictIds, 1 + conflictIds.size() / SPLIT_FACTOR)) {
@@ -81,6 +122,25 @@ final class MergeSession {
         errorsById.put(conflictIds.get(0), cause);
       }
     }
+    RowPartitioner.forEachGroup(
+        List.copyOf(bytesByUnsavedId.keySet()),
+        id -> bytesByUnsavedId.getOrDefault(id, 0L),
+        group -> {
+          long byteCount = bytesByUnsavedId.getOrDefault(group.get(0), 0L);
+          if (byteCount > MAX_RESULT_BYTES) {
+            errorsById.put(
+                group.get(0),
+                "rowship_merge returned %s bytes, expected at most %s"
+                    .formatted(byteCount, MAX_RESULT_BYTES));
+          } else {
+            errorsById.putAll(
+                mergeGroup(
+                    function,
+                    group,
+                    destroyedSequenceNumber,
+                    Math.max(MAX_GROUP_RESULT_BYTES, byteCount)));
+          }
+        });
     return errorsById;
   }
 
@@ -92,7 +152,8 @@ final class MergeSession {
       Connection current,
       MergeFunction function,
       List<Long> conflictIds,
-      long destroyedSequenceNumber)
+      long destroyedSequenceNumber,
+      long maxBytes)
       throws SQLException {
     Sql.execute(current, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
     List<Long> completeIds =
@@ -109,9 +170,14 @@ final class MergeSession {
     List<Result> results =
         Sql.query(
             current,
-            call.sql(),
+            LIMITED_CALL.formatted(maxBytes, call.sql()),
             row ->
-                new Result(row.getLong(1), row.getString(2), (String[]) row.getArray(3).getArray()),
+                new Result(
+                    row.getLong(1),
+                    row.getString(2),
+                    row.getInt(3),
+                    row.getLong(4),
+                    row.getBytes(5)),
             (Object) Longs.toArray(completeIds));
     // A rollback also undoes any setting that the function has changed.
     current.rollback();
@@ -128,12 +194,14 @@ final class MergeSession {
         result ->
             errorsById.put(
                 result.conflictId(),
-                switch (result.rows().length) {
+                switch (result.rowCount()) {
                   case 0 -> "rowship_merge returned no row";
                   case 1 -> "";
                   default -> "rowship_merge returned more than one row";
                 }));
-    List<Result> merges = results.stream().filter(result -> result.rows().length == 1).toList();
+    List<Result> merges = results.stream().filter(result -> result.rowCount() == 1).toList();
+    BinaryArray rows = new BinaryArray(WireType.TEXT, merges.size());
+    merges.forEach(result -> rows.addBytes(result.json()));
     switchToOwner(current, function, SAVE_TIMEOUT);
     Sql.forEachRow(
         current,
@@ -149,7 +217,7 @@ final class MergeSession {
         getCall(function).assignedColumns().toArray(String[]::new),
         merges.stream().mapToLong(Result::conflictId).toArray(),
         merges.stream().map(Result::winningChange).toArray(String[]::new),
-        merges.stream().map(result -> result.rows()[0]).toArray(String[]::new));
+        rows);
     current.commit();
   }
 

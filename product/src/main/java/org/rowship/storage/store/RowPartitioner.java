@@ -45,10 +45,10 @@ public final class RowPartitioner {
    * Passes {@code keys} to {@code consumer} in order. Among all threads, one at a time processes a
    * group above {@link #MAX_GROUP_BYTES}.
    */
-  public static <X extends Exception> void forEachGroup(
-      List<Change> keys, ToLongFunction<Change> getBytes, GroupConsumer<List<Change>, X> consumer)
+  public static <K, X extends Exception> void forEachGroup(
+      List<K> keys, ToLongFunction<K> getBytes, GroupConsumer<List<K>, X> consumer)
       throws SQLException, X {
-    for (List<Change> group : partitionKeys(keys, getBytes)) {
+    for (List<K> group : partitionKeys(keys, getBytes)) {
       if (getBytes.applyAsLong(group.get(0)) <= MAX_GROUP_BYTES) {
         consumer.accept(group);
         continue;
@@ -62,9 +62,8 @@ public final class RowPartitioner {
     }
   }
 
-  public static List<List<Change>> partitionKeys(
-      List<Change> keys, ToLongFunction<Change> getBytes) {
-    List<List<Change>> groups = new ArrayList<>();
+  public static <K> List<List<K>> partitionKeys(List<K> keys, ToLongFunction<K> getBytes) {
+    List<List<K>> groups = new ArrayList<>();
     int start = 0;
     long groupBytes = 0;
     for (int index = 0; index < keys.size(); index++) {

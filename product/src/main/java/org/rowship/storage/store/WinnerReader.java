@@ -87,7 +87,7 @@ public final class WinnerReader {
       GroupQuery query,
       GroupConsumer<Group, X> consumer)
       throws SQLException, X {
-    RowPartitioner.<X>forEachGroup(
+    RowPartitioner.<Change, X>forEachGroup(
         keys,
         key -> ReadLimit.getBytes(bytesByKey, key),
         groupKeys -> {
