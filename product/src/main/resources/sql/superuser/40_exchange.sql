@@ -9,20 +9,22 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   FROM pg_class WHERE oid = live
 $$;
 
--- definition follows the table's name in CREATE INDEX. An index and its shadow, whose name has that index's OID, have one signature.
--- It omits the text of expressions and predicates, which can change when that text is parsed again.
+-- definition follows the table's name in CREATE INDEX. Equal indexes of two tables have one signature, whose ordinal pairs
+-- duplicate indexes one to one. The text of an expression can change when it is parsed again, so a shadow's index_<OID>
+-- gets the definition of the index from which it was built. Its physical properties are always its own.
 CREATE OR REPLACE FUNCTION rowship.describe_indexes(table_oid oid) RETURNS TABLE (index_oid oid, definition text, signature text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN QUERY SELECT indexrelid, suffix, concat((
-    CASE WHEN i.relnamespace = to_regnamespace('rowship_shadow') THEN i.relname::text ELSE 'index_' || indexrelid END,
-    i.relam, i.reloptions, i.reltablespace, indkey, indnkeyatts, indclass, indcollation, indoption, indpred IS NULL,
-    indisunique, indnullsnotdistinct, indisexclusion, indisvalid, indisready,
-    ARRAY(SELECT (atttypid, attoptions)::text FROM pg_attribute WHERE attrelid = indexrelid ORDER BY attnum)))
-  FROM pg_index JOIN pg_class i ON i.oid = indexrelid,
-    substr(pg_get_indexdef(indexrelid), 1 + length(format('CREATE %sINDEX %I ON %s%s',
-      CASE WHEN indisunique THEN 'UNIQUE ' END, i.relname, CASE i.relkind WHEN 'I' THEN 'ONLY ' END, table_oid::regclass))) suffix
-  WHERE indrelid = table_oid;
+  RETURN QUERY SELECT x.indexrelid, suffix, summary || row_number() OVER (PARTITION BY summary ORDER BY x.indexrelid)
+  FROM pg_index x JOIN pg_class i ON i.oid = x.indexrelid
+    LEFT JOIN (pg_index JOIN pg_class original ON original.oid = indexrelid) ON original.oid = coalesce(
+      CASE WHEN i.relnamespace = to_regnamespace('rowship_shadow') THEN substring(i.relname FROM '^index_([0-9]+)$')::oid END, i.oid),
+    substr(pg_get_indexdef(original.oid), 1 + length(format('CREATE %sINDEX %I ON %s%s', CASE WHEN x.indisunique THEN 'UNIQUE ' END,
+      coalesce(original.relname, ''), CASE original.relkind WHEN 'I' THEN 'ONLY ' END, pg_index.indrelid::regclass))) suffix,
+    concat((suffix, i.relam, i.reltablespace, x.indkey, x.indnkeyatts, x.indclass, x.indcollation, x.indoption, x.indpred IS NULL,
+      x.indisunique, x.indnullsnotdistinct, x.indisexclusion, x.indisvalid, x.indisready,
+      ARRAY(SELECT (atttypid, attoptions)::text FROM pg_attribute WHERE attrelid = i.oid ORDER BY attnum))) summary
+  WHERE x.indrelid = table_oid;
 END $$;
 
 -- Exchanges the heaps, indexes and TOAST tables of a table and its shadow, given in that order, without locks or checks.
