@@ -89,7 +89,7 @@ class BoundedMemoryIT {
         "INSERT INTO plate SELECT i, i, " + LARGE + IDS, "INSERT INTO plate SELECT -i, i" + IDS);
     waitUntilConflictCount("plate", "state = 'open'", ROW_COUNT);
     executeAndConverge(
-        "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE table_name = 'public.plate'");
+        "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE table_name::regclass = 'plate'::regclass");
     waitUntilConflictCount("plate", "state = 'resolved'", ROW_COUNT);
   }
 
@@ -146,7 +146,8 @@ class BoundedMemoryIT {
     executeConcurrently(insert.formatted("a"), insert.formatted("b"));
     long conflictId =
         cluster.queryLong(
-            "head", "SELECT conflict_id FROM rowship.conflict WHERE table_name = 'public.item'");
+            "head",
+            "SELECT conflict_id FROM rowship.conflict WHERE table_name::regclass = 'item'::regclass");
     try (Connection connection = cluster.connectAsAdmin("head")) {
       String expected = "xxx... (5001 characters)";
       assertThat(new ConflictReader(connection).readComparison(conflictId, 12).columns())
@@ -221,7 +222,7 @@ class BoundedMemoryIT {
     for (String office : cluster.getOfficeNames()) {
       cluster.waitUntilValue(
           office,
-          "SELECT count(*) FROM rowship.conflict WHERE table_name = 'public.%s' AND %s"
+          "SELECT count(*) FROM rowship.conflict WHERE table_name::regclass = '%s'::regclass AND %s"
               .formatted(table, condition),
           expectedCount);
     }
