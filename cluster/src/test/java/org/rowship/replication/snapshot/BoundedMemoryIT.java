@@ -164,8 +164,7 @@ class BoundedMemoryIT {
     List<Change> readKeys = new ArrayList<>();
     try (Connection writer = cluster.connect("head");
         Connection reader = cluster.connectAsAdmin("head")) {
-      SchemaVersion table =
-          CatalogReader.readCatalog(reader).getUserTable("public.item").schemaVersion();
+      SchemaVersion table = CatalogReader.readCatalog(reader).getUserTable("item").schemaVersion();
       keys =
           Sql.query(
               reader,
