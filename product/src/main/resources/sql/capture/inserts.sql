@@ -38,6 +38,7 @@ BEGIN
       DELETE FROM ${tombstones} d USING ${rows} n WHERE d.compact_key = ANY (ARRAY[n.compact_key]) AND ${outranks_tombstone}
       RETURNING d.origin, d.counter INTO base_origin, base_counter;
       IF FOUND THEN
+        ${replace_single_evicted_row}
         PERFORM rowship.extend_lookup_limit();
         ${append_single_with_base}
         EXIT inserts;
@@ -59,6 +60,7 @@ BEGIN
   DELETE FROM ${tombstones} d WHERE d.ctid = ANY (placeholder_tids);
   IF tombstone_tids IS NOT NULL THEN
     ${token_guard}
+    ${replace_evicted_rows}
     PERFORM rowship.extend_lookup_limit();
     ${append_with_bases}
     DELETE FROM ${tombstones} t WHERE t.ctid = ANY (ARRAY(SELECT CASE WHEN ${outranks_tombstone} THEN d.tid END FROM ${pairs}));

@@ -1,5 +1,12 @@
 -- Rows that break a constraint only together with another office's rows, and rows that a repair replaced.
 
+CREATE OR REPLACE VIEW rowship.replaced_row_log AS
+SELECT conflict_id, resolver_origin, row_index, table_id, origin, counter, edited_at, result_epoch, result_version, result_edited_at,
+  resolved_at, resolved_by, keep, row_values
+FROM rowship.replaced_row
+UNION ALL TABLE rowship.format1_replaced_row;
+
+-- The last branch has the entries that only other offices have derived. See rowship.publish_conflict.
 CREATE OR REPLACE VIEW rowship.conflict_log AS
 SELECT conflict_id, table_id, key, origin, edited_at, detected_at, 'concurrent_edit'::text AS kind, is_head, is_reported,
   row_key, losing_row::jsonb, exact_values::jsonb, NULL::jsonb AS colliders
@@ -7,24 +14,98 @@ FROM rowship.conflict_entry
 UNION ALL
 SELECT conflict_id, table_id, key, origin, edited_at, detected_at, kind, is_head, is_reported,
   row_key, losing_row::jsonb, exact_values::jsonb, CASE WHEN cause = 'eviction' THEN colliders END
-FROM rowship.violation;
+FROM rowship.violation
+UNION ALL
+SELECT conflict_id, table_id, decode(row_values ->> 'key', 'hex'), origin, edited_at, resolved_at, row_values ->> 'kind', false, true,
+  (SELECT jsonb_object_agg(k.name, p.row_values -> 'key_values' -> (k.position::int - 1))
+    FROM rowship.replicated_table t, unnest(rowship.get_key_columns(t.relation)) WITH ORDINALITY k (name, position) WHERE t.table_id = p.table_id),
+  nullif(row_values -> 'losing_row', 'null'), nullif(row_values -> 'exact_values', 'null'), NULL::jsonb
+FROM rowship.replaced_row p
+WHERE row_index = -1 AND NOT EXISTS (
+  SELECT FROM rowship.conflict_entry e WHERE e.conflict_id = p.conflict_id AND e.is_reported
+  UNION ALL
+  SELECT FROM rowship.violation v WHERE v.conflict_id = p.conflict_id AND (v.is_reported OR v.is_head)
+  UNION ALL
+  SELECT FROM rowship.replaced_row o WHERE o.conflict_id = p.conflict_id AND o.resolver_origin < p.resolver_origin AND o.row_index = -1
+  OFFSET 0);
+
+-- Log entries as row -1 of rowship.replaced_row, which format 2 ignores. A migration can rename the key's columns.
+CREATE OR REPLACE VIEW rowship.unpublished_conflict AS
+SELECT e.conflict_id, rowship.get_origin() AS resolver_origin, -1 AS row_index, e.table_id, e.origin, NULL::bigint AS counter, e.edited_at,
+  0 AS result_epoch, 0 AS result_version, now() AS result_edited_at, now() AS resolved_at, 'rowship' AS resolved_by, 'winner' AS keep, p.row_values
+FROM rowship.conflict_log e JOIN rowship.replicated_table t USING (table_id),
+  jsonb_build_object('kind', e.kind, 'key', encode(e.key, 'hex'), 'losing_row', e.losing_row, 'exact_values', e.exact_values,
+    'key_values', ARRAY(SELECT e.row_key -> name FROM unnest(rowship.get_key_columns(t.relation)) name)) p (row_values)
+WHERE e.kind <> 'foreign_key_violation' AND octet_length(p.row_values::text) < ${max_image_bytes} - 1000
+  AND NOT EXISTS (SELECT FROM rowship.replaced_row_log r WHERE r.conflict_id = e.conflict_id AND r.row_index = -1 OFFSET 0);
+
+-- Replicates the log entry on which an edit acts. Each office derives its own entries, and one that applies the edit
+-- together with the entry's cause derives none.
+CREATE OR REPLACE FUNCTION rowship.publish_conflict(published_id bigint) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  INSERT INTO rowship.replaced_row SELECT * FROM rowship.unpublished_conflict WHERE conflict_id = published_id LIMIT 1;
+END $$;
+
+-- Runs for an insert of the key of an evicted row. A provisionally evicted row is expected to return, so it keeps its key.
+CREATE OR REPLACE FUNCTION rowship.replace_evicted_row(relation regclass, conflict_id bigint, is_reported boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  primary_key record;
+BEGIN
+  IF NOT is_reported THEN
+    SELECT conname, nspname, relname INTO primary_key
+    FROM pg_constraint k JOIN pg_class c ON c.oid = k.conrelid JOIN pg_namespace s ON s.oid = c.relnamespace
+    WHERE k.conrelid = relation AND k.contype = 'p';
+    RAISE unique_violation USING MESSAGE = format('duplicate key value violates unique constraint "%s"', primary_key.conname),
+      DETAIL = format('The row with this key is provisionally evicted, as conflict %s.', conflict_id),
+      HINT = 'Retry when this office has applied the earlier changes of the other offices. "rowship status" shows what it lacks.',
+      CONSTRAINT = primary_key.conname, SCHEMA = primary_key.nspname, TABLE = primary_key.relname;
+  END IF;
+  PERFORM rowship.publish_conflict(conflict_id);
+END $$;
 
 -- Keeping the winner deletes the evicted row, which would otherwise return when its collider goes away.
+-- So does keeping a delete that has lost to an evicted row.
 CREATE OR REPLACE FUNCTION rowship.delete_evicted_row() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
+SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   evicted record;
 BEGIN
-  SELECT v.*, r.relation INTO evicted FROM rowship.violation v JOIN rowship.replicated_table r USING (table_id)
-  WHERE v.conflict_id = NEW.conflict_id AND v.cause = 'eviction';
-  IF NOT FOUND OR NOT rowship.capture_evicted_delete(evicted.table_id, evicted.shape_id, evicted.key, evicted.origin, evicted.counter) THEN
+  SELECT v.*, r.relation INTO evicted FROM (
+    SELECT v.* FROM rowship.violation v WHERE NEW.keep = 'winner' AND v.conflict_id = NEW.conflict_id
+    UNION ALL
+    SELECT v.* FROM rowship.conflict_entry e JOIN rowship.violation v USING (table_id, key)
+    WHERE NEW.keep = 'loser' AND e.conflict_id = NEW.conflict_id AND e.row_values IS NULL
+      AND (v.origin, v.counter) = (SELECT d.origin, d.counter FROM rowship.find_tombstone(v.table_id, v.key) d)) v
+    JOIN rowship.replicated_table r USING (table_id)
+  WHERE v.cause = 'eviction' AND v.is_head;
+  IF NOT FOUND THEN
     RETURN NULL;
+  ELSIF NOT evicted.is_reported
+      OR NOT rowship.capture_evicted_delete(evicted.table_id, evicted.shape_id, evicted.key, evicted.origin, evicted.counter) THEN
+    RAISE serialization_failure USING MESSAGE = format('the evicted row of conflict %s is changing; read it again', NEW.conflict_id);
   ELSIF evicted.token_holder <> 0
       AND NOT (evicted.token_holder = rowship.get_office_id() AND rowship.is_token_usable(evicted.origin, evicted.counter)) THEN
     PERFORM rowship.raise_token_error(evicted.relation, evicted.row_key, evicted.token_holder);
+  ELSIF NEW.keep = 'loser' THEN
+    PERFORM rowship.publish_conflict(evicted.conflict_id);
   END IF;
   RETURN NULL;
 END $$;
-REVOKE ALL ON FUNCTION rowship.delete_evicted_row FROM PUBLIC;
 CREATE OR REPLACE TRIGGER delete_evicted_row AFTER INSERT ON rowship.resolution
-  FOR EACH ROW WHEN (NEW.keep = 'winner') EXECUTE FUNCTION rowship.delete_evicted_row();
+  FOR EACH ROW WHEN (NEW.keep <> 'merged') EXECUTE FUNCTION rowship.delete_evicted_row();
+
+CREATE OR REPLACE FUNCTION rowship.publish_resolved_conflict() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM rowship.publish_conflict(NEW.conflict_id);
+  RETURN NULL;
+END $$;
+CREATE OR REPLACE TRIGGER publish_resolved_conflict AFTER INSERT ON rowship.resolution
+  FOR EACH ROW WHEN (NEW.keep = 'loser' OR current_setting('rowship.resolving_conflict', true) <> '')
+  EXECUTE FUNCTION rowship.publish_resolved_conflict();
+
+REVOKE ALL ON FUNCTION rowship.publish_conflict, rowship.replace_evicted_row, rowship.delete_evicted_row,
+  rowship.publish_resolved_conflict FROM PUBLIC;

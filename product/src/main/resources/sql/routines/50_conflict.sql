@@ -9,16 +9,10 @@ WHERE c.relnamespace <> 'rowship'::regnamespace AND has_schema_privilege(c.relna
 CREATE OR REPLACE VIEW rowship.readable_conflict WITH (security_barrier) AS
 SELECT e.conflict_id, t.relation, e.row_key FROM rowship.conflict_log e JOIN rowship.readable_table t USING (table_id) WHERE e.is_reported;
 
-CREATE OR REPLACE VIEW rowship.replaced_row_log AS
-SELECT conflict_id, resolver_origin, row_index, table_id, origin, counter, edited_at, result_epoch, result_version, result_edited_at,
-  resolved_at, resolved_by, keep, row_values
-FROM rowship.replaced_row
-UNION ALL TABLE rowship.format1_replaced_row;
-
 CREATE OR REPLACE FUNCTION rowship.get_change_id(stamped_row jsonb) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN (stamped_row ->> '_origin') || ':' || (stamped_row ->> '_origin_counter');
 
--- Returns null unless a delete has won. A view calls functions with the privileges of its reader.
+-- Returns null unless the winner is a delete or is evicted. A view calls functions with the privileges of its reader.
 CREATE OR REPLACE FUNCTION rowship.find_tombstone_stamp(conflict_id bigint) RETURNS jsonb
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 BEGIN
@@ -27,28 +21,33 @@ BEGIN
     FROM rowship.conflict_log e, rowship.find_tombstone(e.table_id, e.key) d WHERE e.conflict_id = $1 AND e.colliders IS NULL LIMIT 1);
 END $$;
 
--- Of concurrent resolutions, it shows the one whose row is in the table.
+-- Of concurrent resolutions, it shows the one whose row is in the table. An evicted row is listed before it is reported,
+-- because it is not in its table.
 CREATE OR REPLACE VIEW rowship.conflict_detail WITH (security_barrier) AS
 SELECT e.conflict_id, t.relation, e.row_key, e.losing_row, e.losing_row || coalesce(e.exact_values, '{}') AS losing_values,
   e.kind, e.detected_at, e.origin AS losing_origin, e.edited_at AS losing_edited_at,
-  CASE WHEN r.conflict_id IS NOT NULL THEN 'resolved' WHEN e.is_head THEN 'open' ELSE 'superseded' END AS state,
+  CASE WHEN r.conflict_id IS NOT NULL THEN 'resolved' WHEN NOT e.is_reported THEN 'provisional'
+    WHEN e.is_head THEN 'open' ELSE 'superseded' END AS state,
   e.colliders, coalesce(e.colliders -> 0 -> 'key', e.row_key) AS winning_key, rowship.find_tombstone_stamp(e.conflict_id) AS tombstone_stamp,
   coalesce(p.keep, r.keep) AS kept, coalesce(p.resolved_at, r.resolved_at) AS resolved_at, coalesce(p.resolved_by, r.resolved_by) AS resolved_by,
   -- The merger resolves only equal rows by itself, and logs no second copy.
   coalesce(p.row_values, CASE WHEN (r.resolved_by, r.keep) = ('rowship', 'winner') THEN coalesce(e.losing_row, 'null') END) AS resolved_winning_row,
-  p.resolver_origin, p.origin AS resolved_winning_origin, p.edited_at AS resolved_winning_edited_at
+  p.resolver_origin, p.origin AS resolved_winning_origin, p.edited_at AS resolved_winning_edited_at,
+  (SELECT v.losing_row::jsonb FROM rowship.violation v
+    WHERE e.colliders IS NULL AND (v.cause, v.table_id, v.key) = ('eviction', e.table_id, e.key) AND v.is_head
+      AND concat(v.origin, ':', v.counter) = rowship.get_change_id(rowship.find_tombstone_stamp(e.conflict_id))) AS evicted_winning_row
 FROM rowship.conflict_log e
   JOIN rowship.readable_table t USING (table_id)
   LEFT JOIN rowship.resolution r USING (conflict_id)
   LEFT JOIN LATERAL (
     SELECT * FROM rowship.replaced_row_log p WHERE r.conflict_id IS NOT NULL AND p.conflict_id = r.conflict_id AND p.row_index = 0
     ORDER BY p.result_epoch DESC, p.result_version DESC, p.result_edited_at DESC, p.resolver_origin DESC LIMIT 1) p ON true
-WHERE e.is_reported;
+WHERE e.is_reported OR e.is_head AND e.colliders IS NOT NULL;
 
 -- The winner is read from the table, so it costs a lookup only in queries that select it.
 CREATE OR REPLACE VIEW rowship.conflict AS
 SELECT conflict_id, relation::text AS table_name, row_key, losing_row,
-  rowship.get_stamped_row(relation, winning_key) - ${stamp_column_names}::text[] AS winning_row,
+  coalesce(rowship.get_stamped_row(relation, winning_key) - ${stamp_column_names}::text[], evicted_winning_row) AS winning_row,
   rowship.get_office_name(losing_origin >> 48) AS losing_office,
   rowship.get_office_name((w.stamp ->> '_origin')::bigint >> 48) AS winning_office,
   losing_edited_at, (w.stamp ->> '_edited_at')::timestamptz AS winning_edited_at,

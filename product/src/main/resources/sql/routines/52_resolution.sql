@@ -8,17 +8,21 @@ WITH CHECK OPTION;
 CREATE OR REPLACE VIEW rowship.new_replaced_row AS
 SELECT conflict_id, resolver_origin, row_index, table_id, keep, origin, counter, edited_at,
   result_epoch, result_version, result_edited_at, row_values
-FROM rowship.replaced_row r WHERE resolver_origin = rowship.get_origin() AND EXISTS (
+FROM rowship.replaced_row r WHERE resolver_origin = rowship.get_origin() AND row_index = 0 AND EXISTS (
   SELECT FROM rowship.readable_conflict c WHERE c.conflict_id = r.conflict_id AND has_table_privilege(c.relation, 'UPDATE') OFFSET 0)
 WITH CHECK OPTION;
 GRANT INSERT ON rowship.new_resolution, rowship.new_replaced_row TO PUBLIC;
 
--- The plan may be cached while the conflict log is small.
-CREATE OR REPLACE FUNCTION rowship.record_resolutions(conflict_ids bigint[], keep text) RETURNS void
+-- Returns how many of the conflicts had no resolution. The plan may be cached while the conflict log is small.
+CREATE OR REPLACE FUNCTION rowship.insert_resolutions(conflict_ids bigint[], keep text) RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
 SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  row_count bigint;
 BEGIN
-  INSERT INTO rowship.new_resolution SELECT unnest(conflict_ids), keep;
+  INSERT INTO rowship.new_resolution SELECT unnest(conflict_ids), keep ON CONFLICT DO NOTHING;
+  GET DIAGNOSTICS row_count = ROW_COUNT;
+  RETURN row_count;
 END $$;
 
 -- Logs one stamped row of relation for each conflict. A deleted row has only its stamp.
@@ -41,55 +45,26 @@ BEGIN
   WHERE t.relation = log_replaced_rows.relation;
 END $$;
 
--- Locks and logs the rows of replicated tables that a delete of the rows t that match condition would delete or change.
--- The matching rows are logged too, except one with the key winning_key.
-CREATE OR REPLACE FUNCTION rowship.log_deleted_rows(conflict_id bigint, relation regclass, condition text, winning_key jsonb)
-RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  -- A breadth-first search. Each queue entry is a table and the locations of its deleted rows.
-  queued_relations regclass[] := ARRAY[relation];
-  queued_conditions text[] := ARRAY[condition];
-  queue_index int := 0;
-  visited_locations jsonb := '{}';
-  logged_count int := 0;
-  step record;
-  matches record;
+-- Makes the capture triggers log the rows that this transaction replaces for a conflict. A null conflict_id ends that.
+CREATE OR REPLACE FUNCTION rowship.set_resolving_conflict(conflict_id bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  WHILE queue_index <= cardinality(queued_relations) LOOP
-    FOR step IN
-      SELECT relation AS child, false AS is_deleted,
-        format('(%s) AND NOT (%s)', condition, rowship.get_key_condition(relation, winning_key)) AS child_condition
-      WHERE queue_index = 0
-      UNION ALL
-      SELECT c.conrelid::regclass, c.confdeltype = 'c', format('(%s) IN (SELECT %s FROM %s t WHERE %s)',
-        k.child_columns, k.parent_columns, queued_relations[queue_index], queued_conditions[queue_index])
-      FROM pg_constraint c JOIN rowship.replicated_table r ON r.relation = c.conrelid, LATERAL (
-        SELECT string_agg(format('t.%I', a.attname), ', ') AS child_columns, string_agg(format('t.%I', p.attname), ', ') AS parent_columns
-        FROM unnest(c.conkey, c.confkey) n (child_number, parent_number), pg_attribute a, pg_attribute p
-        WHERE (a.attrelid, a.attnum, p.attrelid, p.attnum) = (c.conrelid, n.child_number, c.confrelid, n.parent_number)) k
-      WHERE c.confrelid = queued_relations[queue_index] AND c.confdeltype IN ('c', 'n', 'd')
-    LOOP
-      EXECUTE format($sql$
-        SELECT array_agg(stamped_row) AS stamped_rows, count(*)::int AS row_count, array_agg(ctid) AS tids,
-          jsonb_object_agg(location, true) AS locations
-        FROM (SELECT rowship.convert_row_to_jsonb(t.*) AS stamped_row, t.ctid, concat(t.tableoid, t.ctid) AS location
-          FROM %s t WHERE %s AND NOT $1 ? concat(t.tableoid, t.ctid) FOR UPDATE OF t) m$sql$, step.child, step.child_condition)
-      INTO matches USING visited_locations;
-      CONTINUE WHEN matches.row_count = 0;
-      PERFORM rowship.log_replaced_rows(step.child, 'loser', array_fill(conflict_id, ARRAY[matches.row_count]),
-        ARRAY(SELECT generate_series(logged_count + 1, logged_count + matches.row_count)),
-        matches.stamped_rows, array_fill(true, ARRAY[matches.row_count]));
-      logged_count := logged_count + matches.row_count;
-      IF step.is_deleted THEN
-        visited_locations := visited_locations || matches.locations;
-        queued_relations := queued_relations || step.child;
-        queued_conditions := queued_conditions
-          || format('t.ctid = ANY (%L) AND %L::jsonb ? concat(t.tableoid, t.ctid)', matches.tids, matches.locations);
-      END IF;
-    END LOOP;
-    queue_index := queue_index + 1;
-  END LOOP;
+  PERFORM pg_catalog.set_config('rowship.resolving_time_zone', pg_catalog.current_setting('TimeZone'), true),
+    pg_catalog.set_config('rowship.resolving_conflict', pg_catalog.concat(conflict_id), true);
 END $$;
+
+-- Returns the winner that this transaction has logged for that conflict, with the last row_index so far, or null.
+CREATE OR REPLACE FUNCTION rowship.get_running_resolution() RETURNS rowship.replaced_row_log LANGUAGE plpgsql AS $$
+DECLARE
+  resolving_id bigint := current_setting('rowship.resolving_conflict');
+  winner rowship.replaced_row_log;
+BEGIN
+  SELECT * INTO winner FROM rowship.replaced_row_log p
+  WHERE (p.conflict_id, p.resolver_origin, p.row_index, p.resolved_at) = (resolving_id, rowship.get_origin(), 0, now());
+  SELECT max(p.row_index) INTO winner.row_index FROM rowship.replaced_row_log p
+  WHERE p.conflict_id = winner.conflict_id AND p.resolver_origin = winner.resolver_origin;
+  RETURN winner;
+END $$;
+REVOKE ALL ON FUNCTION rowship.get_running_resolution FROM PUBLIC;
 
 -- Writes exact values to the row with this key, which the caller has locked if it exists.
 CREATE OR REPLACE FUNCTION rowship.write_row(relation regclass, key jsonb, exact_values jsonb, row_exists boolean) RETURNS void
@@ -111,14 +86,21 @@ BEGIN
   END IF;
 END $$;
 
--- Saves a loser as a new edit, and deletes the rows that it collides with. The caller has logged the row with winning_key.
-CREATE OR REPLACE FUNCTION rowship.save_loser(conflict rowship.conflict_detail, winning_key jsonb, row_exists boolean)
+-- Saves a loser as a new edit, and deletes the rows that it collides with. The caller has logged the winner.
+CREATE OR REPLACE FUNCTION rowship.save_loser(conflict rowship.conflict_detail, row_exists boolean)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   key_condition text := rowship.get_key_condition(conflict.relation, conflict.row_key);
   is_eviction boolean := conflict.colliders IS NOT NULL AND conflict.state = 'open' AND NOT row_exists;
   deleted_condition text := CASE WHEN conflict.losing_row IS NULL THEN key_condition END;
 BEGIN
+  -- A migration converts only the entries that this office has derived itself.
+  IF EXISTS (SELECT FROM pg_catalog.jsonb_object_keys(conflict.losing_row) k (name) WHERE k.name NOT LIKE '% (dropped by migration %)'
+      AND k.name NOT IN (SELECT c.name FROM rowship.get_columns(conflict.relation) c)) THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+      'the loser of conflict %s has columns that %s no longer has; save its losing_row yourself', conflict.conflict_id, conflict.relation);
+  END IF;
+  PERFORM rowship.set_resolving_conflict(conflict.conflict_id);
   IF is_eviction THEN
     -- A collider that was edited since it was logged is not deleted. If it still collides, the write fails.
     SELECT string_agg(format('%s AND t._origin = %s AND t._origin_counter = %s',
@@ -126,12 +108,12 @@ BEGIN
     INTO deleted_condition FROM jsonb_array_elements(conflict.colliders) collider;
   END IF;
   IF deleted_condition IS NOT NULL THEN
-    PERFORM rowship.log_deleted_rows(conflict.conflict_id, conflict.relation, deleted_condition, winning_key);
     EXECUTE format('DELETE FROM %s t WHERE %s', conflict.relation, deleted_condition);
   END IF;
   IF conflict.losing_row IS NOT NULL THEN
     PERFORM rowship.write_row(conflict.relation, conflict.row_key, conflict.losing_values, row_exists);
   END IF;
+  PERFORM rowship.set_resolving_conflict(NULL);
   IF is_eviction THEN
     -- Another office may keep the winner meanwhile. If its delete won, both rows would be gone; a second edit outranks it.
     SET LOCAL rowship.force_edit = on;
@@ -153,7 +135,6 @@ RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   conflict rowship.conflict_detail := rowship.get_resolvable_conflict(conflict_id);
   saves_loser boolean := keep = 'loser' AND conflict.kind <> 'foreign_key_violation';
-  winning_key jsonb := conflict.row_key;
   winner jsonb;
   row_exists boolean;
 BEGIN
@@ -164,21 +145,27 @@ BEGIN
   ELSIF conflict.kept IS NOT NULL THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = format('conflict %s was already resolved by %s',
       conflict_id, CASE conflict.kept WHEN 'merged' THEN 'merging' ELSE 'keeping the ' || conflict.kept END);
+  ELSIF conflict.state = 'provisional' THEN
+    RAISE serialization_failure USING MESSAGE = format(
+      'conflict %s is provisional: its row may return when this office has applied the earlier changes of the others', conflict_id);
   END IF;
-  winner := rowship.lock_stamped_row(conflict.relation, winning_key, saves_loser);
+  winner := rowship.lock_stamped_row(conflict.relation, conflict.row_key, saves_loser);
   row_exists := winner IS NOT NULL;
-  IF NOT row_exists AND conflict.winning_key <> winning_key THEN
-    winning_key := conflict.winning_key;
-    winner := rowship.lock_stamped_row(conflict.relation, winning_key, saves_loser);
+  IF NOT row_exists AND conflict.winning_key <> conflict.row_key THEN
+    winner := rowship.lock_stamped_row(conflict.relation, conflict.winning_key, saves_loser);
   END IF;
-  winner := coalesce(winner, conflict.tombstone_stamp, '{}');
+  winner := coalesce(winner, conflict.tombstone_stamp || coalesce(conflict.evicted_winning_row, '{}'), '{}');
   IF winning_change <> coalesce(rowship.get_change_id(winner), '') THEN
     RAISE serialization_failure USING MESSAGE = format('the winner of conflict %s has changed; read it again', conflict_id);
   END IF;
-  PERFORM rowship.record_resolutions(ARRAY[conflict_id], keep);
+  IF rowship.insert_resolutions(ARRAY[conflict_id], keep) = 0 THEN
+    -- The insert has waited for a concurrent resolution, which the second call sees.
+    PERFORM rowship.resolve_conflict(conflict_id, keep, winning_change);
+    RETURN;
+  END IF;
   PERFORM rowship.log_replaced_rows(conflict.relation, keep, ARRAY[conflict_id], '{0}', ARRAY[winner], ARRAY[saves_loser]);
   IF saves_loser THEN
-    PERFORM rowship.save_loser(conflict, winning_key, row_exists);
+    PERFORM rowship.save_loser(conflict, row_exists);
   END IF;
 END $$;
 

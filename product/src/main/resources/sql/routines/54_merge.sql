@@ -16,9 +16,12 @@ DECLARE
   accepted_keys jsonb[] := '{}';
   stamped_rows jsonb[] := '{}';
   are_changed boolean[] := '{}';
+  changed_ids bigint[] := '{}';
   changed_keys jsonb[] := '{}';
   changed_values jsonb[] := '{}';
   row_count bigint;
+  is_merged_singly boolean;
+  step record;
 BEGIN
   PERFORM rowship.check_merge_columns(relation, assigned_columns || kept_columns);
   -- The states are read after the locks, so a merge sees any resolution that it has waited for.
@@ -55,6 +58,7 @@ BEGIN
       stamped_rows := array_append(stamped_rows, merge.stamped_row);
       are_changed := array_append(are_changed, merge.is_changed);
       IF merge.is_changed THEN
+        changed_ids := array_append(changed_ids, merge.conflict_id);
         changed_keys := array_append(changed_keys, merge.row_key);
         changed_values := array_append(changed_values, merge.row_values);
       END IF;
@@ -66,21 +70,33 @@ BEGIN
   IF cardinality(accepted_ids) <> (SELECT count(DISTINCT key) FROM unnest(accepted_keys) key) THEN
     RAISE invalid_parameter_value USING MESSAGE = 'conflict_ids has several conflicts of one row';
   END IF;
+  PERFORM rowship.set_resolving_conflict(CASE WHEN cardinality(accepted_ids) = 1 THEN accepted_ids[1] END);
+  IF rowship.insert_resolutions(accepted_ids, 'merged') < cardinality(accepted_ids) THEN
+    RAISE serialization_failure USING MESSAGE = 'a conflict was resolved during its merge; read it again';
+  END IF;
   PERFORM rowship.log_replaced_rows(
     relation, 'merged', accepted_ids, array_fill(0, ARRAY[cardinality(accepted_ids)]), stamped_rows, are_changed);
-  IF cardinality(changed_keys) > 0 THEN
-    SET LOCAL rowship.is_merging = on;
+  -- The rows that a cascade changes are logged for one conflict, so each merge that can cascade has its own statement.
+  is_merged_singly := cardinality(accepted_ids) = 1 OR EXISTS (
+    SELECT FROM pg_catalog.pg_constraint c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.confrelid AND a.attnum = ANY (c.confkey)
+    WHERE relation IN (c.confrelid, pg_catalog.pg_partition_root(c.confrelid)) AND c.confupdtype IN ('c', 'n', 'd')
+      AND (a.attname = ANY (assigned_columns) OR a.attgenerated <> ''));
+  SET LOCAL rowship.is_merging = on;
+  FOR step IN SELECT CASE WHEN is_merged_singly THEN u.id END AS conflict_id, array_agg(u.row_key) AS keys, array_agg(u.row_values) AS row_values
+    FROM unnest(changed_ids, changed_keys, changed_values) u (id, row_key, row_values) GROUP BY 1
+  LOOP
+    PERFORM rowship.set_resolving_conflict(step.conflict_id);
     EXECUTE format('UPDATE %s t SET %s FROM unnest($1, $2) c (row_key, row_values) WHERE %s', relation,
       (SELECT string_agg(format('%1$I = (c.row_values ->> %1$L)::%2$s', name, base_type), ', ')
         FROM rowship.get_columns(relation) WHERE name = ANY (assigned_columns)), key_match)
-    USING changed_keys, changed_values;
+    USING step.keys, step.row_values;
     GET DIAGNOSTICS row_count = ROW_COUNT;
-    PERFORM set_config('rowship.is_merging', CASE WHEN was_merging THEN 'on' ELSE 'off' END, true);
-    IF row_count <> cardinality(changed_keys) THEN
+    IF row_count <> cardinality(step.keys) THEN
       RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s skipped the update of a merge', relation);
     END IF;
-  END IF;
-  PERFORM rowship.record_resolutions(accepted_ids, 'merged');
+  END LOOP;
+  PERFORM rowship.set_resolving_conflict(NULL);
+  PERFORM set_config('rowship.is_merging', CASE WHEN was_merging THEN 'on' ELSE 'off' END, true);
 END $$;
 
 CREATE OR REPLACE FUNCTION rowship.check_merge_columns(relation regclass, column_names text[]) RETURNS void
@@ -117,7 +133,7 @@ BEGIN
     RAISE invalid_parameter_value USING MESSAGE = format('values is %L, expected a JSON object with a value for each differing column', "values");
   ELSIF winner IS NULL AND winning_change = rowship.get_change_id(conflict.tombstone_stamp) THEN
     RAISE object_not_in_prerequisite_state USING
-      MESSAGE = format('the winner of conflict %s is a delete, which cannot be merged; use rowship.resolve_conflict', conflict_id);
+      MESSAGE = format('the winner of conflict %s is a delete or is evicted, which cannot be merged; use rowship.resolve_conflict', conflict_id);
   END IF;
   PERFORM rowship.check_merge_columns(conflict.relation, ARRAY(SELECT jsonb_object_keys("values")));
   FOR target IN SELECT *, ("values" -> name)::text AS value FROM rowship.get_columns(conflict.relation) WHERE "values" ? name LOOP

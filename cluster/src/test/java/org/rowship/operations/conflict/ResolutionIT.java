@@ -8,8 +8,10 @@ import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
 
 import java.sql.Connection;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
@@ -23,7 +25,7 @@ class ResolutionIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "item: {}\naccount: {}\ninvoice: {}\ndrawing: {}",
+              "item: {}\naccount: {}\ninvoice: {}\ndrawing: {}\nlabel: {}",
               """
       CREATE TABLE item (id int PRIMARY KEY, note text);
       CREATE TABLE account (id int PRIMARY KEY, email text UNIQUE, phone text UNIQUE);
@@ -32,7 +34,10 @@ class ResolutionIT {
       CREATE TYPE figure AS ENUM ('line', 'arc');
       CREATE FUNCTION fail_conversion(figure) RETURNS json LANGUAGE plpgsql AS 'BEGIN RAISE internal_error; END';
       CREATE CAST (figure AS json) WITH FUNCTION fail_conversion;
-      CREATE TABLE drawing (id int PRIMARY KEY, figure figure)
+      CREATE TABLE drawing (id int PRIMARY KEY, figure figure);
+      CREATE TABLE label (id int PRIMARY KEY, phone text REFERENCES account (phone) ON UPDATE SET NULL ON DELETE CASCADE)
+        PARTITION BY RANGE (id);
+      CREATE TABLE label_all PARTITION OF label DEFAULT
       """)
           .withSeed("INSERT INTO item SELECT generate_series(1, 20), 'seed'");
 
@@ -122,6 +127,132 @@ class ResolutionIT {
         "account2",
         "invoice1",
         "invoice2");
+  }
+
+  private static String selectOtherRows(int accountId) {
+    return selectConflict(
+            "account", accountId, "jsonb_array_elements(other_replaced_rows) ->> 'row'")
+        + " ORDER BY 1";
+  }
+
+  @Test
+  void logsTheRowsThatAnUpdateCascadeChanges() throws Exception {
+    cluster.execute("head", "INSERT INTO account VALUES (21, NULL, 'p21'), (22, NULL, 'p22')");
+    editConcurrently(
+        cluster,
+        "UPDATE account SET phone = phone || 'x' WHERE id IN (21, 22)",
+        "UPDATE account SET email = id WHERE id IN (21, 22); INSERT INTO label VALUES (21, 'p21'), (22, 'p22')");
+    cluster.execute(
+        "head",
+        resolveConflict("account", 21, "loser")
+            + selectConflict(
+                "account",
+                22,
+                "rowship.merge_conflict(conflict_id, winning_change, losing_row - 'id')")
+            + "; UPDATE label SET id = -id");
+    cluster.waitUntilConverged();
+    for (int id : List.of(21, 22)) {
+      assertEverywhere(
+          cluster, selectOtherRows(id), "{\"id\": %1$s, \"phone\": \"p%1$s\"}".formatted(id));
+    }
+  }
+
+  @Test
+  void logsTheCascadedRowsThatRowSecurityHidesFromTheCaller() throws Exception {
+    cluster.execute("head", "INSERT INTO account VALUES (31, NULL, 'p31')");
+    editConcurrently(
+        cluster,
+        "DELETE FROM account WHERE id = 31",
+        "UPDATE account SET email = id WHERE id = 31; INSERT INTO label VALUES (31, 'p31')");
+    cluster.executeAsAdmin(
+        "head",
+        """
+        CREATE ROLE clerk; GRANT SELECT, UPDATE, DELETE ON public.account, public.label TO clerk;
+        ALTER TABLE public.label ENABLE ROW LEVEL SECURITY; SET ROLE clerk; SET search_path = public;
+        %s RESET ROLE; ALTER TABLE public.label DISABLE ROW LEVEL SECURITY
+        """
+            .formatted(resolveConflict("account", 31, "loser")));
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, selectOtherRows(31), "{\"id\": 31, \"phone\": \"p31\"}");
+  }
+
+  @Test
+  void keepingALoserReplacesAndLogsAnEvictedWinner() throws Exception {
+    cluster.execute("head", "INSERT INTO account VALUES (41), (42), (43), (44)");
+    editConcurrently(
+        cluster,
+        """
+        DELETE FROM account WHERE id = 41; UPDATE account SET phone = 'loser' WHERE id = 42;
+        UPDATE account SET email = id WHERE id IN (43, 44); UPDATE account SET email = 'e' || id - 2 WHERE id IN (43, 44)
+        """,
+        "UPDATE account SET email = 'e' || id WHERE id IN (41, 42)");
+    String isEdit = " AND kind = 'concurrent_edit'";
+    for (int id : List.of(41, 42)) {
+      assertEverywhere(
+          cluster, selectConflict("account", id, "winning_row ->> 'email'") + isEdit, "e" + id);
+      cluster.execute(
+          "head",
+          selectConflict("account", id, "rowship.resolve_conflict(conflict_id, 'loser')") + isEdit);
+      cluster.waitUntilConverged();
+      assertEverywhere(
+          cluster, selectConflict("account", id, "replaced_row ->> 'email'") + isEdit, "e" + id);
+    }
+    cluster.execute("head", "DELETE FROM account WHERE id IN (43, 44)");
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT id || phone FROM account WHERE id IN (41, 42)", "42loser");
+  }
+
+  /** A first copy has no closed evictions, like an office that applied an edit with its cause. */
+  @Test
+  void anOfficeThatNeverSawACollisionListsTheRowsThatItCost() throws Exception {
+    editConcurrently(
+        cluster,
+        "INSERT INTO account VALUES (51, 'e51'), (53, 'e53')",
+        "INSERT INTO account VALUES (52, 'e51'), (54, 'e53')");
+    cluster.execute(
+        "depot", resolveConflict("account", 51, "loser") + "INSERT INTO account VALUES (53)");
+    cluster.waitUntilConverged();
+    cluster.deleteDisk("depot");
+    cluster.start("depot", ProcessKind.BOTH);
+    cluster.waitUntilConverged();
+    String columns = "concat_ws(' ', kind, state, losing_row ->> 'email', replaced_row -> 'id')";
+    assertEverywhere(
+        cluster, selectConflict("account", 51, columns), "unique_violation resolved e51 52");
+    assertEverywhere(
+        cluster, selectConflict("account", 53, columns), "unique_violation superseded e53");
+  }
+
+  @Test
+  void aResolutionThatWaitsForAnotherSeesItsResult() throws Exception {
+    createItemConflicts("id = 9");
+    try (Connection first = cluster.connect("head")) {
+      Sql.execute(first, "BEGIN; " + resolveConflict("item", 9, "winner"));
+      FutureTask<?> same =
+          new FutureTask<>(
+              () -> {
+                cluster.execute("head", resolveConflict("item", 9, "winner"));
+                return true;
+              });
+      FutureTask<?> opposite =
+          new FutureTask<>(
+              () ->
+                  assertRefused(
+                      cluster,
+                      "head",
+                      resolveConflict("item", 9, "loser"),
+                      "55000",
+                      "already resolved"),
+              true);
+      new Thread(same).start();
+      new Thread(opposite).start();
+      cluster.waitUntilValue(
+          "head",
+          "SELECT count(*) FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted",
+          2);
+      Sql.execute(first, "COMMIT");
+      same.get();
+      opposite.get();
+    }
   }
 
   @Test

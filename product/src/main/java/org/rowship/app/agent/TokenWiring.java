@@ -23,8 +23,8 @@ final class TokenWiring {
             office.log.getStore(),
             () -> TokenService.hasProtectedTables(office.catalogs.get()),
             office.topology);
-    apply.constraints.setUrgentChannels(
-        channel -> gate.isChannelAwaited(channel, office.applied.get()));
+    apply.constraints.setBlockingChannels(
+        channel -> gate.getBlockingChannel(channel, office.applied.get()));
     applier.addGate(gate);
     applier.setDeferrer(gate);
   }

@@ -21,7 +21,7 @@ final class ConflictListCommand extends ReportCommand {
   @Option(
       names = "--state",
       paramLabel = "STATE",
-      description = "open (default), superseded or resolved.")
+      description = "open (default), provisional, superseded or resolved.")
   private Conflict.State state = Conflict.State.OPEN;
 
   @Option(names = "--table", paramLabel = "NAME", description = "Only this table's conflicts.")

@@ -4,7 +4,6 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -33,8 +32,6 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
 
   /** The last segment of each channel, so that one that waits is decoded once. */
   private final Map<Integer, Inspection> inspections = new HashMap<>();
-
-  private volatile Set<Integer> requestedChannels = Set.of();
 
   private record Inspection(VersionVector changes, VersionVector bases) {}
 
@@ -90,22 +87,12 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
         : Segment.ofChanges(ready.get(0).id().origin(), Segment.collectCounters(ready), ready);
   }
 
-  /** Returns whether a token call or a transfer waits for the changes of {@code channel}. */
-  public boolean isChannelAwaited(int channel, VersionVector applied) {
-    return requestedChannels.contains(channel)
-        || !getAwaitedBases(applied).filterOffice(channel).isEmpty();
-  }
-
-  /** Sets the channels in which requested tokens are in transit. */
-  void setRequestedChannels(Set<Integer> channels) {
-    requestedChannels = channels;
-  }
-
   synchronized VersionVector getAwaitedBases(VersionVector applied) {
     return gate.getAwaitedBases(applied);
   }
 
-  synchronized int getBlockingChannel(int channel, VersionVector applied) {
+  /** See {@link TransferGate#getBlockingChannel}. */
+  public synchronized int getBlockingChannel(int channel, VersionVector applied) {
     return gate.getBlockingChannel(channel, applied);
   }
 

@@ -101,7 +101,6 @@ final class TokenWorker {
     Format1Messages.replaceNewCauses(
         connection, actions.getMessages().getOrDefault(context.getManagerId(), List.of()));
     actions.getMessages().forEach(this::sendMessages);
-    context.gate().setRequestedChannels(actions.getAwaitedChannels());
     requests.writeAnswers(actions.getAnswers(), context::describeCause, context.getCatalog());
     if (writeTransfers(actions.getTransfers())) {
       return Duration.ZERO;

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
@@ -29,11 +29,7 @@ public final class DependencyVectorWaits {
   /** What the channel does about its collision. */
   public enum Decision {
     WAIT,
-    /**
-     * Channels wait for each other, because merged segments have the dependency vector of their
-     * last part.
-     */
-    EVICT_UNREPORTED,
+    /** The eviction is provisional until the dependency vector is covered. */
     EVICT
   }
 
@@ -54,11 +50,14 @@ public final class DependencyVectorWaits {
   private final Map<Integer, Long> interleavedAtNanosByChannel = new HashMap<>();
 
   private @Nullable Stall stall;
-  private IntPredicate isUrgent = channel -> false;
+  private IntUnaryOperator getBlockingChannel = IntUnaryOperator.identity();
 
-  /** An urgent channel carries a requested token, and waits for at most {@link #CYCLE_TIMEOUT}. */
-  public void setUrgentChannels(IntPredicate predicate) {
-    isUrgent = predicate;
+  /**
+   * Adds the waits of token transfers to the search for cycles. {@code operator} returns the
+   * channel for which a channel's transfers wait, or its argument.
+   */
+  public void setBlockingChannels(IntUnaryOperator operator) {
+    getBlockingChannel = operator;
   }
 
   /** Returns the decision for a batch of {@code channel} alone. */
@@ -90,25 +89,21 @@ public final class DependencyVectorWaits {
     waitsByChannel.put(
         channel,
         new Wait(dependencyVector, missingCount, startNanos, progressNanos, appliedAtProgress));
-    if (isUrgent.test(channel)
-        && (isInterleaved(channel, nowNanos) || nowNanos - startNanos >= CYCLE_TIMEOUT.toNanos())) {
-      interleavedAtNanosByChannel.put(channel, nowNanos);
-      return Decision.EVICT_UNREPORTED;
-    }
     // Backlogs that depend on each other would meet a new cycle at almost every collision.
     if (missingCount > BACKLOG_COUNT
         && (missingCounts.keySet().stream().anyMatch(awaited -> isInterleaved(awaited, nowNanos))
             || (nowNanos - startNanos >= CYCLE_TIMEOUT.toNanos()
                 && findAwaitedChannels(channel, applied).contains(channel)))) {
       interleavedAtNanosByChannel.put(channel, nowNanos);
-      return Decision.EVICT_UNREPORTED;
+      return Decision.EVICT;
     }
     if (nowNanos - progressNanos >= STALL_TIMEOUT.toNanos()) {
       stall = new Stall(missingCounts.keySet(), appliedAtProgress, nowNanos);
       return Decision.EVICT;
     }
+    // Channels can wait for each other, because joined segments have one dependency vector.
     return nowNanos - progressNanos >= CYCLE_TIMEOUT.toNanos() && isInCycle(channel, applied)
-        ? Decision.EVICT_UNREPORTED
+        ? Decision.EVICT
         : Decision.WAIT;
   }
 
@@ -145,6 +140,11 @@ public final class DependencyVectorWaits {
 
   private Set<Integer> getMissingChannels(int channel, VersionVector applied) {
     Wait wait = waitsByChannel.get(channel);
-    return wait == null ? Set.of() : wait.dependencyVector().getMissingCounts(applied).keySet();
+    Set<Integer> channels = new HashSet<>(Set.of(getBlockingChannel.applyAsInt(channel)));
+    channels.remove(channel);
+    if (wait != null) {
+      channels.addAll(wait.dependencyVector().getMissingCounts(applied).keySet());
+    }
+    return channels;
   }
 }

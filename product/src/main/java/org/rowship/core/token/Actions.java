@@ -1,18 +1,15 @@
 package org.rowship.core.token;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** What one step of a {@link TokenNode} asks its caller to do. */
 public final class Actions {
   private final Map<Integer, List<TokenMessage>> messages = new LinkedHashMap<>();
   private final List<Transfer> transfers = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
-  private final Set<Integer> awaitedChannels = new HashSet<>();
   private boolean needsPolling;
 
   /** Returns the messages for each office ID. */
@@ -35,17 +32,6 @@ public final class Actions {
    */
   public boolean needsPolling() {
     return needsPolling;
-  }
-
-  /** Returns the channels in which requested tokens are in transit. */
-  public Set<Integer> getAwaitedChannels() {
-    return awaitedChannels;
-  }
-
-  void recordWait(WaitCause cause) {
-    if (cause.kind() == WaitCause.Kind.IN_TRANSIT) {
-      awaitedChannels.add(cause.officeId());
-    }
   }
 
   void setNeedsPolling() {

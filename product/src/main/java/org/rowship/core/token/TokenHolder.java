@@ -78,9 +78,6 @@ final class TokenHolder {
     for (KeyState state : states.values()) {
       updateRequest(state, neededCount, nowMillis, actions);
       obeyRecall(state, nowMillis, actions);
-      if (state.isNeeded) {
-        actions.recordWait(getCause(state, nowMillis));
-      }
     }
     states.values().removeIf(state -> isIdle(state, nowMillis));
   }

@@ -105,9 +105,6 @@ final class TokenManager {
         queue.lastWaitCause = cause;
         queue.holderId = token.holderId();
         sendStatuses(entry.getKey(), queue, cause, actions);
-        if (!queue.waiters.isEmpty()) {
-          actions.recordWait(cause);
-        }
       }
       if (queue.waiters.isEmpty()) {
         entries.remove();

@@ -46,6 +46,7 @@ public record Conflict(
   /** The state of a conflict, as in SQL. */
   public enum State {
     OPEN,
+    PROVISIONAL,
     SUPERSEDED,
     RESOLVED
   }

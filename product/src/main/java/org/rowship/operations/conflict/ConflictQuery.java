@@ -35,11 +35,16 @@ final class ConflictQuery {
     String isResolved =
         "EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id AND r.%s)"
             .formatted(idBound);
-    List<String> conditions = new ArrayList<>(List.of(idBound, "is_reported"));
+    List<String> conditions =
+        new ArrayList<>(
+            List.of(
+                idBound,
+                filter.state() == Conflict.State.PROVISIONAL ? "NOT is_reported" : "is_reported"));
     conditions.add("table_id = ANY ('{%s}')".formatted(listTableIds(connection, filter.table())));
     conditions.add(
         switch (filter.state()) {
           case OPEN -> "is_head AND NOT " + isResolved;
+          case PROVISIONAL -> "is_head AND colliders IS NOT NULL";
           case SUPERSEDED -> "NOT is_head AND NOT " + isResolved;
           case RESOLVED -> isResolved;
         });

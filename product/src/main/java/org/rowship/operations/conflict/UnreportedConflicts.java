@@ -4,9 +4,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.rowship.core.version.DependencyVector;
 import org.rowship.platform.database.BinaryArray;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
+import org.rowship.replication.constraint.AwaitedDependencies;
 
 /**
  * The missing bases and the dependency vectors that kept entries of the conflict log unreported at
@@ -50,10 +52,12 @@ public final class UnreportedConflicts {
   private final Connection connection;
   private final long lastSequenceNumber;
   private final List<byte[]> dependencyVectors;
+  private final DependencyVector awaitedDependencies;
 
   /** Reads the present moment. {@code connection} is in autocommit mode. */
   public UnreportedConflicts(Connection connection) throws SQLException {
     this.connection = connection;
+    awaitedDependencies = AwaitedDependencies.readDependencyVector(connection);
     lastSequenceNumber =
         Sql.queryLong(connection, "SELECT max(sequence_number) FROM rowship.missing_base");
     dependencyVectors =
@@ -83,6 +87,7 @@ public final class UnreportedConflicts {
   public int reportEntries() throws SQLException {
     BinaryArray dependencyVectorArray = new BinaryArray(WireType.BYTEA, dependencyVectors.size());
     dependencyVectors.forEach(dependencyVectorArray::addBytes);
+    AwaitedDependencies.deleteCovered(connection, awaitedDependencies.countsByChannel());
     return Sql.update(connection, REPORT_LOSERS, lastSequenceNumber)
         + Sql.update(connection, REPORT_VIOLATIONS, dependencyVectorArray);
   }

@@ -142,6 +142,7 @@ public final class ConstraintMonitor {
     runChecks(connection, definitions, false);
     startNanos = System.nanoTime();
     settleViolations(connection, definitions, ViolationStore.ORPHAN, applied);
+    AwaitedDependencies.deleteCovered(connection, applied.countByOffice());
     hasWork = new PendingChecks(connection).readLastId() > 0;
     commitIfCurrent(connection, definitions);
     checkedVersionVector = applied;

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.rowship.core.change.Change;
 import org.rowship.core.constraint.DependencyVectorWaits;
 import org.rowship.core.version.DependencyVector;
@@ -77,6 +77,10 @@ public final class Constraints {
       VersionVector versionVector,
       DependencyVector dependencyVector)
       throws SQLException {
+    if (!dependencyVector.countsByChannel().isEmpty()) {
+      AwaitedDependencies.addMissing(
+          connection, dependencyVector, applied.get().union(versionVector));
+    }
     return new TransactionChecks(
         this, connection, getDefinitions(connection, catalog), versionVector, dependencyVector);
   }
@@ -127,9 +131,9 @@ public final class Constraints {
     return collidingChannels;
   }
 
-  /** See {@link DependencyVectorWaits#setUrgentChannels}. */
-  public synchronized void setUrgentChannels(IntPredicate predicate) {
-    waits.setUrgentChannels(predicate);
+  /** See {@link DependencyVectorWaits#setBlockingChannels}. */
+  public synchronized void setBlockingChannels(IntUnaryOperator operator) {
+    waits.setBlockingChannels(operator);
   }
 
   synchronized DependencyVectorWaits.Decision decideWait(

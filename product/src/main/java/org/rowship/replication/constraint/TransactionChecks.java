@@ -247,10 +247,8 @@ public final class TransactionChecks {
           "a row of %s collides with another, and waits for earlier changes of the offices with IDs %s"
               .formatted(table.schemaVersion().tableName(), awaitedChannels));
     }
-    DependencyVector awaited =
-        decision == Decision.EVICT ? DependencyVector.EMPTY : dependencyVector;
     return evictors.computeIfAbsent(
-        table.schemaVersion().tableId(), id -> new Evictor(connection, table, awaited));
+        table.schemaVersion().tableId(), id -> new Evictor(connection, table, dependencyVector));
   }
 
   private TableConstraints getTable(Change change) {

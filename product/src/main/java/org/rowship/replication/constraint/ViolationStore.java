@@ -68,11 +68,14 @@ final class ViolationStore {
   }
 
   /**
-   * Adds unreported entries, which wait for {@code dependencyVector}. A reported entry stays
-   * reported.
+   * Adds unreported entries, which wait for {@code dependencyVector} and the {@link
+   * AwaitedDependencies}. A reported entry stays reported.
    */
   void insertEntries(List<Change> changes, DependencyVector dependencyVector) throws SQLException {
     if (!changes.isEmpty()) {
+      byte[] awaited =
+          DependencyVectorCodec.encode(
+              dependencyVector.union(AwaitedDependencies.readDependencyVector(connection)));
       new ConflictStore(connection)
           .insertEntries(
               tableName,
@@ -80,8 +83,7 @@ final class ViolationStore {
               changes,
               Map.of("cause", "'" + cause + "'", "is_head", "true", "is_reported", "false"));
       updateEntries(
-          new ChangeRelation(changes)
-              .withBytes("frontier", change -> DependencyVectorCodec.encode(dependencyVector)),
+          new ChangeRelation(changes).withBytes("frontier", change -> awaited),
           "is_head = true, frontier = u.frontier",
           "true");
     }
@@ -178,6 +180,7 @@ final class ViolationStore {
     executeUpdate("UPDATE " + tableName + " t SET " + assignments + " FROM ", relation, filter);
   }
 
+  /** {@code ANY} forces an index probe for each key, as in {@link ChangeRelation#KEY_MATCH}. */
   private void executeUpdate(String statementStart, ChangeRelation relation, String filter)
       throws SQLException {
     relation.withRowKey().withId();
@@ -187,7 +190,7 @@ final class ViolationStore {
             + relation.toSql()
             + " WHERE "
             + condition
-            + " AND t.key = u.key AND t.origin = u.origin AND t.counter = u.counter AND "
+            + " AND t.key = ANY (ARRAY[u.key]) AND t.origin = u.origin AND t.counter = u.counter AND "
             + filter,
         relation.getParameters());
   }

@@ -6,6 +6,7 @@ import static org.rowship.storage.catalog.OutboxSql.appendRow;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,8 +55,8 @@ final class CaptureSql {
         isPartitioned ? "(SELECT * FROM new_rows WHERE _counter = _origin_counter)" : "new_rows";
     Map<String, String> bodies = new HashMap<>();
     bodies.put("insert", captureInserts(selectRows(insertedRows, getImageColumns())));
-    bodies.put("update", captureUpdates("old_rows", "new_rows"));
-    bodies.put("delete", captureDeletes(oldRows, restampRows(oldRows)));
+    bodies.put("update", logReplacedRows() + captureUpdates("old_rows", "new_rows"));
+    bodies.put("delete", logReplacedRows() + captureDeletes(oldRows, restampRows(oldRows)));
     if (isPartitioned) {
       String oldRow = selectRows(selectFields("OLD"), "");
       Map<String, String> variables = new HashMap<>();
@@ -74,6 +75,10 @@ final class CaptureSql {
             .formatted(rows, tombstones.getName());
     Map<String, String> variables = new HashMap<>();
     variables.put("pairs", pairs);
+    variables.put("replace_evicted_rows", replaceEvictedRows(pairs, "d.origin", "d.counter"));
+    variables.put(
+        "replace_single_evicted_row",
+        replaceEvictedRows(rows + " n", "base_origin", "base_counter"));
     variables.put("outranks_tombstone", OUTRANKS_TOMBSTONE);
     variables.put("has_tokens", String.valueOf(table.token()));
     variables.put("token_guard", TokenSql.getInsertGuard(table, pairs));
@@ -105,6 +110,46 @@ final class CaptureSql {
         "restamp",
         restampRows("(SELECT n.* FROM " + pairs + " WHERE num_nulls(d.tid) = 0 OFFSET 0)"));
     return renderFragment("inserts", rows, variables);
+  }
+
+  /** A local tombstone can be that of a nested delete, which has replaced the evicted row's. */
+  private String replaceEvictedRows(
+      String source, String tombstoneOrigin, String tombstoneCounter) {
+    return """
+        IF EXISTS (SELECT FROM rowship.violation v WHERE v.cause = 'eviction' AND v.table_id = %1$s AND v.is_head) THEN
+          PERFORM rowship.replace_evicted_row(%2$s, v.conflict_id, v.is_reported) FROM %3$s, LATERAL (
+            SELECT v.conflict_id, v.is_reported FROM rowship.violation v
+            WHERE v.cause = 'eviction' AND v.table_id = %1$s AND v.key = n.key AND v.is_head
+              AND ((v.origin, v.counter) = (%4$s, %5$s) OR %4$s = rowship.get_origin()) OFFSET 0) v;
+        END IF;"""
+        .formatted(
+            table.id(), tableVariables.get("relation"), source, tombstoneOrigin, tombstoneCounter);
+  }
+
+  private String logReplacedRows() {
+    if (table.isInternal()) {
+      return "";
+    }
+    String columns =
+        ", %s AS row_json, %s AS logged_key"
+            .formatted(
+                selectJson(schemaVersion.getColumns()), selectJson(schemaVersion.keyColumns()));
+    return renderFragment("replaced_rows", selectRows("old_rows", columns), Map.of());
+  }
+
+  /** A user's type gets its text form, because its cast to json would run as the agent's role. */
+  private static String selectJson(List<Column> columns) {
+    return columns.stream()
+        .map(
+            column -> {
+              String value = "r." + column.getQuotedName();
+              return (Set.of("enum", "other").contains(column.baseType())
+                      ? column.toText(value)
+                      : column.toJsonInput(value))
+                  + " AS "
+                  + column.getQuotedName();
+            })
+        .collect(Collectors.joining(", ", "(SELECT to_jsonb(j.*) FROM (SELECT ", ") j)"));
   }
 
   private String captureUpdates(String oldSource, String newSource) {

@@ -46,18 +46,15 @@ class DependencyVectorWaitsTest {
   }
 
   @Test
-  void channelWithARequestedTokenDoesNotWaitForABacklog() {
-    DependencyVector backlog = createDependencyVector(2, 1, 2, 3);
-    waits.setUrgentChannels(channel -> channel == 1);
-    assertThat(waits.decideWait(1, backlog, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
-    assertThat(waits.decideWait(3, backlog, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
-    VersionVector applied = createVersionVector(2, 1);
-    assertThat(waits.decideWait(3, backlog, applied, CYCLE_NANOS)).isEqualTo(Decision.WAIT);
-    assertThat(waits.decideWait(1, backlog, applied, CYCLE_NANOS))
-        .isEqualTo(Decision.EVICT_UNREPORTED);
-    waits.recordCommit(1);
-    assertThat(waits.decideWait(1, backlog, applied, CYCLE_NANOS))
-        .isEqualTo(Decision.EVICT_UNREPORTED);
+  void breaksACycleThroughATokenTransferButNotAWaitOfOne() {
+    DependencyVector awaited = createDependencyVector(2, 1);
+    waits.setBlockingChannels(channel -> channel == 3 ? 1 : channel);
+    assertThat(waits.decideWait(1, awaited, VersionVector.EMPTY, 0)).isEqualTo(Decision.WAIT);
+    assertThat(waits.decideWait(1, awaited, VersionVector.EMPTY, CYCLE_NANOS))
+        .isEqualTo(Decision.WAIT);
+    waits.setBlockingChannels(channel -> channel == 2 ? 1 : channel);
+    assertThat(waits.decideWait(1, awaited, VersionVector.EMPTY, CYCLE_NANOS))
+        .isEqualTo(Decision.EVICT);
   }
 
   @Test
@@ -98,12 +95,12 @@ class DependencyVectorWaitsTest {
         .isEqualTo(Decision.WAIT);
     assertThat(
             waits.decideWait(1, alsoAwaitsARunningChannel, createVersionVector(2, 1), CYCLE_NANOS))
-        .isEqualTo(Decision.EVICT_UNREPORTED);
+        .isEqualTo(Decision.EVICT);
     waits.recordCommit(1);
     assertThat(
             waits.decideWait(
                 3, createDependencyVector(1, backlog), VersionVector.EMPTY, CYCLE_NANOS))
-        .isEqualTo(Decision.EVICT_UNREPORTED);
+        .isEqualTo(Decision.EVICT);
     assertThat(waits.decideWait(5, createDependencyVector(1, 1), VersionVector.EMPTY, CYCLE_NANOS))
         .isEqualTo(Decision.WAIT);
     long laterNanos = CYCLE_NANOS + DependencyVectorWaits.INTERLEAVED_LIFETIME.toNanos();
@@ -124,6 +121,6 @@ class DependencyVectorWaitsTest {
     assertThat(waits.decideWait(3, createDependencyVector(1, 1), VersionVector.EMPTY, CYCLE_NANOS))
         .isEqualTo(Decision.WAIT);
     assertThat(waits.decideWait(1, createDependencyVector(2, 1), VersionVector.EMPTY, CYCLE_NANOS))
-        .isEqualTo(Decision.EVICT_UNREPORTED);
+        .isEqualTo(Decision.EVICT);
   }
 }
