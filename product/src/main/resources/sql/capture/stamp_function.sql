@@ -61,6 +61,9 @@ BEGIN
       PERFORM rowship.check_first_copy(TG_RELID);
     END IF;
     ${position_guard}
+    IF rowship.has_replica_triggers(${relations}) AND OLD._version IS NOT NULL THEN
+      PERFORM rowship.check_key_update(TG_RELID);
+    END IF;
     IF ${is_partitioned} AND OLD._version IS NOT NULL THEN
       unused_result := pg_catalog.setval('rowship.row_capture_owner', pg_catalog.txid_current());
     END IF;

@@ -30,6 +30,16 @@ BEGIN
   RETURN (${office_id}::bigint << 51) | counter;
 END $$;
 
+-- Returns whether Rowship updates only a stamp, or removes a row that can return. Any role can set the custom
+-- settings, so they count only in the replica role, which no application can set.
+CREATE OR REPLACE FUNCTION rowship.is_internal_write() RETURNS boolean LANGUAGE sql
+RETURN current_setting('session_replication_role') = 'replica'
+  AND (current_setting('rowship.internal_write', true) <> '' OR current_setting('rowship.is_restamping', true) = 'on') IS TRUE;
+
+-- The condition that Rowship adds to replica triggers. One that will see a row's return also sees its removal.
+CREATE OR REPLACE FUNCTION rowship.skips_trigger(sees_inserts boolean) RETURNS boolean LANGUAGE sql
+RETURN rowship.is_internal_write() AND (sees_inserts AND current_setting('rowship.internal_write', true) = 'removal') IS NOT TRUE;
+
 -- For the WHEN clause of a trigger that must not fire for a merge. Like next_key(), a schema can name it before "init".
 CREATE OR REPLACE FUNCTION rowship.is_merging() RETURNS boolean LANGUAGE sql STABLE
 RETURN coalesce(current_setting('rowship.is_merging', true) = 'on', false);

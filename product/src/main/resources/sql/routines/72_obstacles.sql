@@ -1,38 +1,6 @@
 -- What set-up, "table add" and "doctor" report about a set of tables. Unlike the problems of a single table, these
 -- do not stop an office that already has them. fix is null if it takes a decision.
 
--- Returns the statements that replace the actions of a foreign key with a trigger, which also fires for applied changes.
-CREATE OR REPLACE FUNCTION rowship.format_cascade_trigger(k pg_constraint) RETURNS text
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  WITH pair AS (
-    SELECT c.attnum, c.attname AS child, p.attname AS parent, format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) AS equals
-    FROM unnest(k.conkey, k.confkey, k.conpfeqop) n (child_number, parent_number, operator) JOIN pg_operator o ON o.oid = operator
-      JOIN pg_attribute c ON c.attrelid = k.conrelid AND c.attnum = child_number
-      JOIN pg_attribute p ON p.attrelid = k.confrelid AND p.attnum = parent_number),
-  branch AS (
-    SELECT format('IF TG_OP = %L AND (%s) THEN %s WHERE %s; END IF;', operation,
-      string_agg(format('NEW.%I IS DISTINCT FROM OLD.%1$I', parent), ' OR '),
-      CASE WHEN (operation, action) = ('DELETE', 'c') THEN format('DELETE FROM %s t', k.conrelid::regclass)
-        ELSE format('UPDATE %s t SET %s', k.conrelid::regclass,
-          string_agg(format('%I = %s', child, CASE action WHEN 'c' THEN format('NEW.%I', parent) WHEN 'n' THEN 'NULL' ELSE 'DEFAULT' END), ', ')
-            FILTER (WHERE operation = 'UPDATE' OR attnum = ANY (coalesce(k.confdelsetcols, k.conkey)))) END,
-      string_agg(format('OLD.%I %s t.%I', parent, equals, child), ' AND ')) AS statement
-    FROM (VALUES ('DELETE', k.confdeltype::text), ('UPDATE', k.confupdtype::text)) event (operation, action), pair
-    WHERE action IN ('c', 'n', 'd') GROUP BY operation, action)
-  -- The capital C sorts the trigger before PostgreSQL's check of the foreign key.
-  SELECT format($script$ALTER TABLE %1$s DROP CONSTRAINT %2$I, ADD CONSTRAINT %2$I %3$s;
-CREATE FUNCTION %4$s.%5$I() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, %4$s, pg_temp AS %6$L;
-ALTER FUNCTION %4$s.%5$I OWNER TO %7$s;
-CREATE TRIGGER %5$I AFTER DELETE OR UPDATE ON %8$s FOR EACH ROW EXECUTE FUNCTION %4$s.%5$I();
-REVOKE ALL ON FUNCTION %4$s.%5$I FROM PUBLIC;
-ALTER TABLE %8$s ENABLE ALWAYS TRIGGER %5$I;$script$,
-    k.conrelid::regclass, k.conname,
-    regexp_replace(pg_get_constraintdef(k.oid), ' ON (UPDATE|DELETE) (CASCADE|SET (NULL|DEFAULT)( \([^)]*\))?)', '', 'g'),
-    relnamespace::regnamespace, format('Cascade_%s_%s', left(md5(relname || k.conname), 6), k.conname)::name,
-    (SELECT 'BEGIN ' || string_agg(statement, ' ') || ' RETURN NULL; END' FROM branch), relowner::regrole, k.confrelid::regclass)
-  FROM pg_class WHERE oid = k.conrelid;
-$$;
-
 CREATE OR REPLACE FUNCTION rowship.get_oid_columns(tables regclass[]) RETURNS SETOF pg_attribute LANGUAGE sql STABLE AS $$
   SELECT a FROM pg_attribute a, rowship.get_base_type(atttypid, atttypmod) JOIN pg_type t ON t.oid = base_oid
   WHERE attrelid = ANY (tables) AND attnum > 0 AND (atttypid IN ('oid'::regtype, 'oid[]'::regtype) OR atttypid >= 16384)
@@ -89,6 +57,8 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT format('the foreign key %I on %s continues such a cascade from %s', (foreign_key).conname, conrelid::regclass, confrelid::regclass),
     rowship.format_cascade_trigger(foreign_key)
   FROM cascade WHERE confrelid IN (SELECT part FROM reached)
+  UNION ALL
+  SELECT * FROM rowship.find_outdated_cascades()
   UNION ALL
   SELECT format('table %s may have rows that other offices would reject; run %s', relation, statement), statement || ';'
   FROM (SELECT relation, k FROM member JOIN pg_constraint k ON conrelid = part

@@ -11,6 +11,7 @@ import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
@@ -136,7 +137,8 @@ public final class RowStaging {
   public static void deleteRows(Connection connection) throws SQLException {
     Sql.execute(connection, "SET LOCAL session_replication_role = replica");
     for (Table table : readTables(connection)) {
-      Sql.execute(connection, "DELETE FROM " + table.name());
+      InternalWrite.REMOVAL.runMarked(
+          connection, () -> Sql.execute(connection, "DELETE FROM " + table.name()));
     }
   }
 

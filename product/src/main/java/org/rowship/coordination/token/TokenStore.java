@@ -18,6 +18,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.storage.catalog.Table;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ final class TokenStore implements AutoCloseable {
     Sql.execute(
         connection,
         "SET session_replication_role = replica; SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off");
+    InternalWrite.STAMP.markSession(connection);
   }
 
   @Override

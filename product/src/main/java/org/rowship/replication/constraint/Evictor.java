@@ -19,6 +19,7 @@ import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
 import org.rowship.replication.constraint.ViolationStore.Entry;
+import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.storage.catalog.OfficeReleases;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.RowStore;
@@ -110,7 +111,8 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
                         winner.base()))
             .toList();
     checks.addRemovedReferences(table, deletes, dependencyVector);
-    checkUnchanged(rows.deleteRows(deletes).isEmpty());
+    InternalWrite.REMOVAL.runMarked(
+        connection, () -> checkUnchanged(rows.deleteRows(deletes).isEmpty()));
     tombstones.writeTombstones(winners);
     violations.insertEntries(winners, dependencyVector);
   }

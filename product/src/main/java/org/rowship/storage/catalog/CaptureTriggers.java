@@ -119,6 +119,7 @@ public final class CaptureTriggers {
     }
     Sql.execute(connection, script.toString());
     DdlGuard.installStatementTriggers(connection, table.name());
+    InternalWrite.setTriggerConditions(connection, table.name(), true);
     if (isPartitioned) {
       Sql.execute(connection, ROW_TRIGGERS.formatted(table.name(), table.id()));
       grantFunctionsToPartitionOwner(connection, table);

@@ -133,6 +133,8 @@ public final class SchemaScripts {
     Map<String, Object> variables = new HashMap<>(CaptureTriggers.getSupportVariables());
     variables.put("office_id", officeId);
     variables.put("table_token_id", TokenSql.TABLE_TOKEN_ID);
+    variables.put("set_trigger_conditions", Sql.readScript("trigger_conditions.sql"));
+    variables.put("cascade_function", Sql.readScript("cascade_function.sql"));
     variables.put("format_version", FormatVersion.CURRENT);
     variables.put("stamp_column_names", "'{" + String.join(",", StampColumns.NAMES) + "}'");
     return variables;

@@ -53,6 +53,7 @@ public final class StampColumns {
                 tokenHolder,
                 seed.getOfficeId(),
                 UNSET_COUNTER));
+    InternalWrite.setTriggerConditions(connection, tableName, true);
   }
 
   /** Returns whether a row's values can fill a heap page after TOAST has moved them. */
@@ -76,7 +77,7 @@ public final class StampColumns {
       ApplicationSettings.executeScript(
           connection,
           """
-          SAVEPOINT stamp_room; SET LOCAL session_replication_role = replica;
+          SAVEPOINT stamp_room; SET LOCAL session_replication_role = replica; SET LOCAL rowship.internal_write = stamp;
           UPDATE %s t SET _version = _version WHERE pg_column_size(t.*) > %s;
           ROLLBACK TO stamp_room; RELEASE stamp_room
           """

@@ -66,8 +66,7 @@ public final class TableInstaller {
         enableTable(connection, config, new ChangeId(origin, 0), migrationId).schemaVersion();
     int outboxIndex = LocalState.readOutboxIndex(connection);
     // The reference to t makes the subquery run for each row. A function in FROM would run once.
-    ApplicationSettings.executeScript(
-        connection,
+    String script =
         """
         SET LOCAL session_replication_role = replica;
         WITH stamped AS (
@@ -84,7 +83,9 @@ public final class TableInstaller {
                 schemaVersion.id(),
                 schemaVersion.getKeyImage("t"),
                 schemaVersion.getValuesImage("t"),
-                outboxIndex));
+                outboxIndex);
+    InternalWrite.STAMP.runMarked(
+        connection, () -> ApplicationSettings.executeScript(connection, script));
   }
 
   private static Table enableTable(
@@ -110,7 +111,7 @@ public final class TableInstaller {
     DdlGuard.checkTable(connection, name);
     StampColumns.addColumns(connection, name, seed, config.token() ? seed.getOfficeId() : 0);
     Table table = TableReader.readTable(connection, entry.tableId());
-    TokenSql.protectSeededRows(connection, table);
+    InternalWrite.STAMP.runMarked(connection, () -> TokenSql.protectSeededRows(connection, table));
     checkRowSizes(connection, table);
     IntervalGuard.checkExistingRows(connection, table);
     StampColumns.checkRoom(connection, name);

@@ -32,6 +32,7 @@ public final class TableRemover {
   public static void removeTable(Connection connection, Table table) throws SQLException {
     SerialColumns.restoreColumns(connection, table.name());
     Sql.executeGenerated(connection, CLEANUP_STATEMENTS, table.id());
+    InternalWrite.setTriggerConditions(connection, table.name(), false);
     Sql.execute(
         connection,
         StampColumns.NAMES.stream()

@@ -1,0 +1,227 @@
+package org.rowship.storage.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.coordination.adoption.RowStaging;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.TestCluster;
+
+/** Replica triggers do not take Rowship's own writes for an application's. */
+class InternalWriteIT {
+  private static final String AUDIT =
+      "SELECT coalesce(string_agg(operation, ' ' ORDER BY position), '') FROM audit";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+          "head: {id: 1}\ndepot: {id: 2, parent: head}",
+          "parcel: {}\nrate: {token: true}",
+          """
+          CREATE TABLE parcel (id int PRIMARY KEY, code text UNIQUE);
+          CREATE TABLE rate (id int PRIMARY KEY, price int);
+          CREATE TABLE note (parcel_id int REFERENCES parcel);
+          CREATE TABLE audit (position serial, operation text);
+          CREATE FUNCTION record_change() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO public.audit (operation) VALUES (TG_OP); RETURN NULL; END';
+          CREATE FUNCTION delete_notes() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN DELETE FROM public.note WHERE parcel_id = OLD.id; RETURN OLD; END';
+          CREATE TRIGGER audit AFTER INSERT OR UPDATE OR DELETE ON parcel FOR EACH ROW EXECUTE FUNCTION record_change();
+          CREATE TRIGGER audit AFTER INSERT OR UPDATE OR DELETE ON rate FOR EACH ROW EXECUTE FUNCTION record_change();
+          CREATE TRIGGER delete_notes BEFORE DELETE ON parcel FOR EACH ROW EXECUTE FUNCTION delete_notes();
+          ALTER TABLE parcel ENABLE ALWAYS TRIGGER audit, ENABLE ALWAYS TRIGGER delete_notes;
+          ALTER TABLE rate ENABLE ALWAYS TRIGGER audit;
+          """);
+
+  @BeforeEach
+  void clearTables() throws SQLException {
+    cluster.execute("head", "DELETE FROM parcel");
+    clearAudits();
+  }
+
+  @Test
+  void evictionKeepsLocalRowsAndTriggerWithInsertsSeesBothSteps() throws Exception {
+    cluster.cutLink("depot");
+    cluster.execute("depot", "INSERT INTO parcel VALUES (1, 'a'); INSERT INTO note VALUES (1)");
+    cluster.execute("head", "INSERT INTO parcel VALUES (2, 'b'); UPDATE parcel SET code = 'a'");
+    cluster.healLink("depot");
+    cluster.waitUntilValue("depot", "SELECT string_agg(id::text, ' ') FROM parcel", "2");
+    cluster.execute("head", "UPDATE parcel SET code = 'c' WHERE id = 2");
+    cluster.waitUntilValue("depot", "SELECT count(*) FROM parcel", 2);
+
+    assertThat(cluster.queryStrings("depot", "TABLE note")).containsExactly("1");
+    assertThat(cluster.queryString("depot", AUDIT))
+        .isEqualTo("INSERT INSERT DELETE UPDATE UPDATE INSERT");
+    cluster.execute("head", "DELETE FROM parcel");
+    cluster.waitUntilValue("depot", "SELECT count(*) FROM note", 0);
+  }
+
+  @Test
+  void emptyingTheTablesForAnAdoptionKeepsLocalRows() throws Exception {
+    cluster.execute("depot", "INSERT INTO parcel VALUES (5); INSERT INTO note VALUES (5)");
+    try (Connection admin =
+        new Database(cluster.getOffice("depot").getServer().getAdminUrl()).connect()) {
+      admin.setAutoCommit(false);
+      RowStaging.deleteRows(admin);
+      assertThat(Sql.queryStrings(admin, "SELECT id FROM public.parcel")).isEmpty();
+      assertThat(Sql.queryStrings(admin, "TABLE public.note")).containsExactly("5");
+      admin.rollback();
+    }
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void restampIsHiddenAndApplicationCannotHideItsOwnWrites() throws Exception {
+    cluster.execute(
+        "depot",
+        """
+        SET rowship.internal_write = stamp; SET rowship.is_restamping = on;
+        INSERT INTO parcel VALUES (11); UPDATE parcel SET code = 'a'; RESET ALL;
+        WITH removed AS (DELETE FROM parcel RETURNING id) INSERT INTO parcel SELECT id FROM removed
+        """);
+    assertThat(cluster.queryString("depot", AUDIT).split(" "))
+        .containsExactlyInAnyOrder("INSERT", "UPDATE", "DELETE", "INSERT");
+  }
+
+  @Test
+  void tokenTransferIsHidden() throws Exception {
+    cluster.execute("head", "CALL rowship.acquire_token('rate', '{\"id\": 1}', '100s')");
+    cluster.execute("head", "INSERT INTO rate VALUES (1, 0)");
+    clearAudits();
+    cluster.execute("depot", "CALL rowship.acquire_token('rate', '{\"id\": 1}', '100s')");
+    cluster.execute("depot", "UPDATE rate SET price = 1");
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryString("head", AUDIT)).isEqualTo("UPDATE");
+  }
+
+  @Test
+  void addingAndRemovingATableKeepsItsTriggersAndFiresNone() throws Exception {
+    String triggers =
+        """
+        SELECT concat_ws(' ', pg_get_triggerdef(oid), tgenabled, obj_description(oid)) FROM pg_trigger
+        WHERE tgfoid = 'record_change'::regproc AND tgrelid::regclass::text ~ '^scan' ORDER BY 1
+        """;
+    cluster
+        .applyMigration(
+            """
+            CREATE TABLE scan (id int PRIMARY KEY, gate text) PARTITION BY HASH (id);
+            CREATE TABLE scan_0 PARTITION OF scan FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+            CREATE TABLE scan_1 PARTITION OF scan FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+            CREATE TRIGGER "a FOR EACH ROW EXECUTE b" AFTER UPDATE ON scan FOR EACH ROW
+              WHEN (NEW.id > 0 AND NEW.gate <> ') EXECUTE' OR NEW.gate IS NULL) EXECUTE FUNCTION record_change('it''s');
+            CREATE CONSTRAINT TRIGGER deferred AFTER UPDATE ON scan FOR EACH ROW EXECUTE FUNCTION record_change();
+            COMMENT ON TRIGGER deferred ON scan IS 'kept';
+            CREATE TRIGGER statement AFTER UPDATE ON scan EXECUTE FUNCTION record_change();
+            ALTER TABLE scan ENABLE ALWAYS TRIGGER "a FOR EACH ROW EXECUTE b", ENABLE REPLICA TRIGGER statement;
+            ALTER TABLE scan_1 ENABLE ALWAYS TRIGGER deferred
+            """)
+        .assertSuccess();
+    cluster.execute("head", "INSERT INTO scan SELECT generate_series(1, 20)");
+    List<String> definitions = cluster.queryStrings("head", triggers);
+
+    cluster.runCommand("table", "add", "scan").assertSuccess();
+    assertThat(cluster.queryString("head", AUDIT)).isEmpty();
+    cluster.waitUntilValue("depot", "SELECT count(*) FROM scan", 20);
+    cluster.execute(
+        "depot",
+        """
+        CREATE TRIGGER later AFTER UPDATE ON scan FOR EACH ROW EXECUTE FUNCTION record_change();
+        ALTER TABLE scan ENABLE ALWAYS TRIGGER later;
+        WITH removed AS (DELETE FROM scan RETURNING id) INSERT INTO scan SELECT id FROM removed
+        """);
+    assertThat(cluster.queryString("depot", AUDIT)).isEmpty();
+
+    cluster.waitUntilConverged();
+    cluster.runCommand("table", "remove", "scan").assertSuccess();
+    assertThat(cluster.queryStrings("head", triggers)).isEqualTo(definitions).hasSize(7);
+  }
+
+  @Test
+  void cascadeTriggerFollowsRenamesAndTheReplicationOfItsChild() throws Exception {
+    addTableWithFixScript(
+        "shipment",
+        """
+        CREATE TABLE shipment (id int PRIMARY KEY, code int UNIQUE);
+        CREATE TABLE memo (id int PRIMARY KEY, shipment_id int REFERENCES shipment ON DELETE CASCADE ON UPDATE CASCADE);
+        CREATE TABLE label (code int REFERENCES shipment (code) ON DELETE SET NULL ON UPDATE CASCADE)
+        """);
+    cluster.execute("head", "INSERT INTO shipment VALUES (1, 1), (2, 2), (3, 3)");
+    cluster.waitUntilConverged();
+    cluster.execute(
+        "depot",
+        "INSERT INTO memo VALUES (1, 1), (2, 2), (3, 3); INSERT INTO label VALUES (1), (2)");
+    assertThatThrownBy(() -> cluster.execute("head", "UPDATE shipment SET id = 9 WHERE id = 1"))
+        .hasMessageContaining("cannot update the primary key of public.shipment");
+
+    cluster
+        .applyMigration(
+            """
+            ALTER TABLE shipment RENAME id TO number; ALTER TABLE memo RENAME TO remark;
+            ALTER TABLE remark RENAME shipment_id TO number; ALTER TABLE remark RENAME CONSTRAINT memo_shipment_id_fkey TO parent
+            """)
+        .assertSuccess();
+    cluster.execute(
+        "head", "DELETE FROM shipment WHERE number = 1; UPDATE shipment SET code = code + 10");
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryStrings("depot", "SELECT id FROM remark ORDER BY 1"))
+        .containsExactly("2", "3");
+    assertThat(cluster.queryStrings("depot", "SELECT label::text FROM label ORDER BY code"))
+        .containsExactly("(12)", "()");
+
+    cluster.runCommand("table", "add", "remark").assertSuccess();
+    cluster.waitUntilValue("head", "SELECT count(*) FROM remark", 2);
+    cluster.execute("head", "DELETE FROM shipment WHERE number = 2");
+    cluster.waitUntilValue("depot", "SELECT string_agg(id::text, ' ') FROM remark", "3");
+  }
+
+  @Test
+  void moveBetweenPartitionsDoesNotCascadeAsADelete() throws Exception {
+    addTableWithFixScript(
+        "tour",
+        """
+        CREATE TABLE tour (id int PRIMARY KEY);
+        CREATE TABLE leg (day int PRIMARY KEY, tour_id int REFERENCES tour ON DELETE CASCADE) PARTITION BY LIST (day);
+        CREATE TABLE leg_1 PARTITION OF leg FOR VALUES IN (1); CREATE TABLE leg_2 PARTITION OF leg DEFAULT;
+        CREATE TABLE stop (day int REFERENCES leg ON DELETE CASCADE ON UPDATE CASCADE)
+        """);
+    cluster.execute(
+        "depot",
+        """
+        INSERT INTO tour VALUES (1); INSERT INTO leg VALUES (1, NULL); INSERT INTO stop VALUES (1);
+        UPDATE leg SET tour_id = 1
+        """);
+    assertThatThrownBy(() -> cluster.execute("depot", "UPDATE leg SET day = 2"))
+        .hasMessageContaining("a move between partitions");
+    cluster.waitUntilConverged();
+    cluster.execute("head", "DELETE FROM tour");
+    cluster.waitUntilValue("depot", "SELECT count(*) FROM stop", 0);
+  }
+
+  private static void addTableWithFixScript(String table, String schema) throws IOException {
+    cluster.applyMigration(schema).assertSuccess();
+    Path script = cluster.getDirectory().resolve(table + ".sql");
+    cluster
+        .runCommand("table", "add", table, "--fix-script", script.toString())
+        .assertFailure("cascades from");
+    cluster.applyMigration(Files.readString(script)).assertSuccess();
+    cluster.runCommand("table", "add", table).assertSuccess();
+    cluster.waitUntilConverged();
+  }
+
+  private static void clearAudits() throws SQLException {
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(office, "TRUNCATE audit");
+    }
+  }
+}

@@ -1,0 +1,47 @@
+
+-- Performs the actions of the foreign key from the table in the trigger's FROM clause, under its current names.
+DECLARE
+  constraint_name name := TG_ARGV[0];
+  was_only_constraint boolean := TG_ARGV[1];
+  action text := CASE TG_OP WHEN 'DELETE' THEN TG_ARGV[2] ELSE TG_ARGV[3] END;
+  reset_positions int[] := TG_ARGV[4];
+  child regclass := (SELECT max(g.tgconstrrelid) FROM pg_trigger own JOIN pg_trigger g USING (tgrelid, tgfoid)
+    WHERE tgrelid = TG_RELID AND own.tgname = TG_NAME);
+  generated record;
+  is_changed boolean := true;
+BEGIN
+  -- The origin replicates its cascade into a replicated table, and a row that Rowship removes can return.
+  IF child = 0 OR current_setting('session_replication_role') = 'replica' AND (current_setting('rowship.internal_write', true) <> ''
+      OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = child AND tgname = '~rowship_stamp')) THEN
+    RETURN NEW;
+  END IF;
+  SELECT format('SELECT NOT record_image_eq(ROW(%s), ROW(%s))',
+      string_agg(format('($1).%I', p.attname), ', '), string_agg(format('($2).%I', p.attname), ', ')) AS comparison,
+    CASE WHEN TG_OP = 'DELETE' AND action = 'c' THEN format('DELETE FROM %s t', child) ELSE format('UPDATE %s t SET %s', child,
+      string_agg(format('%I = %s', c.attname, CASE action WHEN 'c' THEN format('($2).%I', p.attname) WHEN 'n' THEN 'NULL' ELSE 'DEFAULT' END), ', ')
+        FILTER (WHERE TG_OP = 'UPDATE' OR key_position = ANY (reset_positions))) END
+      || ' WHERE ' || string_agg(format('($1).%I OPERATOR(%s.%s) t.%I', p.attname, oprnamespace::regnamespace, oprname, c.attname), ' AND ') AS statement,
+    format('pg_catalog, %s, pg_temp', max(connamespace)::regnamespace) AS search_path
+  INTO generated
+  FROM (SELECT *, count(*) OVER () AS constraint_count FROM pg_constraint WHERE contype = 'f' AND conrelid = child AND conparentid = 0
+      AND confrelid IN (SELECT TG_RELID UNION SELECT relid::oid FROM pg_partition_ancestors(TG_RELID))) k,
+    unnest(conkey, confkey, conpfeqop) WITH ORDINALITY n (child_number, parent_number, operator, key_position), pg_operator o, pg_attribute c, pg_attribute p
+  WHERE (conname = constraint_name OR was_only_constraint AND constraint_count = 1) AND o.oid = operator
+    AND (c.attrelid, c.attnum, p.attrelid, p.attnum) = (conrelid, child_number, confrelid, parent_number);
+  IF generated.statement IS NULL THEN
+    RAISE undefined_object USING MESSAGE = format('the trigger %I on %s needs the foreign key %I on %s; restore that name, or drop the trigger',
+      TG_NAME, TG_RELID::regclass, constraint_name, child);
+  END IF;
+  IF TG_OP = 'UPDATE' THEN
+    EXECUTE generated.comparison INTO is_changed USING OLD, NEW;
+  END IF;
+  IF is_changed AND TG_WHEN = 'BEFORE' THEN
+    RAISE feature_not_supported USING MESSAGE = format(
+      'cannot update a key of %s that %s references, because a move between partitions would cascade as a delete', TG_RELID::regclass, child),
+      HINT = 'Insert a row with the new key, update the referencing rows, and delete the old row.';
+  ELSIF is_changed THEN
+    PERFORM set_config('search_path', generated.search_path, true);
+    EXECUTE generated.statement USING OLD, NEW;
+  END IF;
+  RETURN NEW;
+END

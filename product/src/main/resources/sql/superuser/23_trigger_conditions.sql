@@ -1,0 +1,24 @@
+-- Without it: a new replica trigger also fires for Rowship's own updates and deletes
+
+-- It runs as the role that alters the table, so it calls no function that the agent's role can replace.
+CREATE OR REPLACE FUNCTION rowship.update_trigger_conditions() RETURNS event_trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET DateStyle = ISO SET extra_float_digits = 1
+SET jit = off AS $$
+DECLARE
+  relation regclass;
+  is_replicated boolean := true;
+BEGIN
+  FOR relation IN
+    SELECT DISTINCT coalesce(pg_partition_root(tgrelid), tgrelid) FROM pg_event_trigger_ddl_commands()
+      JOIN pg_trigger ON classid = 'pg_class'::regclass AND tgrelid = objid AND tgname = '~rowship_stamp'
+      JOIN pg_proc p ON p.oid = tgfoid AND pronamespace = 'rowship'::regnamespace
+    WHERE current_setting('rowship.is_replacing_triggers', true) IS DISTINCT FROM 'on'
+  LOOP
+    ${set_trigger_conditions}
+  END LOOP;
+END $$;
+
+ALTER FUNCTION rowship.update_trigger_conditions OWNER TO ${guard};
+DROP EVENT TRIGGER IF EXISTS rowship_update_trigger_conditions;
+CREATE EVENT TRIGGER rowship_update_trigger_conditions ON ddl_command_end
+  WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION rowship.update_trigger_conditions();

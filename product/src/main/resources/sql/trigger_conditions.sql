@@ -1,0 +1,45 @@
+-- A PL/pgSQL block that adds rowship.skips_trigger to the WHEN clauses of the replica triggers of the table "relation",
+-- or removes it unless "is_replicated". PostgreSQL has no other way to suppress an ENABLE ALWAYS trigger without a lock.
+DECLARE
+  replaced record;
+BEGIN
+  -- The statements below fire the event trigger that runs this block.
+  PERFORM set_config('rowship.is_replacing_triggers', 'on', true);
+  FOR replaced IN
+    WITH member AS (
+      SELECT g.*, pg_get_triggerdef(g.oid) AS definition, g.tgenabled IN ('A', 'R') AS is_replica
+      FROM (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) tree (relid)
+        JOIN pg_trigger g ON tgrelid = relid AND NOT tgisinternal JOIN pg_proc p ON p.oid = tgfoid
+      WHERE pronamespace::regnamespace::text NOT IN ('rowship', 'rowship_shadow'))
+    SELECT g.tgname, g.tgrelid::regclass, concat(
+      CASE WHEN tgconstraint = 0 THEN 'CREATE OR REPLACE' ELSE format('DROP TRIGGER %I ON %s; CREATE', tgname, tgrelid::regclass) END, part[1],
+      CASE WHEN new_argument IS NULL THEN own_suffix
+        WHEN starts_with(own_suffix, 'WHEN') THEN format('WHEN (NOT rowship.skips_trigger(%s) AND %s', new_argument, substr(own_suffix, 7))
+        ELSE format('WHEN (NOT rowship.skips_trigger(%s)) %s', new_argument, own_suffix) END,
+      format('; COMMENT ON TRIGGER %I ON %s IS %L;', tgname, tgrelid::regclass, obj_description(g.oid, 'pg_trigger')), restore_modes) AS script
+    FROM member g,
+      -- A quoted name can contain the keywords.
+      regexp_match(definition, '^CREATE((?:[^"]|"[^"]*")*? FOR EACH (?:ROW|STATEMENT) )((?:WHEN \(|EXECUTE ).*)$') part,
+      substring(part[2] FROM '^WHEN \(+NOT rowship\.skips_trigger\((\w+)\)') old_argument,
+      regexp_replace(regexp_replace(part[2], '^WHEN \(\(NOT rowship\.skips_trigger\(\w+\)\)\) ', ''),
+        '^WHEN \(\(\(NOT rowship\.skips_trigger\(\w+\)\) AND ', 'WHEN ((') own_suffix,
+      -- Each partition has a clone of a row trigger, with a mode of its own.
+      LATERAL (SELECT bool_or(c.is_replica), string_agg(format('ALTER TABLE ONLY %s %s TRIGGER %I;', c.tgrelid::regclass,
+          CASE c.tgenabled WHEN 'A' THEN 'ENABLE ALWAYS' WHEN 'R' THEN 'ENABLE REPLICA' WHEN 'O' THEN 'ENABLE' ELSE 'DISABLE' END, c.tgname), '' ORDER BY c.oid)
+        FROM member c WHERE c.oid = g.oid OR c.tgname = g.tgname AND c.tgparentid <> 0
+          AND g.tgrelid IN (SELECT relid FROM pg_partition_ancestors(c.tgrelid))) family (has_replica, restore_modes),
+      -- The bits of tgtype are 4 for INSERT, 8 for DELETE and 16 for UPDATE.
+      LATERAL (SELECT EXISTS (SELECT FROM member i WHERE i.tgfoid = g.tgfoid AND i.is_replica AND i.tgtype & 4 <> 0)) i (sees_inserts),
+      LATERAL (SELECT CASE WHEN is_replicated AND has_replica AND strpos(own_suffix, 'rowship.is_internal_write()') = 0
+        AND (tgtype & 16 <> 0 OR tgtype & 8 <> 0 AND NOT sees_inserts) THEN sees_inserts::text END) n (new_argument)
+    WHERE tgparentid = 0 AND old_argument IS DISTINCT FROM new_argument
+  LOOP
+    BEGIN
+      EXECUTE replaced.script;
+    EXCEPTION WHEN insufficient_privilege THEN
+      RAISE WARNING 'cannot change the WHEN clause of the trigger % on %: %', replaced.tgname, replaced.tgrelid, SQLERRM
+        USING HINT = 'Repeat its ALTER TABLE ... ENABLE statement as a superuser.';
+    END;
+  END LOOP;
+  PERFORM set_config('rowship.is_replacing_triggers', '', true);
+END;
