@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.verify.MovedRows;
 import org.rowship.operations.comparison.ComparisonProtocol;
 import org.rowship.operations.comparison.KeyRange;
 import org.rowship.operations.comparison.SchemaComparison;
@@ -38,6 +40,7 @@ final class NeighborComparison {
   private final ConnectionPool connections;
   private final Set<Integer> completedTableIds = new HashSet<>();
   private final Map<Integer, String> tableDifferences = new LinkedHashMap<>();
+  private final Map<Integer, TablePass> passesByTableId = new HashMap<>();
   private @Nullable List<String> schemaDifferences;
   private long differingRowCount;
   private @Nullable Cursor cursor;
@@ -125,7 +128,7 @@ final class NeighborComparison {
     } else if (nextIndex != null) {
       cursor = new Cursor(start.tableId(), nextIndex, null, FIRST_RANGE_SIZE);
     } else {
-      completedTableIds.add(table.tableId());
+      finishPass(table);
     }
   }
 
@@ -147,7 +150,7 @@ final class NeighborComparison {
     if (!isSmall && snapshots.isExtended()) {
       cursor = new Cursor(table.tableId(), KeyRange.Index.ROWS, null, FIRST_RANGE_SIZE);
     } else if (!isSmall || compareRows(snapshots, table, new TableComparison(snapshots, null))) {
-      completedTableIds.add(table.tableId());
+      finishPass(table);
     }
   }
 
@@ -158,7 +161,7 @@ final class NeighborComparison {
   private boolean compareRows(
       SnapshotSet snapshots, SchemaVersion table, TableComparison comparison)
       throws IOException, InterruptedException {
-    RangeRepair repair = new RangeRepair(snapshots, table.tableName());
+    RangeRepair repair = new RangeRepair(snapshots, table.tableName(), getPass(table));
     comparison.compareRows(table.tableId(), repair::repairRows);
     snapshots.requireAllOffices();
     hasStaleSnapshots = repair.hasRepairedRows();
@@ -167,5 +170,21 @@ final class NeighborComparison {
       differingRowCount += repair.getDifferingRowCount();
     }
     return !hasStaleSnapshots;
+  }
+
+  private TablePass getPass(SchemaVersion table) {
+    return passesByTableId.computeIfAbsent(
+        table.tableId(), id -> new TablePass(new MovedRows(), true));
+  }
+
+  private void finishPass(SchemaVersion table) {
+    TablePass pass = getPass(table);
+    cursor = null;
+    if (pass.isFirst() && !pass.movedRows().isEmpty()) {
+      passesByTableId.put(table.tableId(), new TablePass(pass.movedRows(), false));
+    } else {
+      passesByTableId.remove(table.tableId());
+      completedTableIds.add(table.tableId());
+    }
   }
 }

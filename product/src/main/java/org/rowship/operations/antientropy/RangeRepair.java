@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
+import org.rowship.core.verify.MovedRows;
 import org.rowship.core.verify.RowCopy;
 import org.rowship.operations.comparison.RowDifference;
 import org.rowship.operations.comparison.SnapshotSet;
@@ -25,6 +26,7 @@ final class RangeRepair {
 
   private final SnapshotSet snapshots;
   private final String tableName;
+  private final TablePass pass;
   private final Office first;
   private final Office second;
   private final List<String> namedKeys = new ArrayList<>();
@@ -32,7 +34,8 @@ final class RangeRepair {
   private boolean hasRepairedRows;
   private String remedy = "see 'rowship verify --repair --dry-run'";
 
-  RangeRepair(SnapshotSet snapshots, String tableName) {
+  RangeRepair(SnapshotSet snapshots, String tableName, TablePass pass) {
+    this.pass = pass;
     this.snapshots = snapshots;
     this.tableName = tableName;
     first = snapshots.getOffices().get(0);
@@ -40,10 +43,23 @@ final class RangeRepair {
   }
 
   /** Returns whether the snapshots still show the copies, so that the comparison can go on. */
-  boolean repairRows(List<RowDifference> differences) throws IOException, InterruptedException {
+  boolean repairRows(List<RowDifference> page) throws IOException, InterruptedException {
     snapshots.requireAllOffices();
-    deliverChanges(differences, second, first);
-    deliverChanges(differences, first, second);
+    List<RowDifference> differences = new ArrayList<>();
+    List<RowDifference> deliverable = new ArrayList<>();
+    for (RowDifference difference : page) {
+      RowCopy copy = Objects.requireNonNull(difference.copies().get(first));
+      RowCopy reference = Objects.requireNonNull(difference.copies().get(second));
+      pass.movedRows().recordDifference(first.id(), copy, reference);
+      if (MovedRows.isCandidate(copy, reference) != pass.isFirst()) {
+        differences.add(difference);
+        if (!pass.movedRows().isMoved(first.id(), copy, reference)) {
+          deliverable.add(difference);
+        }
+      }
+    }
+    deliverChanges(deliverable, second, first);
+    deliverChanges(deliverable, first, second);
     differingRowCount += differences.size();
     differences.stream()
         .limit(NAMED_KEY_COUNT - namedKeys.size())

@@ -91,22 +91,26 @@ final class OfficeSnapshot {
 
   /**
    * Releases the locks of a background snapshot, so that it delays no DDL while it waits for the
-   * network. A table that was rewritten meanwhile looks empty, which fails the request.
+   * network. A table that was rewritten before its lock can lack rows in any snapshot, which fails
+   * the request.
    */
   void releaseLocks() throws SQLException {
-    if (!isBackground) {
-      return;
-    }
     if (queries != null) {
       SchemaVersion table = queries.getSchemaVersion();
       String[] relations = {
-        table.tableName(), new TombstoneTable(table).getName(), "rowship.conflict_entry"
+        table.tableName(),
+        new TombstoneTable(table).getName(),
+        "rowship.conflict_entry",
+        "rowship.violation",
+        "rowship.missing_base",
+        "rowship.resolution"
       };
       if (Sql.queryBoolean(connection, IS_REWRITTEN, table.tableName(), relations)) {
-        throw new IllegalStateException(table.tableName() + " was rewritten during the comparison");
+        throw new IllegalStateException(
+            table.tableName() + " was rewritten during the comparison; repeat it");
       }
     }
-    if (!hasCursor) {
+    if (isBackground && !hasCursor) {
       Sql.execute(connection, "ROLLBACK TO unlocked");
     }
   }

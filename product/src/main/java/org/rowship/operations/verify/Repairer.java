@@ -10,15 +10,18 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
+import org.rowship.core.verify.MovedRows;
 import org.rowship.core.verify.RowCopy;
 import org.rowship.operations.comparison.RowDifference;
 import org.rowship.operations.comparison.SnapshotSet;
+import org.rowship.operations.comparison.TableComparison;
 
 /** Chooses the source of each differing row, and has the other offices copy the row from it. */
 final class Repairer {
   private final SnapshotSet snapshots;
   private final @Nullable Office source;
   private final boolean isDryRun;
+  private MovedRows movedRows = new MovedRows();
   private long repairedCopyCount;
 
   /** A merge adds the saved changes that the receiver lacks, as anti-entropy does. */
@@ -36,6 +39,29 @@ final class Repairer {
     return repairedCopyCount;
   }
 
+  /** Must precede the repair of a table's rows. */
+  void findMovedRows(int tableId) throws IOException, InterruptedException {
+    movedRows = new MovedRows();
+    if (source == null) {
+      new TableComparison(snapshots, null)
+          .compareRows(
+              tableId,
+              differences -> {
+                differences.forEach(this::recordDifference);
+                return true;
+              });
+    }
+  }
+
+  private void recordDifference(RowDifference difference) {
+    RowCopy majority = difference.copies().get(difference.findMajority());
+    if (majority != null) {
+      difference
+          .copies()
+          .forEach((office, copy) -> movedRows.recordDifference(office.id(), copy, majority));
+    }
+  }
+
   /** Returns what was done, by key. */
   Map<String, String> repairRows(List<RowDifference> differences)
       throws IOException, InterruptedException {
@@ -47,6 +73,12 @@ final class Repairer {
       if (from == null || sourceCopy == null) {
         outcomes.put(
             difference.key(), "not repaired: no copy has a majority; choose one with --source");
+        continue;
+      }
+      String ambiguity = source == null ? findAmbiguity(difference, sourceCopy) : null;
+      if (ambiguity != null) {
+        outcomes.put(
+            difference.key(), "not repaired: " + ambiguity + "; choose a copy with --source");
         continue;
       }
       for (Route route : findRoutes(difference, from, sourceCopy)) {
@@ -81,12 +113,24 @@ final class Repairer {
     return outcomes;
   }
 
+  /** Returns why neither the majority's copy nor a merge is certainly right, or null. */
+  private @Nullable String findAmbiguity(RowDifference difference, RowCopy majority) {
+    for (Map.Entry<Office, RowCopy> entry : difference.copies().entrySet()) {
+      Office office = entry.getKey();
+      if (movedRows.isMoved(office.id(), entry.getValue(), majority)) {
+        return "its key seems to have been changed behind the triggers at " + office.name();
+      } else if (!snapshots.isExtended() && majority.lacksChangeOf(entry.getValue())) {
+        return office.name()
+            + " has a change that the majority lacks, which can be delivered only once no office has release 0.1.0";
+      }
+    }
+    return null;
+  }
+
   /** A majority that lacks a saved change must not replace it. */
   private List<Route> findRoutes(RowDifference difference, Office from, RowCopy sourceCopy) {
     boolean isMerge =
-        source == null
-            && snapshots.isExtended()
-            && difference.copies().values().stream().anyMatch(sourceCopy::lacksChangeOf);
+        source == null && difference.copies().values().stream().anyMatch(sourceCopy::lacksChangeOf);
     List<Route> routes = new ArrayList<>();
     for (Map.Entry<Office, RowCopy> receiver : difference.copies().entrySet()) {
       RowCopy copy = receiver.getValue();

@@ -190,6 +190,9 @@ public final class Verifier {
 
   private VerifyReport.TableResult compareTable(TableVersion table)
       throws IOException, InterruptedException {
+    if (repairer != null) {
+      repairer.findMovedRows(table.id());
+    }
     long previousCount = differingRowCount;
     TableComparison comparison = new TableComparison(snapshots, null);
     boolean isComplete =

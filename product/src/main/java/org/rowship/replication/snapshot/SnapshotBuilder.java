@@ -3,6 +3,7 @@ package org.rowship.replication.snapshot;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
@@ -71,6 +72,7 @@ final class SnapshotBuilder {
 
   SnapshotHeader buildSnapshot(ChunkWriter chunks, Consumer<SnapshotHeader> listener)
       throws SQLException, InterruptedException {
+    lockTables();
     VersionVector covered =
         VisibleVersionVector.beginSnapshot(connection)
             .subtract(ComparisonRequests.readDoubtfulClaims(connection).intersect(since));
@@ -99,6 +101,27 @@ final class SnapshotBuilder {
     }
     connection.setAutoCommit(true);
     return output.finish();
+  }
+
+  /**
+   * A rewrite such as that of pg_repack hides rows from an earlier MVCC snapshot, so the locks
+   * precede it. The first one keeps migrations from changing the names, which another connection
+   * reads because any query would take that snapshot.
+   */
+  private void lockTables() throws SQLException, InterruptedException {
+    connection.setAutoCommit(false);
+    Sql.execute(connection, "LOCK TABLE rowship.migration_column IN ACCESS SHARE MODE");
+    List<String> names =
+        Lists.newArrayList(
+            "rowship.conflict_entry",
+            "rowship.missing_base",
+            "rowship.violation",
+            "rowship.knowledge");
+    for (Table table : context.pool().call(CatalogReader::readCatalog).getTables()) {
+      names.add(table.name());
+      names.add(new TombstoneTable(table.schemaVersion()).getName());
+    }
+    Sql.execute(connection, "LOCK TABLE " + String.join(", ", names) + " IN ACCESS SHARE MODE");
   }
 
   /**
@@ -148,7 +171,7 @@ final class SnapshotBuilder {
               + " t WHERE "
               + StoredChanges.getUnknownCondition(since, "t._origin", "t._origin_counter")
               + isNotForked.formatted(tombstones.getCompactKey("t"));
-      Sql.execute(connection, "LOCK TABLE " + leaf + " IN ACCESS SHARE MODE");
+
       List<String> ranges =
           PageRanges.splitTable(connection, leaf, hasLargeValues(leaf) ? 1 : SPARSE_READER_COUNT);
       if (ranges.size() == 1) {

@@ -12,7 +12,10 @@ import org.rowship.storage.log.VersionVectorStore;
 public final class VisibleVersionVector {
   private VisibleVersionVector() {}
 
-  /** Starts a repeatable read transaction on an auto-commit connection. */
+  /**
+   * Starts a repeatable read transaction. The connection has at most taken table locks since its
+   * last commit.
+   */
   public static VersionVector beginSnapshot(Connection connection) throws SQLException {
     connection.setAutoCommit(false);
     // TRUNCATE and table rewrites ignore snapshots, so the outbox and migrations are locked before
