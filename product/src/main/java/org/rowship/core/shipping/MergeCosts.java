@@ -26,6 +26,9 @@ public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCou
   private static final double MIN_IDLE_SECONDS = 3;
   private static final double MAX_DELAY_SECONDS = 30;
 
+  /** It leaves time for a merge in place within the two minutes of a catch-up. */
+  private static final double MIN_DELAY_BESIDE_WRITERS_SECONDS = 45;
+
   public double estimateInPlaceSeconds() {
     return Math.max(
         IN_PLACE_SECONDS_PER_ROW * snapshotRowCount, IN_PLACE_SECONDS_PER_BYTE * byteCount);
@@ -79,5 +82,10 @@ public record MergeCosts(long snapshotRowCount, long byteCount, long tableRowCou
   public boolean isDelayTooLong(double delaySeconds, double idleSeconds) {
     return Math.min(delaySeconds, idleSeconds)
         >= Math.min(MAX_DELAY_SECONDS, MIN_IDLE_SECONDS + 2 * estimateInPlaceSeconds());
+  }
+
+  /** Returns whether the delay is so long that blocking the writers is better than waiting on. */
+  public boolean isDelayAboveLimit(double delaySeconds) {
+    return delaySeconds >= Math.max(MIN_DELAY_BESIDE_WRITERS_SECONDS, 2 * estimateInPlaceSeconds());
   }
 }

@@ -19,6 +19,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.RetryDelay;
 import org.rowship.platform.task.Signal;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.progress.Replication;
@@ -103,7 +104,9 @@ public final class Merger {
 
   /** Returns at once at any other office than the head office. */
   public void run() throws InterruptedException {
+    RetryDelay retryDelay = new RetryDelay(RETRY_DELAY);
     while (replication.isHeadOffice()) {
+      Stopwatch attemptTime = Stopwatch.createStarted();
       try {
         while (!drainRequests.isEmpty()) {
           drains.add(new Drain(pool.call(MergeQueue::readTime), drainRequests.remove()));
@@ -111,6 +114,7 @@ public final class Merger {
         boolean hasProgress = replication.hasRows() && examineLosers();
         completeDrains();
         failures = List.of();
+        retryDelay.recordSuccess();
         if (!hasProgress) {
           waitForWork();
         }
@@ -120,7 +124,7 @@ public final class Merger {
           LOG.warn("{}; retrying", cause);
         }
         failures = List.of(cause);
-        Thread.sleep(RETRY_DELAY.toMillis());
+        Thread.sleep(retryDelay.recordFailure(attemptTime.elapsed()).toMillis());
       }
     }
   }

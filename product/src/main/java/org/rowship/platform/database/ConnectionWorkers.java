@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import org.postgresql.PGConnection;
 import org.rowship.platform.task.Pipeline;
 import org.rowship.platform.task.TaskGroup;
@@ -24,6 +25,7 @@ public final class ConnectionWorkers implements AutoCloseable {
   private final Deque<Connection> idleConnections;
   private final ExecutorService executor;
   private final CompletionService<Connection> completions;
+  private boolean hasFailed;
 
   /** Work on one connection. */
   @FunctionalInterface
@@ -66,6 +68,7 @@ public final class ConnectionWorkers implements AutoCloseable {
 
   /** Starts {@code task} once a connection is free, or throws the failure of an earlier task. */
   public void submit(Task task) throws SQLException, InterruptedException {
+    checkUsable();
     if (idleConnections.isEmpty()) {
       awaitTask();
     }
@@ -86,8 +89,12 @@ public final class ConnectionWorkers implements AutoCloseable {
     }
   }
 
-  /** Waits for all tasks, and throws the first failure. After a failure, only closing is valid. */
+  /**
+   * Waits for all tasks, and throws the first failure. After a failure, each further call fails
+   * too.
+   */
   public void finish() throws SQLException, InterruptedException {
+    checkUsable();
     while (idleConnections.size() < connections.size()) {
       awaitTask();
     }
@@ -109,6 +116,16 @@ public final class ConnectionWorkers implements AutoCloseable {
   }
 
   private void awaitTask() throws SQLException, InterruptedException {
-    idleConnections.add(Pipeline.getResult(completions.take()));
+    Future<Connection> completion = completions.take();
+    hasFailed = true;
+    idleConnections.add(Pipeline.getResult(completion));
+    hasFailed = false;
+  }
+
+  /** The work of a failed task is missing, and its connection never becomes idle. */
+  private void checkUsable() throws SQLException {
+    if (hasFailed) {
+      throw new SQLException("an earlier statement of this job has failed on another connection");
+    }
   }
 }

@@ -62,15 +62,18 @@ public final class ExchangeConditions {
     return Sql.queryInt(
         connection,
         """
-            SELECT current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int - count(*)
-            FROM pg_stat_activity WHERE backend_type = 'client backend'
-            """);
+            SELECT least(current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
+            - coalesce(current_setting('reserved_connections', true)::int, 0) - count(*),
+          (SELECT nullif(datconnlimit, -1) FROM pg_database WHERE datname = current_database()) - count(*) FILTER (WHERE datname = current_database()),
+          (SELECT nullif(rolconnlimit, -1) FROM pg_roles WHERE rolname = session_user) - count(*) FILTER (WHERE usename = session_user))
+        FROM pg_stat_activity WHERE backend_type = 'client backend'
+        """);
   }
 
   static void checkConnections(Connection connection, int requiredCount) throws SQLException {
     if (!hasConnections(connection, requiredCount)) {
       throw new ExchangeRefusedException(
-          "locking the tables and partitions needs %s connections, and max_connections leaves %s"
+          "locking the tables and partitions needs %s connections, and max_connections or a CONNECTION LIMIT leaves %s"
               .formatted(requiredCount + SPARE_CONNECTION_COUNT, countFreeConnections(connection)));
     }
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 
@@ -21,6 +22,8 @@ import org.rowship.storage.catalog.Table;
 public final class FirstCopyShadows {
   /** A table gets a shadow for the rows beyond this count. */
   private static final int MIN_ROW_COUNT = 30_000;
+
+  private static final int MAX_LOCK_ATTEMPT_COUNT = 20;
 
   private final Multiset<Integer> rowCountsByTable = HashMultiset.create();
   private final Map<Integer, Optional<ShadowRelation>> shadowsByTable = new HashMap<>();
@@ -88,10 +91,15 @@ public final class FirstCopyShadows {
   private static void lockTables(Connection connection, List<String> names)
       throws SQLException, InterruptedException {
     Sql.execute(connection, "SAVEPOINT unlocked");
-    while (!ExchangeLock.tryLock(
-        connection,
-        "SET LOCAL lock_timeout = 0; SET LOCAL statement_timeout = 600; LOCK TABLE %s; SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 600"
-            .formatted(String.join(", ", names)))) {
+    for (int attemptCount = 1;
+        !ExchangeLock.tryLock(
+            connection,
+            "SET LOCAL lock_timeout = 0; SET LOCAL statement_timeout = 600; LOCK TABLE %s; SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 600"
+                .formatted(String.join(", ", names)));
+        attemptCount++) {
+      if (attemptCount == MAX_LOCK_ATTEMPT_COUNT) {
+        throw SqlStates.createLockTimeout("another transaction holds a lock on one of " + names);
+      }
       Thread.sleep(200);
     }
     Sql.execute(connection, "RELEASE unlocked");

@@ -7,6 +7,8 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.constraint.ShadowConstraints;
 import org.rowship.storage.catalog.CatalogReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Removes what a finished, failed or interrupted exchange has left. */
 public final class ShadowCleaner {
@@ -33,6 +35,8 @@ public final class ShadowCleaner {
   private static final String BEGIN =
       "BEGIN; SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off";
 
+  private static final Logger LOG = LoggerFactory.getLogger(ShadowCleaner.class);
+
   private ShadowCleaner() {}
 
   /**
@@ -50,6 +54,23 @@ public final class ShadowCleaner {
           INSERT INTO rowship.knowledge SELECT unnest('{applied,floor}'::text[]), covered FROM rowship.exchanged_snapshot;
           UPDATE rowship.local_state SET has_rows = true WHERE NOT has_rows; DELETE FROM rowship.exchanged_snapshot
           """);
+    }
+  }
+
+  /**
+   * Refuses an exchange if the agent cannot drop a table that it has created, as when an extension
+   * checks each {@code DROP}. Takes an auto-commit connection.
+   */
+  public static void checkDrop(Connection connection) throws SQLException {
+    ExchangeConditions.checkServer(connection);
+    try {
+      Sql.execute(
+          connection,
+          BEGIN
+              + "; CREATE TABLE rowship_shadow.drop_probe (); DROP TABLE rowship_shadow.drop_probe; ROLLBACK");
+    } catch (SQLException e) {
+      Sql.execute(connection, "ROLLBACK");
+      throw new ExchangeRefusedException("shadow tables could not be dropped: " + e.getMessage());
     }
   }
 
@@ -71,7 +92,9 @@ public final class ShadowCleaner {
     }
   }
 
-  /** Takes an auto-commit connection. Returns false if a dump or a lock has prevented it. */
+  /**
+   * Takes an auto-commit connection. Returns false if a dump, a lock or an error has prevented it.
+   */
   public static boolean tryDropShadows(Connection connection) throws SQLException {
     List<String> statements = Sql.queryStrings(connection, DROP_RELATIONS);
     if (!statements.isEmpty()) {
@@ -104,8 +127,10 @@ public final class ShadowCleaner {
             BEGIN + "; SET LOCAL deadlock_timeout = 1; SET LOCAL lock_timeout = 100; " + ddl);
         mayCommit = !Sql.queryBoolean(connection, IS_DUMP_RUNNING);
       } catch (SQLException e) {
-        if (!SqlStates.isLockFailure(e)) {
+        if (SqlStates.isServerUnavailable(e)) {
           throw e;
+        } else if (!SqlStates.isLockFailure(e)) {
+          LOG.warn("{} failed and will be repeated: {}", ddl, e.getMessage());
         }
       }
       Sql.execute(connection, mayCommit ? "COMMIT" : "ROLLBACK");

@@ -2,6 +2,7 @@ package org.rowship.replication.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -42,7 +43,10 @@ final class InPlaceMerge {
 
   private final @Nullable FirstCopyShadows shadows;
 
-  InPlaceMerge(ExchangeSource source, boolean mayUseShadows) {
+  private final CollisionLocks locks;
+
+  InPlaceMerge(ExchangeSource source, boolean mayUseShadows, CollisionLocks locks) {
+    this.locks = locks;
     shadows = mayUseShadows ? new FirstCopyShadows() : null;
     this.source = source;
     covered = source.covered();
@@ -51,6 +55,7 @@ final class InPlaceMerge {
 
   void mergeSnapshot(ApplyTransaction transaction, TableExchange.BatchSource reader)
       throws SQLException, InterruptedException {
+    locks.startAttempt(transaction);
     forkedKeys.load(transaction.getConnection());
     isEmpty = isEmpty && !hasTombstones(transaction.getConnection(), transaction.getCatalog());
     Predicate<ChangeId> isApplied = transaction.getKnownChanges();
@@ -100,10 +105,17 @@ final class InPlaceMerge {
                 Collectors.partitioningBy(
                     row -> checks.dependsOnRowOrder(row.get(0).key().tableId())));
     TransactionChecks.Step<List<Change>> step =
-        subset -> mergeRows(transaction, subset, rows, isApplied);
+        subset -> {
+          // A first copy has no writers.
+          if (checks.isEvicting() && !source.isFirstCopy()) {
+            locks.recordCollisions(Lists.transform(subset, row -> row.get(0).key().tableId()));
+          }
+          mergeRows(transaction, subset, rows, isApplied);
+        };
     step.apply(requireNonNull(rowsByCanCollide.get(false)));
     checks.applyBisecting(
         requireNonNull(rowsByCanCollide.get(true)), row -> row.get(0).key(), step);
+    locks.lockTables(transaction);
     for (Map.Entry<SchemaVersion, List<Change>> group :
         transaction.groupBySchemaVersion(superseded).entrySet()) {
       new ConflictStore(transaction.getConnection())

@@ -3,6 +3,7 @@ package org.rowship.replication.snapshot;
 import com.google.common.base.Stopwatch;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.SnapshotHeader;
 
@@ -81,6 +82,14 @@ public final class IncomingSnapshot {
   public synchronized void abandon() {
     isAbandoned = true;
     notifyAll();
+  }
+
+  /** Returns once the snapshot is abandoned, or else after {@code timeout}. */
+  synchronized void awaitAbandonment(Duration timeout) throws InterruptedException {
+    Stopwatch waitTime = Stopwatch.createStarted();
+    while (!isAbandoned && waitTime.elapsed().compareTo(timeout) < 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, timeout.minus(waitTime.elapsed()).toNanos());
+    }
   }
 
   synchronized boolean isAbandoned() {

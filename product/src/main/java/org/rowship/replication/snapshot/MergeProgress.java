@@ -83,6 +83,10 @@ final class MergeProgress implements ExchangeObserver {
     if (getCosts().isDelayTooLong(getSeconds(sinceFirstDelay), activity.getIdleSeconds())) {
       throw new ExchangeRefusedException(
           "nobody is writing, and an exchange would wait for " + cause);
+    } else if (getCosts().isDelayAboveLimit(getSeconds(sinceFirstDelay))) {
+      throw new ExchangeRefusedException(
+          "an exchange has waited %s s for %s"
+              .formatted(sinceFirstDelay.elapsed().toSeconds(), cause));
     }
   }
 

@@ -12,6 +12,7 @@ import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.apply.Applier;
 import org.rowship.replication.exchange.ExchangeObserver;
 import org.rowship.replication.exchange.ExchangeSource;
+import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.replication.exchange.TableExchange;
 import org.rowship.storage.catalog.CatalogCache;
 import org.rowship.storage.log.AppliedVersionVector;
@@ -42,6 +43,7 @@ public record SnapshotContext(
       TableExchange.BatchSource batches,
       TableExchange.Committer committer)
       throws SQLException, InterruptedException {
+    pool.run(ShadowCleaner::checkDrop);
     try (Connection control = database.connect(tasks);
         TableExchange exchange =
             new TableExchange(database, tasks, control, catalogs, applied, source, observer)) {

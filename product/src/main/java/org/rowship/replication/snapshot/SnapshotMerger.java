@@ -1,5 +1,6 @@
 package org.rowship.replication.snapshot;
 
+import com.google.common.base.Stopwatch;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.shipping.TransferProgress;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.task.RetryDelay;
 import org.rowship.platform.text.Units;
 import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.apply.ApplyTransaction;
@@ -48,13 +50,17 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   private final ExchangeSource source;
   private final MergeProgress progress;
   private final SnapshotCommit inPlaceCommit;
+  private final CollisionLocks collisionLocks = new CollisionLocks();
+  private final RetryDelay retryDelay = new RetryDelay(RETRY_DELAY);
   private volatile @Nullable String inPlaceReason;
   private int exchangeFailureCount;
   private boolean lacksSpace;
   private List<String> exchangedTables = List.of();
   private volatile @Nullable ChannelStatus failure;
   private volatile boolean hasRejectedRow;
-  private volatile boolean hasCollided;
+
+  /** Whether an in-place first copy can still index its tables after their load. */
+  private volatile boolean mayUseShadows = true;
 
   SnapshotMerger(
       SnapshotContext context, int peerId, IncomingSnapshot snapshot, LocalActivity activity) {
@@ -107,6 +113,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   boolean mergeSnapshot() throws SQLException, InterruptedException {
     Instant startedAt = Instant.now();
     while (!snapshot.isAbandoned()) {
+      Stopwatch attemptTime = Stopwatch.createStarted();
       try {
         if (inPlaceReason != null || !tryExchange()) {
           mergeInPlace();
@@ -131,14 +138,16 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
           String cause =
               "merging its snapshot failed: "
                   + new ApplyFailure(ApplyFailure.Kind.OTHER, e).describeCause();
-          hasCollided |= e instanceof SQLException sql && ShadowConstraints.isCollision(sql);
+          mayUseShadows &=
+              inPlaceReason == null
+                  && !(e instanceof SQLException sql && ShadowConstraints.isCollision(sql));
           hasRejectedRow |= SqlStates.isRowRejection(e);
           if (failure == null) {
             LOG.warn("office {}: {}; retrying", source.peerId(), cause);
           }
           failure = new ChannelStatus(source.peerId(), startedAt, cause);
           progress.startAttempt(inPlaceReason);
-          Thread.sleep(RETRY_DELAY.toMillis());
+          snapshot.awaitAbandonment(retryDelay.recordFailure(attemptTime.elapsed()));
         }
       }
     }
@@ -214,8 +223,18 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
       }
     }
     context.pool().run(this::checkInPlaceSpace);
+    mayUseShadows = mayUseShadows && source.isFirstCopy() && canDropShadows();
     progress.startPhase(TransferProgress.Phase.MERGING_IN_PLACE);
     inPlaceCommit.runExclusively();
+  }
+
+  private boolean canDropShadows() throws SQLException, InterruptedException {
+    try {
+      context.pool().run(ShadowCleaner::checkDrop);
+      return true;
+    } catch (ExchangeRefusedException e) {
+      return false;
+    }
   }
 
   /**
@@ -249,10 +268,8 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
         Math.min(MAX_RESERVED_BYTES, 10 * snapshot.getHeader().getExpectedByteCount());
     new InPlaceMerge(
             source,
-            source.isFirstCopy()
-                && !hasCollided
-                && !hasRejectedRow
-                && !ShadowCleaner.hasShadows(connection))
+            mayUseShadows && !hasRejectedRow && !ShadowCleaner.hasShadows(connection),
+            collisionLocks)
         .mergeSnapshot(
             transaction,
             () -> {

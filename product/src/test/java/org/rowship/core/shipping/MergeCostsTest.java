@@ -26,4 +26,12 @@ class MergeCostsTest {
     assertThat(new MergeCosts(12_000_000, 0, 12_000_000).isDelayTooLong(delaySeconds, idleSeconds))
         .isEqualTo(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"60000, 44, false", "60000, 45, true", "12000000, 500, false", "12000000, 600, true"})
+  void limitsDelayBesideWritersByTheirWaitInPlace(
+      long rowCount, double delaySeconds, boolean expected) {
+    assertThat(new MergeCosts(rowCount, 0, rowCount).isDelayAboveLimit(delaySeconds))
+        .isEqualTo(expected);
+  }
 }
