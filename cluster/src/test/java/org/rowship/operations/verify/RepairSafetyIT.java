@@ -1,0 +1,129 @@
+package org.rowship.operations.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.CommandResult;
+import org.rowship.testing.TestCluster;
+
+/** A repair or a snapshot transfer copies no damage and no incomplete view of a table. */
+class RepairSafetyIT {
+  private static final String SCHEMA = "CREATE TABLE item (id int PRIMARY KEY, name text)";
+  private static final String WITHOUT_CAPTURE = "SET session_replication_role = replica; ";
+  private static final String ROW_COUNT = "SELECT count(*) FROM item";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(TestCluster.CHAIN, "item: {}", SCHEMA)
+          .withSeed("INSERT INTO item SELECT generate_series(1, 2999), 'seed'")
+          .withExpectedDamage();
+
+  @BeforeEach
+  void completeComparisons() throws Exception {
+    cluster.execute("head", "INSERT INTO item VALUES (0, 'inserted') ON CONFLICT DO NOTHING");
+    AntiEntropyIT.compareCopies(cluster);
+  }
+
+  /** The old and the new key are in different ranges of anti-entropy. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void leavesChangedKeyToOperator(int id) throws Exception {
+    cluster.executeAsAdmin(
+        "depot-1",
+        WITHOUT_CAPTURE + "UPDATE public.item SET id = 9999, name = 'damaged' WHERE id = " + id);
+
+    AntiEntropyIT.compareCopies(cluster);
+    assertThat(
+            cluster.runCommand("verify", "--repair").assertFailure("Differing rows: 2.").stdout())
+        .contains("key seems to have been changed", "--source");
+
+    assertThat(cluster.queryLong("hub-1", "SELECT max(id) FROM item")).isEqualTo(2999);
+    cluster.runCommand("verify", "--repair", "--source", "head").assertSuccess();
+    assertThat(cluster.queryString("depot-1", "SELECT count(*) || ' ' || max(id) FROM item"))
+        .isEqualTo("3000 2999");
+  }
+
+  @Test
+  void omitsSourceWhoseTableIsRewritten() throws Exception {
+    CommandResult result =
+        rewriteTableDuring(
+            "head",
+            "bit_xor|pg_get_",
+            () -> cluster.runCommand("verify", "--repair", "--source", "head"));
+
+    assertThat(cluster.queryLong("depot-1", ROW_COUNT)).isEqualTo(3000);
+    assertThat(result.toString()).doesNotContain("{\"id\":");
+  }
+
+  @Test
+  void sendsRowsOfTableThatIsRewritten() throws Exception {
+    cluster.deleteDisk("depot-1");
+    rewriteTableDuring(
+        "hub-1",
+        "LOCK TABLE|pg_relation_size.member",
+        () -> {
+          cluster.start("depot-1", ProcessKind.BOTH);
+          return true;
+        });
+
+    AntiEntropyIT.compareCopies(cluster);
+    assertThat(cluster.queryLong("depot-1", ROW_COUNT)).isEqualTo(3000);
+    assertThat(cluster.queryLong("depot-1", "SELECT repaired_row_count FROM rowship.anti_entropy"))
+        .isZero();
+  }
+
+  @Test
+  void keepsLastCopyOfRowBesideFirstRelease() throws Exception {
+    try (TestCluster released =
+        new TestCluster(TestCluster.CHAIN, "item: {}", SCHEMA)
+            .withExpectedDamage()
+            .startReleased()) {
+      released.execute("head", "INSERT INTO item VALUES (1, 'saved')");
+      released.waitUntilConverged();
+      for (String office : List.of("hub-1", "depot-1")) {
+        released.executeAsAdmin(office, WITHOUT_CAPTURE + "DELETE FROM public.item");
+      }
+
+      assertThat(
+              released
+                  .runCommand("verify", "--repair")
+                  .assertFailure("Differing rows: 1.")
+                  .stdout())
+          .contains("--source");
+      assertThat(released.queryLong("head", ROW_COUNT)).isOne();
+    }
+  }
+
+  /**
+   * Rewrites the table once a statement that matches {@code queryPattern} waits for its lock. As
+   * after pg_repack, an earlier MVCC snapshot then misses rows.
+   */
+  private static <T> T rewriteTableDuring(String office, String queryPattern, Callable<T> action)
+      throws Exception {
+    FutureTask<T> task = new FutureTask<>(action);
+    try (Connection connection = cluster.connectAsAdmin(office)) {
+      Sql.execute(connection, WITHOUT_CAPTURE + "BEGIN; LOCK TABLE item");
+      new Thread(task).start();
+      cluster.waitUntilValue(
+          office,
+          "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'relation' AND query ~ '"
+              + queryPattern
+              + "'",
+          "t");
+      Sql.execute(
+          connection,
+          "CREATE TEMP TABLE copy AS TABLE item; TRUNCATE item; INSERT INTO item TABLE copy; COMMIT");
+    }
+    return task.get();
+  }
+}
