@@ -58,7 +58,7 @@ class RepairSafetyIT {
     CommandResult result =
         rewriteTableDuring(
             "head",
-            "bit_xor|pg_get_",
+            "^rowship ",
             () -> cluster.runCommand("verify", "--repair", "--source", "head"));
 
     assertThat(cluster.queryLong("depot-1", ROW_COUNT)).isEqualTo(3000);
@@ -105,8 +105,8 @@ class RepairSafetyIT {
   }
 
   /**
-   * Rewrites the table once a statement that matches {@code queryPattern} waits for its lock. As
-   * after pg_repack, an earlier MVCC snapshot then misses rows.
+   * Rewrites the table once a backend whose name and statement match {@code queryPattern} waits for
+   * its lock. As after pg_repack, an earlier MVCC snapshot then misses rows.
    */
   private static <T> T rewriteTableDuring(String office, String queryPattern, Callable<T> action)
       throws Exception {
@@ -116,7 +116,7 @@ class RepairSafetyIT {
       new Thread(task).start();
       cluster.waitUntilValue(
           office,
-          "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'relation' AND query ~ '"
+          "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'relation' AND application_name || ' ' || query ~ '"
               + queryPattern
               + "'",
           "t");

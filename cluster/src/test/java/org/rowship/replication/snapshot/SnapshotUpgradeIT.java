@@ -2,6 +2,8 @@ package org.rowship.replication.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
@@ -25,7 +27,10 @@ class SnapshotUpgradeIT {
       cluster.execute(
           "depot", "CREATE TABLE shipment_history AS SELECT s AS old_row FROM shipment s");
       // This is the state after a migration has dropped the column, and an exchange has followed.
-      cluster.applyMigration("ALTER TABLE shipment DROP remark").assertSuccess();
+      Path script =
+          Files.writeString(
+              cluster.getDirectory().resolve("drop.sql"), "ALTER TABLE shipment DROP remark");
+      cluster.runReleasedCommand("schema", "apply", script.toString()).assertSuccess();
       cluster.waitUntilConverged();
       cluster.execute("depot", "VACUUM FULL shipment");
       cluster.executeAsAdmin(

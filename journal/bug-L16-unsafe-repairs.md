@@ -1,0 +1,44 @@
+# L16: repairs spread damage or reverted edits, and a snapshot omitted commits
+
+**Found by** the testers of the operator's tools, of snapshots and of leads.
+
+## A changed key
+
+**Symptom.** A superuser changed a row's key behind the triggers at one office. `verify --repair` or anti-entropy inserted the row
+under its new key at all offices.
+
+**Cause.** By that key alone, the row is a saved change that the others lack.
+
+**Fix.** `MovedRows` looks at the whole table first. An office that has a change under a key that the others lack, and lacks a key
+under which they have that change, has a moved row. Anti-entropy delivers neither key, and `verify --repair` requires `--source`
+for both. Restoring only the old key would destroy the evidence, and the next run would deliver the new one.
+
+**Rejected.** Refusing each change ID that the receiver has under another key: all seeded rows share one ID, so no lost seeded row
+would be delivered again. Comparing the values too: that misses a statement that changes the key and a value.
+
+**Cost.** `verify --repair` without `--source` scans each table twice. Anti-entropy delivers a lost insert in a second pass over its
+table. If two neighbors have each lost another seeded row, that looks like a changed key, and it only warns.
+
+**Limit.** Once the old key is edited or deleted elsewhere, nothing distinguishes the moved row from a lost insert.
+
+## `pg_repack`
+
+**Symptom.** `verify --repair --source` reverted saved edits, and a first copy lacked commits that its version vector claimed.
+
+**Cause.** `pg_repack` is not MVCC-safe, and both took their MVCC snapshot before they locked the table. Only anti-entropy checked
+for a rewrite.
+
+**Fix.** The snapshot's builder locks all tables first. Every comparison checks for a rewrite after each request. `verify` could
+lock first too, but schema comparisons share its first request and must not wait for table locks.
+
+**Cost.** `verify` omits an office at which `VACUUM FULL` or `CLUSTER` rewrote a table between its start and that table's scan.
+
+## Release 0.1.0
+
+**Symptom.** While one office ran 0.1.0, `verify --repair` deleted the last copy of a row that the majority had lost.
+
+**Cause.** That release cannot merge heads, so the repair replaced them.
+
+**Fix.** Such a row stays unrepaired without `--source`.
+
+**Tests.** `RepairSafetyIT`.
