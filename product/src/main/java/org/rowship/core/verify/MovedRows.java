@@ -1,7 +1,8 @@
 package org.rowship.core.verify;
 
 import com.google.common.hash.BloomFilter;
-import com.google.common.hash.Funnel;
+import com.google.common.hash.Funnels;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,17 +19,10 @@ public final class MovedRows {
 
   private static final double FALSE_POSITIVE_RATE = 1e-6;
 
-  /** A rolled-back office reuses change IDs, so the edit time is part of a change's identity. */
-  private static final Funnel<HeadDigest> FUNNEL =
-      (head, sink) ->
-          sink.putLong(head.origin())
-              .putLong(head.counter())
-              .putLong(Objects.requireNonNull(head.detail()).editedAtMicros());
-
   /** The rows that one office has and the reference lacks, or with {@code isAbsent} the reverse. */
   private record Side(int officeId, boolean isAbsent) {}
 
-  private final Map<Side, BloomFilter<HeadDigest>> rowsBySide = new HashMap<>();
+  private final Map<Side, BloomFilter<byte[]>> rowsBySide = new HashMap<>();
 
   /** Returns whether one copy has a saved row, and the other has nothing for that key. */
   public static boolean isCandidate(RowCopy copy, RowCopy reference) {
@@ -41,17 +35,20 @@ public final class MovedRows {
       rowsBySide
           .computeIfAbsent(
               new Side(officeId, copy.digests().isEmpty()),
-              side -> BloomFilter.create(FUNNEL, EXPECTED_ROW_COUNT, FALSE_POSITIVE_RATE))
-          .put(row);
+              side ->
+                  BloomFilter.create(
+                      Funnels.byteArrayFunnel(), EXPECTED_ROW_COUNT, FALSE_POSITIVE_RATE))
+          .put(encodeIdentity(row));
     }
   }
 
   /** Returns whether this is the old or the new key of a moved row. */
   public boolean isMoved(int officeId, RowCopy copy, RowCopy reference) {
-    BloomFilter<HeadDigest> opposite =
-        rowsBySide.get(new Side(officeId, !copy.digests().isEmpty()));
+    BloomFilter<byte[]> opposite = rowsBySide.get(new Side(officeId, !copy.digests().isEmpty()));
     return opposite != null
-        && findUnmatchedRows(copy, reference).stream().anyMatch(opposite::mightContain);
+        && findUnmatchedRows(copy, reference).stream()
+            .map(MovedRows::encodeIdentity)
+            .anyMatch(opposite::mightContain);
   }
 
   public boolean isEmpty() {
@@ -66,5 +63,14 @@ public final class MovedRows {
             .filter(head -> head.role() == HeadDigest.Role.ROW && head.detail() != null)
             .toList()
         : List.of();
+  }
+
+  /** A rolled-back office reuses change IDs, so the edit time is part of a change's identity. */
+  private static byte[] encodeIdentity(HeadDigest head) {
+    return ByteBuffer.allocate(3 * Long.BYTES)
+        .putLong(head.origin())
+        .putLong(head.counter())
+        .putLong(Objects.requireNonNull(head.detail()).editedAtMicros())
+        .array();
   }
 }
