@@ -14,6 +14,7 @@ BEGIN
   END IF;
   IF is_mirrored THEN
     BEGIN
+      PERFORM rowship.check_session_objects(TG_RELID);
       IF ${is_for_tombstones} THEN
         -- A tombstone has no typed key, so it may end up beside a row of higher rank. The agent then deletes it.
         INSERT INTO rowship_shadow.saved_version SELECT t.table_id, t.key, ${tombstone_record}

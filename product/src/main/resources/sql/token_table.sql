@@ -4,6 +4,10 @@
 CREATE OR REPLACE FUNCTION rowship.is_protected_${suffix}(record) RETURNS boolean LANGUAGE plpgsql AS $rowship$
 #variable_conflict use_column
 BEGIN
+  -- The stamp trigger restores its search path on return.
+  IF rowship.has_condition_code(${relation}) THEN
+    PERFORM rowship.check_session_objects(NULL), set_config('search_path', rowship.get_planned_path(), true);
+  END IF;
   RETURN (SELECT (
 ${condition}
   ) IS TRUE FROM (SELECT ${row_columns} FROM (SELECT ($1::${table}).*) t) t);
@@ -12,22 +16,29 @@ END $rowship$;
 -- Returns the token of a key such as {"id": 7}. Holder 0 means that the row is not protected.
 CREATE OR REPLACE FUNCTION rowship.find_token_${suffix}(jsonb)
 RETURNS TABLE (key_image bytea, holder int, epoch bigint, is_usable boolean)
-LANGUAGE plpgsql STABLE ${key_settings} AS $rowship$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp ${key_settings} AS $rowship$
 #variable_conflict use_column
 BEGIN
+  IF rowship.has_domain_key(${relation}) THEN
+    PERFORM rowship.check_session_objects(${relation}), set_config('search_path', rowship.get_planned_path(), true);
+  END IF;
   RETURN QUERY SELECT ${key_image}, s.holder, s.epoch, s.is_usable
   FROM jsonb_to_record($1) k (${key_declarations}), LATERAL (${token_query}) s;
 END $rowship$;
 
 -- Returns the images of a JSON array of keys, or for null those of all rows and tombstones that have a token.
 CREATE OR REPLACE FUNCTION rowship.list_token_keys_${suffix}(jsonb) RETURNS SETOF bytea
-LANGUAGE plpgsql STABLE ${key_settings} AS $rowship$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp ${key_settings} AS $rowship$
 #variable_conflict use_column
 BEGIN
+  IF rowship.has_domain_key(${relation}) THEN
+    PERFORM rowship.check_session_objects(${relation}), set_config('search_path', rowship.get_planned_path(), true);
+  END IF;
   IF $1 IS NULL THEN
     RETURN QUERY SELECT key FROM (${holder_query}) h WHERE holder <> 0;
   ELSE
-    RETURN QUERY SELECT ${key_image} FROM jsonb_to_recordset($1) k (${key_declarations});
+    RETURN QUERY SELECT rowship.check_token_key(${key_image}, ROW(k.*) IS NOT NULL, ${relation})
+    FROM jsonb_to_recordset($1) k (${key_declarations});
   END IF;
 END $rowship$;
 

@@ -15,7 +15,7 @@ BEGIN
       are_keys_locked := true;
     END IF;
   END IF;
-  SELECT n.version > 1, ${is_bulk} INTO is_reinsert, is_bulk FROM ${rows} n;
+  SELECT n.version > 1, ${is_bulk} INTO is_reinsert, is_bulk FROM ${rows} n LIMIT 1;
   EXIT inserts WHEN NOT FOUND;
   IF are_keys_locked IS NULL THEN
     ${append_marker}

@@ -73,9 +73,10 @@ BEGIN
     ${draw_counter}
     NEW._counter := CASE WHEN OLD._version IS NULL AND NOT rowship.captures_rows(${is_partitioned}) THEN drawn_counter ELSE drawn_counter OPERATOR(pg_catalog.+) 1 END;
     NEW._edited_at := pg_catalog.clock_timestamp();
-    -- The lookup only saves a restamp, which resets the session's plans, takes predicate locks and fires replica triggers.
+    -- The lookup only saves a restamp, which resets the session's plans, takes predicate locks and runs the table's functions.
     -- After a key change it would also check unchanged foreign keys, and a row trigger would restamp each row separately.
-    IF NEW._counter OPERATOR(pg_catalog.<>) drawn_counter OR rowship.has_replica_triggers(${relations}) OR rowship.is_lookup_useful(drawn_counter) THEN
+    IF NEW._counter OPERATOR(pg_catalog.<>) drawn_counter OR rowship.has_replica_triggers(${relations})
+      OR rowship.has_table_functions(${relations}) OR rowship.is_lookup_useful(drawn_counter) THEN
       NEW := rowship.look_up_base_${table_id}(NEW);
     END IF;
   END IF;

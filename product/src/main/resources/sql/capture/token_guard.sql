@@ -9,7 +9,7 @@ BEGIN
     are_all_usable := NOT rowship.is_retired() AND rowship.are_tokens_resumed();
     ${check_first_tokens}
   END IF;
-  SELECT n.key_json, ${holder} INTO refused_key, refused_holder FROM ${source} WHERE ${is_refused};
+  SELECT n.key_json, ${holder} INTO refused_key, refused_holder FROM ${source} WHERE ${is_refused} LIMIT 1;
   IF FOUND THEN
     PERFORM rowship.raise_token_error(${relation}, refused_key, refused_holder);
   END IF;

@@ -4,7 +4,7 @@ DECLARE
   base_origins bigint[];
   base_counters bigint[];
 BEGIN
-  SELECT n.origin, n.counter, n.version, ${is_bulk} INTO base_origin, base_counter, base_version, is_bulk FROM ${rows} n;
+  SELECT n.origin, n.counter, n.version, ${is_bulk} INTO base_origin, base_counter, base_version, is_bulk FROM ${rows} n LIMIT 1;
   ${token_guard}
   IF NOT is_bulk THEN
     ${append_single}

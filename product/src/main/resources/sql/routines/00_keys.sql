@@ -41,5 +41,14 @@ CREATE OR REPLACE FUNCTION rowship.skips_trigger(sees_inserts boolean) RETURNS b
 RETURN rowship.is_internal_write() AND (sees_inserts AND current_setting('rowship.internal_write', true) = 'removal') IS NOT TRUE;
 
 -- For the WHEN clause of a trigger that must not fire for a merge. Like next_key(), a schema can name it before "init".
-CREATE OR REPLACE FUNCTION rowship.is_merging() RETURNS boolean LANGUAGE sql STABLE
-RETURN coalesce(current_setting('rowship.is_merging', true) = 'on', false);
+-- Any role can set the setting, so it must name a conflict that this transaction has recorded as merged.
+CREATE OR REPLACE FUNCTION rowship.is_merging() RETURNS boolean
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  merged_id bigint := nullif(current_setting('rowship.merged_conflict', true), '');
+BEGIN
+  IF merged_id IS NULL THEN
+    RETURN false;
+  END IF;
+  RETURN EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = merged_id AND r.keep = 'merged' AND r.resolved_at = now());
+END $$;

@@ -39,7 +39,7 @@ RETURN (SELECT format('pg_catalog.array_remove(ARRAY[%s]::text[], NULL)', string
 -- Returns null if either row is deleted, or if this office's types reject the values.
 CREATE OR REPLACE FUNCTION rowship.get_differing_columns(relation regclass, key jsonb, exact_values jsonb) RETURNS text[]
 LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp
-SET DateStyle = 'ISO,MDY' SET IntervalStyle = postgres SET lc_monetary = 'C' SET extra_float_digits = 3 AS $$
+SET DateStyle = 'ISO' SET IntervalStyle = postgres SET lc_monetary = 'C' SET extra_float_digits = 3 AS $$
 DECLARE
   column_names text[];
 BEGIN

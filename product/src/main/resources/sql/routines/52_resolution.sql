@@ -67,8 +67,9 @@ END $$;
 REVOKE ALL ON FUNCTION rowship.get_running_resolution FROM PUBLIC;
 
 -- Writes exact values to the row with this key, which the caller has locked if it exists.
+-- Their dates and intervals read alike in each style, so the table's triggers keep the caller's.
 CREATE OR REPLACE FUNCTION rowship.write_row(relation regclass, key jsonb, exact_values jsonb, row_exists boolean) RETURNS void
-LANGUAGE plpgsql SET DateStyle = 'ISO,MDY' SET IntervalStyle = postgres SET lc_monetary = 'C' AS $$
+LANGUAGE plpgsql SET lc_monetary = 'C' AS $$
 DECLARE
   names text;
   literals text;

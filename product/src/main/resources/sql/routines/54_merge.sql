@@ -5,11 +5,11 @@
 CREATE OR REPLACE FUNCTION rowship.merge_conflicts(relation regclass, assigned_columns text[], kept_columns text[],
   conflict_ids bigint[], winning_changes text[], merged_values jsonb[])
 RETURNS TABLE (refused_id bigint, error_code text, error_message text)
-LANGUAGE plpgsql SET DateStyle = 'ISO,MDY' SET IntervalStyle = postgres SET lc_monetary = 'C' SET extra_float_digits = 3
+LANGUAGE plpgsql SET DateStyle = 'ISO' SET IntervalStyle = postgres SET lc_monetary = 'C' SET extra_float_digits = 3
 SET jit = off AS $$
 DECLARE
   key_match text := rowship.get_key_match(relation, 'c.row_key');
-  was_merging boolean := rowship.is_merging();
+  outer_merged_id text := current_setting('rowship.merged_conflict', true);
   merge record;
   undecided_columns text;
   accepted_ids bigint[] := '{}';
@@ -81,7 +81,7 @@ BEGIN
     SELECT FROM pg_catalog.pg_constraint c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.confrelid AND a.attnum = ANY (c.confkey)
     WHERE relation IN (c.confrelid, pg_catalog.pg_partition_root(c.confrelid)) AND c.confupdtype IN ('c', 'n', 'd')
       AND (a.attname = ANY (assigned_columns) OR a.attgenerated <> ''));
-  SET LOCAL rowship.is_merging = on;
+  PERFORM set_config('rowship.merged_conflict', concat(accepted_ids[1]), true);
   FOR step IN SELECT CASE WHEN is_merged_singly THEN u.id END AS conflict_id, array_agg(u.row_key) AS keys, array_agg(u.row_values) AS row_values
     FROM unnest(changed_ids, changed_keys, changed_values) u (id, row_key, row_values) GROUP BY 1
   LOOP
@@ -96,7 +96,7 @@ BEGIN
     END IF;
   END LOOP;
   PERFORM rowship.set_resolving_conflict(NULL);
-  PERFORM set_config('rowship.is_merging', CASE WHEN was_merging THEN 'on' ELSE 'off' END, true);
+  PERFORM set_config('rowship.merged_conflict', concat(outer_merged_id), true);
 END $$;
 
 CREATE OR REPLACE FUNCTION rowship.check_merge_columns(relation regclass, column_names text[]) RETURNS void

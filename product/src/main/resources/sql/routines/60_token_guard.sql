@@ -88,8 +88,20 @@ END $$;
 -- Refuses a write. Only the capture triggers call it.
 CREATE OR REPLACE FUNCTION rowship.raise_token_error(relation regclass, row_key jsonb, holder int) RETURNS void
 LANGUAGE plpgsql AS $$
+DECLARE
+  caller name := rowship.get_calling_role();
 BEGIN
-  IF rowship.is_retired() THEN
+  -- A cascade writes rows that the caller cannot read, and also ignores row security.
+  IF EXISTS (SELECT FROM unnest(rowship.get_key_columns(relation)) name WHERE NOT has_column_privilege(caller, relation, name, 'SELECT'))
+    OR EXISTS (SELECT FROM pg_class c, pg_roles r, pg_constraint k
+      WHERE c.oid = relation AND c.relrowsecurity AND (c.relforcerowsecurity OR NOT pg_has_role(caller, c.relowner, 'USAGE'))
+        AND r.rolname = caller AND NOT (r.rolsuper OR r.rolbypassrls)
+        AND k.conrelid = relation AND (k.confdeltype IN ('c', 'n', 'd') OR k.confupdtype IN ('c', 'n', 'd'))) THEN
+    RAISE SQLSTATE 'RS001' USING MESSAGE = format('cannot write a row of %s: %s', relation,
+        CASE WHEN rowship.is_retired() OR holder = ${office_id} THEN rowship.describe_token_suspension()
+          ELSE coalesce(rowship.get_office_name(holder), 'office ' || holder) || ' holds its token' END),
+      DETAIL = format('The key is omitted, because the role %I cannot read all keys of the table.', caller);
+  ELSIF rowship.is_retired() THEN
     RAISE SQLSTATE 'RS001' USING
       MESSAGE = format('cannot write row %s of %s: %s', row_key, relation, rowship.describe_token_suspension());
   ELSIF holder = ${office_id} THEN

@@ -92,6 +92,11 @@ CREATE OR REPLACE FUNCTION rowship.format_inheritance_fix(child regclass, parent
     FROM pg_attribute WHERE attrelid = child AND attnum > 0 AND NOT attisdropped) c (has_own_columns, names);
 $$;
 
+-- Returns whether a user's trigger sorts among the constraint checks that a restamp fires. See capture/restamp_triggers.sql.
+CREATE OR REPLACE FUNCTION rowship.has_reserved_name(g pg_trigger) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN NOT g.tgisinternal AND g.tgtype & 19 = 17 AND EXISTS (SELECT FROM unnest('{RI_ConstraintTrigger_c,Unique_ConstraintTrigger}'::text[]) prefix
+  WHERE g.tgname > (prefix || '!rowship')::name AND g.tgname < (prefix || '~rowship')::name);
+
 -- Returns each reason why the table's changes cannot be captured or applied. fix is null if it takes a decision.
 CREATE OR REPLACE FUNCTION rowship.find_table_problems(relation regclass) RETURNS TABLE (problem text, fix text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
@@ -138,6 +143,10 @@ BEGIN
   FROM pg_trigger WHERE tgrelid = ANY (tree) AND tgparentid = 0 AND tgtype & 1 = 1 AND CASE WHEN tgtype & 2 = 2
     THEN tgtype & 20 <> 0 AND tgname > '~rowship_stamp' ELSE tgname < '!rowship_capture' END
     AND (SELECT pronamespace::regnamespace::text FROM pg_proc p WHERE p.oid = tgfoid) NOT IN ('rowship', 'rowship_shadow')
+  UNION ALL
+  SELECT format('has the trigger %I, whose name is reserved for the constraint checks of PostgreSQL; rename it', tgname),
+    format('ALTER TRIGGER %I ON %s RENAME TO %I;', tgname, tgrelid::regclass, 'A' || tgname)
+  FROM pg_trigger g WHERE tgrelid = ANY (tree) AND tgparentid = 0 AND rowship.has_reserved_name(g)
   UNION ALL
   SELECT coalesce(type_problem, 'has a deferrable primary key; create it again as NOT DEFERRABLE'), concat_ws(E'\n',
     referencing.drop_statements,

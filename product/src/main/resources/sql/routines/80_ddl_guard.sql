@@ -6,6 +6,10 @@ BEGIN
     MESSAGE = format('%s on the replicated table %s is refused: %s', TG_OP, TG_RELID::regclass, TG_ARGV[0]);
 END $$;
 
+-- Returns whether the index is the invalid copy that REINDEX CONCURRENTLY creates, or leaves if it is cancelled.
+CREATE OR REPLACE FUNCTION rowship.is_reindex_copy(i pg_index) RETURNS boolean LANGUAGE sql STABLE
+RETURN NOT i.indisvalid AND (SELECT relname ~ '_cc(new|old)[0-9]*$' AND relkind = 'i' FROM pg_class WHERE oid = i.indexrelid);
+
 -- Returns what must be equal at all offices. It has no OIDs, expressions or locale order, which a restored dump changes.
 CREATE OR REPLACE FUNCTION rowship.describe_table(relation regclass) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
@@ -41,7 +45,7 @@ BEGIN
       FROM pg_index, concat_ws(' ', indrelid::regclass, indisprimary, indisunique, indnullsnotdistinct, indpred IS NULL,
         ARRAY(SELECT (SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = indkey[n])
           FROM generate_series(0, indnkeyatts - 1) n ORDER BY n)) summary
-      WHERE indrelid = ANY (tree) AND (indisunique OR indisexclusion) GROUP BY summary ORDER BY 1),
+      WHERE indrelid = ANY (tree) AND (indisunique OR indisexclusion) AND NOT rowship.is_reindex_copy(pg_index) GROUP BY summary ORDER BY 1),
     'column types', ARRAY(
       SELECT concat_ws(' ', type_oid::regtype,
         ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = type_oid ORDER BY enumsortorder),

@@ -2,13 +2,28 @@
 
 CREATE OR REPLACE FUNCTION rowship.record_catalog_change() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  is_replicated boolean;
 BEGIN
-  INSERT INTO rowship.catalog_change SELECT WHERE EXISTS (
+  is_replicated := EXISTS (
     SELECT FROM pg_event_trigger_ddl_commands() c
       LEFT JOIN pg_index i ON i.indexrelid = c.objid
       JOIN rowship.replicated_table t
         ON t.relation IN (c.objid, i.indrelid, pg_partition_root(coalesce(i.indrelid, c.objid)))
     WHERE c.classid = 'pg_class'::regclass);
+  RAISE SQLSTATE 'RS999';
+EXCEPTION WHEN SQLSTATE 'RS999' THEN
+  IF is_replicated THEN
+    -- This insert is not rolled back, so the table must have nothing that runs code.
+    LOCK TABLE rowship.catalog_change IN ROW EXCLUSIVE MODE;
+    IF NOT EXISTS (SELECT FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = 1
+        WHERE c.oid = to_regclass('rowship.catalog_change') AND relkind = 'r' AND relnatts = 1 AND relchecks = 0
+          AND NOT (relhastriggers OR relhasrules OR relhasindex OR relrowsecurity OR relispartition)
+          AND atttypid = 'timestamptz'::regtype AND attgenerated = '') THEN
+      RAISE object_not_in_prerequisite_state USING MESSAGE = 'the table rowship.catalog_change has been altered; restore its definition';
+    END IF;
+    INSERT INTO rowship.catalog_change VALUES (now());
+  END IF;
 END $$;
 ALTER FUNCTION rowship.record_catalog_change OWNER TO ${guard};
 GRANT SELECT, INSERT ON rowship.catalog_change TO ${guard};

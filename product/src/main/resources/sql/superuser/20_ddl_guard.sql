@@ -1,11 +1,13 @@
 -- Without it: the DDL guard checks every replicated table after each DDL statement, which is slow
 
+-- The exception RS999 rolls back any effect of the agent's functions and tables. See 00_guard_role.sql.
 CREATE OR REPLACE FUNCTION rowship.guard_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   replicated record;
   problem text;
   relations regclass[];
+  is_migration boolean;
 BEGIN
   IF TG_EVENT = 'sql_drop' THEN
     IF (SELECT bool_and(is_temporary) FROM pg_event_trigger_dropped_objects() WHERE original) THEN
@@ -15,9 +17,9 @@ BEGIN
       OR NOT EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp') THEN
     RETURN;
   END IF;
-  IF EXISTS (TABLE rowship.migration_column) THEN
-    PERFORM rowship.record_migration_columns();
-    RETURN;
+  is_migration := EXISTS (TABLE rowship.migration_column);
+  IF is_migration THEN
+    RAISE SQLSTATE 'RS999';
   END IF;
   IF TG_EVENT = 'sql_drop' THEN
     -- The dropped objects have left the catalog, but their tables are locked.
@@ -54,6 +56,13 @@ BEGIN
       PERFORM rowship.refuse_ddl(problem);
     END IF;
   END IF;
+  RAISE SQLSTATE 'RS999';
+EXCEPTION WHEN SQLSTATE 'RS999' THEN
+  -- The agent's role can commit a row of that table, but only a migration's own session holds its lock.
+  IF is_migration THEN
+    PERFORM rowship.record_migration_columns() WHERE EXISTS (SELECT FROM pg_locks l
+      WHERE l.pid = pg_backend_pid() AND l.mode = 'AccessExclusiveLock' AND l.relation = 'rowship.migration_column'::regclass);
+  END IF;
 END $$;
 
 -- A rewrite changes values without firing triggers. Bit 2 of the reason is a default, and bit 4 a conversion.
@@ -66,6 +75,8 @@ BEGIN
       SELECT FROM rowship.replicated_table WHERE relation IN (rewritten, pg_partition_root(rewritten))) THEN
     PERFORM rowship.refuse_ddl(format('%s would rewrite the rows of the replicated table %s', TG_TAG, rewritten));
   END IF;
+  RAISE SQLSTATE 'RS999';
+EXCEPTION WHEN SQLSTATE 'RS999' THEN
 END $$;
 
 ALTER FUNCTION rowship.guard_ddl OWNER TO ${guard};

@@ -48,6 +48,8 @@ BEGIN
     PERFORM rowship.refuse_ddl(format('the statement would change the %s of the replicated table %s',
       CASE WHEN command ~* '^ALTER' THEN 'partitions' ELSE 'unique or exclusion constraints' END, target));
   END IF;
+  RAISE SQLSTATE 'RS999';
+EXCEPTION WHEN SQLSTATE 'RS999' THEN
 END $$;
 
 -- It has no search_path of its own, because the statement's names depend on the caller's.

@@ -15,6 +15,8 @@ BEGIN
       HINT = 'Subscribe to a local table, and copy its rows with ordinary SQL.' || CASE WHEN TG_TAG = 'CREATE SUBSCRIPTION'
         THEN format(' If the statement has created the replication slot %s at the publisher, drop it there.', added.subscription) ELSE '' END;
   END IF;
+  RAISE SQLSTATE 'RS999';
+EXCEPTION WHEN SQLSTATE 'RS999' THEN
 END $$;
 
 ALTER FUNCTION rowship.guard_subscription OWNER TO ${guard};

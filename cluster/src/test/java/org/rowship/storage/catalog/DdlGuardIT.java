@@ -100,6 +100,19 @@ final class DdlGuardIT {
   }
 
   @Test
+  void ignoresTheCopiesOfACancelledReindex() throws SQLException {
+    try (Connection reader = cluster.connect("head");
+        Connection owner = cluster.connect("head")) {
+      Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      Sql.execute(owner, "SET lock_timeout = '2s'");
+      assertThatThrownBy(() -> Sql.execute(owner, "REINDEX INDEX CONCURRENTLY other_pkey"))
+          .hasMessageContaining("lock timeout");
+    }
+    cluster.execute(
+        "head", "CREATE INDEX plain ON other (code); DROP INDEX plain, other_pkey_ccnew");
+  }
+
+  @Test
   void refusesASubscriptionToAReplicatedTable() throws SQLException {
     cluster.executeAsAdmin("head", "CREATE PUBLICATION feed FOR TABLE item");
     String statement =

@@ -317,6 +317,8 @@ final class GuardIT {
                 """))
         .containsExactlyInAnyOrder(
             "get_server_time_zone public definer",
+            "get_server_setting public definer",
+            "pin_extension_function agent definer",
             "restore_publication agent definer",
             "lock_published_tables definer",
             "exchange_files agent definer",

@@ -20,7 +20,7 @@ final class ConflictWiring {
     office.scheduler.schedule(
         "conflict-retention", RETENTION_INTERVAL, ConflictRetention::deleteResolvedConflicts);
     office.scheduler.schedule(
-        "format1-replaced-rows", PUBLICATION_INTERVAL, Format1ReplacedRows::publishRows);
+        "format1-replaced-rows", PUBLICATION_INTERVAL, new Format1ReplacedRows()::publishRows);
   }
 
   static void startSetAside(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin) {

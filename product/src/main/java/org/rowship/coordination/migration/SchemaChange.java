@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Table;
@@ -47,12 +48,21 @@ public record SchemaChange(
     return List.copyOf(tables);
   }
 
+  /** Makes every office read the script's dates with the field order of {@code dateStyle}. */
+  SchemaChange withDateStyle(String dateStyle) {
+    return dateStyle.equals(Database.DATE_STYLE) ? this : withSetting("DateStyle", dateStyle);
+  }
+
   /** Makes every office read the script's times in {@code timeZone} instead of UTC. */
   SchemaChange withTimeZone(String timeZone) {
-    if (script.isEmpty() || timeZone.matches("(Etc/)?(UTC|GMT)")) {
+    return timeZone.matches("(Etc/)?(UTC|GMT)") ? this : withSetting("TimeZone", timeZone);
+  }
+
+  private SchemaChange withSetting(String name, String value) {
+    if (script.isEmpty()) {
       return this;
     }
-    String prefix = "SET LOCAL TimeZone = " + Sql.quoteLiteral(timeZone) + ";\n";
+    String prefix = "SET LOCAL " + name + " = " + Sql.quoteLiteral(value) + ";\n";
     return new SchemaChange(description, prefix + script, role, addedTables, removedTables);
   }
 }

@@ -79,7 +79,9 @@ final class TokenTable {
     this.schemaVersion = schemaVersion;
   }
 
-  Map<RowKey, Token> readTokens(List<RowKey> keys) throws SQLException {
+  /** Omits the keys that no row can have, which an office of format 2 can request. */
+  Map<RowKey, Token> readTokens(List<RowKey> requestedKeys) throws SQLException {
+    List<RowKey> keys = requestedKeys.stream().filter(RowKey::isComplete).toList();
     ChangeRelation relation = createKeyRelation(keys);
     Map<RowKey, Token> tokens = new HashMap<>();
     Sql.forEachRow(
@@ -97,6 +99,9 @@ final class TokenTable {
                     row.getBoolean(6),
                     row.getBoolean(7))),
         relation.getParameters());
+    tokens
+        .entrySet()
+        .removeIf(entry -> entry.getValue().authorId() == 0 && !entry.getKey().isInsertable());
     return tokens;
   }
 

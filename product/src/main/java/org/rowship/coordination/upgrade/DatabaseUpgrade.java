@@ -163,6 +163,7 @@ public final class DatabaseUpgrade {
       }
     }
     SchemaScripts.runNewScripts(connection, "upgrade/format3/after", officeId);
+    InvalidTokenKeys.deleteTokens(connection, CatalogReader.readCatalog(connection));
     Sql.execute(connection, "DROP TABLE rowship.pending_upgrade");
     if (AgentRole.isSuperuser(connection)) {
       SchemaScripts.runSuperuserScripts(connection, officeId);

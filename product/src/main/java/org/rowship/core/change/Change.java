@@ -34,6 +34,9 @@ public record Change(
   /** The part of {@link #getByteCount()} that stands for the stamp. */
   public static final int STAMP_BYTES = 16;
 
+  /** The edit time of a key that has a token and never had a row: 1970-01-01 UTC. */
+  private static final long NEVER_EDITED_MICROS = -946_684_800_000_000L;
+
   /** Returns a change that only names a row, for a lookup. */
   public static Change ofKey(RowKey key, int schemaVersionId) {
     return new Change(
@@ -103,6 +106,11 @@ public record Change(
 
   public boolean isDelete() {
     return values == null;
+  }
+
+  /** Returns whether this moves the token of a key that no row can have, which format 2 allowed. */
+  public boolean isInvalidTransfer() {
+    return stamp.editedAtMicros() == NEVER_EDITED_MICROS && isDelete() && !key.isInsertable();
   }
 
   /** Returns the size by which segments and batches are limited. */

@@ -5,6 +5,9 @@ import java.util.HexFormat;
 
 /** A table and a primary key as a {@link RowImage}. Equal keys have equal bytes. */
 public record RowKey(int tableId, byte[] image) {
+  /** A key must fit an index entry of the conflict log at every office. */
+  public static final int MAX_BYTES = 2500;
+
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   @Override
@@ -16,6 +19,23 @@ public record RowKey(int tableId, byte[] image) {
   @Override
   public int hashCode() {
     return (int) getHash();
+  }
+
+  /** Returns whether the image has a value in each column. */
+  public boolean isComplete() {
+    int offset = RowImage.FIRST_COLUMN_OFFSET;
+    while (offset + RowImage.COLUMN_HEADER_BYTES <= image.length
+        && RowImage.getLength(image, offset) >= 0) {
+      offset = RowImage.getNextOffset(image, offset);
+    }
+    return offset == image.length;
+  }
+
+  /**
+   * Returns whether an insert can create this key. A row from before set-up can have a longer one.
+   */
+  public boolean isInsertable() {
+    return image.length <= MAX_BYTES && isComplete();
   }
 
   /** Returns a hash in which each bit depends on the whole key. */

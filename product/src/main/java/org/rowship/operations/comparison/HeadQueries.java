@@ -165,7 +165,7 @@ final class HeadQueries {
     List<String> comparisons = new ArrayList<>();
     for (Column column : schemaVersion.keyColumns()) {
       comparisons.add(
-          "t." + column.getQuotedName() + " = " + column.fromWire("u.k" + comparisons.size()));
+          "t." + column.getQuotedName() + " = " + column.keyFromWire("u.k" + comparisons.size()));
     }
     Sql.forEachRow(
         connection,

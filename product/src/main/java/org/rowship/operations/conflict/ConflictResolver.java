@@ -170,9 +170,10 @@ public final class ConflictResolver {
    * Returns the statements after which a transaction writes as an application of the quoted role
    * {@code owner}.
    */
-  public static String getOwnerSettings(String owner, String timeZone, String lockTimeout) {
-    return "SET LOCAL search_path TO DEFAULT; SET LOCAL row_security = on; SET LOCAL TimeZone = %s; SET LOCAL lock_timeout = '%s'; SET LOCAL ROLE %s"
-        .formatted(Sql.quoteLiteral(timeZone), lockTimeout, owner);
+  public static String getOwnerSettings(
+      String owner, ApplicationSettings settings, String lockTimeout) {
+    return "%s; SET LOCAL row_security = on; SET LOCAL lock_timeout = '%s'; SET LOCAL ROLE %s"
+        .formatted(settings.formatStatement(true), lockTimeout, owner);
   }
 
   private void resolveInTransaction(List<Long> ids, Keep keep, String lockTimeout)
@@ -191,13 +192,13 @@ public final class ConflictResolver {
 
   private void runAsOwners(List<Long> ids, Keep keep, String lockTimeout, BatchAction action)
       throws SQLException {
-    String timeZone = ApplicationSettings.readDefaultTimeZone(connection);
+    ApplicationSettings settings = ApplicationSettings.readDefaults(connection);
     connection.setAutoCommit(false);
     try {
       for (OwnerBatch batch : groupByOwner(ids)) {
         Sql.execute(
             connection,
-            getOwnerSettings(keep == Keep.LOSER ? batch.owner() : "NONE", timeZone, lockTimeout));
+            getOwnerSettings(keep == Keep.LOSER ? batch.owner() : "NONE", settings, lockTimeout));
         action.run(batch);
       }
       connection.commit();

@@ -39,6 +39,7 @@ final class SetupChecks {
     if (StoredFormat.readVersion(connection) == FormatVersion.CURRENT) {
       checks.add(checkPrivileges(connection));
       checks.addAll(checkObstacles(connection));
+      checks.addAll(checkNameCollisions(connection));
     }
     return checks;
   }
@@ -80,6 +81,19 @@ final class SetupChecks {
         "only the agent writes the schema rowship",
         roles.isEmpty() ? "exact" : "it is writable by " + roles,
         "REVOKE their privileges other than SELECT on its tables and sequences");
+  }
+
+  private static List<Check> checkNameCollisions(Connection connection) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT schema_id::regnamespace::text, description FROM rowship.list_name_collisions() WHERE rowship.uses_shared_schemas()",
+        row ->
+            Check.require(
+                "search path",
+                false,
+                "the tables' functions find names in the schema " + row.getString(1),
+                "the agent omits that schema, because " + row.getString(2),
+                "rename or drop that object, or give it to the owner of the replicated tables"));
   }
 
   private static List<Check> checkObstacles(Connection connection) throws SQLException {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLException;
@@ -68,7 +69,7 @@ final class MergeSession {
   private final ConnectionPool pool;
   private final Map<MergeFunction, MergeFunction.Call> callsByFunction = new HashMap<>();
   private @Nullable Connection connection;
-  private String timeZone = "";
+  private @Nullable ApplicationSettings settings;
   private int backendPid;
 
   MergeSession(Database database, TaskGroup tasks, ConnectionPool pool) {
@@ -88,6 +89,7 @@ final class MergeSession {
     if (refusal != null) {
       return new HashMap<>(Maps.toMap(conflictIds, id -> refusal));
     }
+    settings = pool.call(ApplicationSettings::readDefaults);
     return mergeGroup(function, conflictIds, destroyedSequenceNumber, MAX_GROUP_RESULT_BYTES);
   }
 
@@ -236,7 +238,9 @@ final class MergeSession {
     Sql.execute(
         current,
         ConflictResolver.getOwnerSettings(
-                function.owner(), timeZone, ConflictResolver.BATCH_LOCK_TIMEOUT)
+                function.owner(),
+                Objects.requireNonNull(settings),
+                ConflictResolver.BATCH_LOCK_TIMEOUT)
             + "; SET LOCAL statement_timeout = "
             + timeout.toMillis());
   }
@@ -263,7 +267,6 @@ final class MergeSession {
 
   private Connection getConnection() throws SQLException {
     if (connection == null) {
-      timeZone = pool.call(ApplicationSettings::readDefaultTimeZone);
       connection = database.connect(tasks);
       connection.setAutoCommit(false);
       backendPid = connection.unwrap(PGConnection.class).getBackendPID();

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rowship.operations.conflict.ConflictCounter;
 import org.rowship.operations.status.OfficeReport.Aged;
@@ -21,12 +20,6 @@ final class StatusStore {
   private static final Duration WRITE_INTERVAL = Duration.ofSeconds(10);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAX_COUNT_AGE = Duration.ofSeconds(30);
-
-  /**
-   * Matches from a server error's detail to the end of its JSON string. A detail can quote a row,
-   * and each role can read the views.
-   */
-  private static final Pattern ERROR_DETAIL = Pattern.compile(" Detail: (?:[^\"\\\\]++|\\\\.)*+");
 
   private final UpdateLoop loop = new UpdateLoop();
   private final ConflictCounter conflictCounter = new ConflictCounter();
@@ -84,9 +77,7 @@ final class StatusStore {
         ON CONFLICT (is_singleton) DO UPDATE
         SET updated_at = excluded.updated_at, status = excluded.status, reports = excluded.reports
         """,
-        ERROR_DETAIL
-            .matcher(Json.encodeText(status))
-            .replaceAll("; run 'rowship status' for details"),
+        StatusRedactor.redactJson(Json.encodeText(status)),
         Json.encode(new Batch(reports)));
   }
 }

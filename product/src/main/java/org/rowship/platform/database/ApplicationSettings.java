@@ -7,24 +7,34 @@ import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
 /**
- * The search path and time zone that the users' SQL needs when Rowship writes their tables:
- * constraints, generated columns and replica triggers. Without such SQL, they are the fixed
- * settings of {@link Database}.
+ * The search path, time zone and order of date fields that the users' SQL needs when Rowship writes
+ * their tables: constraints, generated columns and replica triggers. Without such SQL, they are the
+ * fixed settings of {@link Database}.
  */
-public record ApplicationSettings(String searchPath, String timeZone) {
+public record ApplicationSettings(String searchPath, String timeZone, String dateStyle) {
   private static final ApplicationSettings FIXED =
-      new ApplicationSettings("pg_catalog, pg_temp", "UTC");
+      new ApplicationSettings("pg_catalog, pg_temp", "UTC", Database.DATE_STYLE);
   private static final String QUERY = Sql.readScript("application_settings.sql");
 
   public boolean extendsSearchPath() {
     return !searchPath.equals(FIXED.searchPath);
   }
 
-  /** Sets both until the end of the transaction. It sends nothing if they are the fixed ones. */
+  /** Sets them until the end of the transaction. It sends nothing if they are the fixed ones. */
   public void applyToTransaction(Connection connection) throws SQLException {
     if (!equals(FIXED)) {
       setConfig(connection, true);
     }
+  }
+
+  /** Returns a statement that sets them for the session, or if {@code isLocal} the transaction. */
+  public String formatStatement(boolean isLocal) {
+    return "SELECT pg_catalog.set_config('search_path', %s, %4$s), pg_catalog.set_config('TimeZone', %s, %4$s), pg_catalog.set_config('DateStyle', %s, %4$s)"
+        .formatted(
+            Sql.quoteLiteral(searchPath),
+            Sql.quoteLiteral(timeZone),
+            Sql.quoteLiteral(dateStyle),
+            isLocal);
   }
 
   /** Runs a query whose result needs qualified names, in a session that may have these settings. */
@@ -44,7 +54,7 @@ public record ApplicationSettings(String searchPath, String timeZone) {
   /** Like {@link #executeScript}. {@code update} must not read the catalog. */
   public static void runUpdate(Connection connection, ConnectionPool.Update update)
       throws SQLException {
-    readUnconditionally(connection)
+    readDefaults(connection)
         .callWithSettings(
             connection,
             unused -> {
@@ -53,14 +63,16 @@ public record ApplicationSettings(String searchPath, String timeZone) {
             });
   }
 
-  /** Returns the settings whether or not a replicated table needs them. */
-  private static ApplicationSettings readUnconditionally(Connection connection)
-      throws SQLException {
+  /** Returns the settings of an application that sets none, whether or not a table needs them. */
+  public static ApplicationSettings readDefaults(Connection connection) throws SQLException {
     return Sql.queryOne(
         connection,
         QUERY,
         row ->
-            new ApplicationSettings(row.getString("search_path"), readTimeZone(connection, row)));
+            new ApplicationSettings(
+                row.getString("search_path"),
+                readTimeZone(connection, row),
+                row.getString("date_style")));
   }
 
   private <T> T callWithSettings(Connection connection, ConnectionPool.Query<T> query)
@@ -68,8 +80,8 @@ public record ApplicationSettings(String searchPath, String timeZone) {
     ApplicationSettings current =
         Sql.queryOne(
             connection,
-            "SELECT current_setting('search_path'), current_setting('TimeZone')",
-            row -> new ApplicationSettings(row.getString(1), row.getString(2)));
+            "SELECT current_setting('search_path'), current_setting('TimeZone'), current_setting('DateStyle')",
+            row -> new ApplicationSettings(row.getString(1), row.getString(2), row.getString(3)));
     if (current.equals(this)) {
       return query.run(connection);
     }
@@ -83,21 +95,20 @@ public record ApplicationSettings(String searchPath, String timeZone) {
 
   /** Returns the time zone of an application that sets none. */
   public static String readDefaultTimeZone(Connection connection) throws SQLException {
-    return readUnconditionally(connection).timeZone;
+    return readDefaults(connection).timeZone;
   }
 
   public static ApplicationSettings read(Connection connection) throws SQLException {
     return Sql.queryOne(
         connection,
         QUERY,
-        row ->
-            new ApplicationSettings(
-                row.getBoolean("needs_search_path")
-                    ? row.getString("search_path")
-                    : FIXED.searchPath,
-                row.getBoolean("needs_time_zone")
-                    ? readTimeZone(connection, row)
-                    : FIXED.timeZone));
+        row -> {
+          boolean needsFormats = row.getBoolean("needs_formats");
+          return new ApplicationSettings(
+              row.getBoolean("needs_search_path") ? row.getString("search_path") : FIXED.searchPath,
+              needsFormats ? readTimeZone(connection, row) : FIXED.timeZone,
+              needsFormats ? row.getString("date_style") : FIXED.dateStyle);
+        });
   }
 
   private static String readTimeZone(Connection connection, ResultSet row) throws SQLException {
@@ -112,12 +123,6 @@ public record ApplicationSettings(String searchPath, String timeZone) {
   }
 
   private void setConfig(Connection connection, boolean isLocal) throws SQLException {
-    Sql.call(
-        connection,
-        "SELECT set_config('search_path', ?, ?), set_config('TimeZone', ?, ?)",
-        searchPath,
-        isLocal,
-        timeZone,
-        isLocal);
+    Sql.execute(connection, formatStatement(isLocal));
   }
 }

@@ -18,12 +18,17 @@ public final class Database {
   /** The {@code application_name} of the connections that belong to a running agent. */
   public static final String AGENT_APPLICATION_NAME = "rowship-agent";
 
-  /** Settings that fix the text form of values, in the agent and in the capture trigger. */
+  /** The {@code DateStyle} of Rowship's sessions, as the server prints it. */
+  public static final String DATE_STYLE = "ISO, MDY";
+
+  /**
+   * Settings that fix the text form of values, in the agent and in the capture trigger. They keep
+   * the time zone and the order of date fields, which the tables' constraints may need.
+   */
   public static final ImmutableMap<String, String> TEXT_FORMAT_SETTINGS =
       ImmutableMap.of(
-          "DateStyle", "ISO,MDY",
+          "DateStyle", "ISO",
           "IntervalStyle", "postgres",
-          "TimeZone", "UTC",
           "extra_float_digits", "3",
           "bytea_output", "hex",
           "lc_monetary", "C",
@@ -38,7 +43,7 @@ public final class Database {
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
       SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed';
       SET default_transaction_read_only = off; SET row_security = off;
-      SET standard_conforming_strings = on;
+      SET standard_conforming_strings = on; SET TimeZone = 'UTC';
       SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) IS NOT NULL;
       SELECT set_config('synchronous_commit', 'local', false) WHERE current_setting('synchronous_commit') = 'off';
       """;
@@ -160,7 +165,8 @@ public final class Database {
 
   /** Makes a session independent of the server's defaults. */
   public static void applySettings(Connection connection) throws SQLException {
-    StringBuilder script = new StringBuilder(SESSION_SETTINGS);
+    StringBuilder script =
+        new StringBuilder(SESSION_SETTINGS + "SET DateStyle = '" + DATE_STYLE + "';");
     TEXT_FORMAT_SETTINGS.forEach(
         (name, value) -> script.append("SET " + name + " = '" + value + "';"));
     Sql.execute(connection, script.toString());

@@ -167,7 +167,6 @@ final class ChangeMirror {
     variables.put(
         "settings",
         Database.TEXT_FORMAT_SETTINGS.entrySet().stream()
-            .filter(setting -> !setting.getKey().equals("TimeZone"))
             .map(setting -> "SET " + setting.getKey() + " = '" + setting.getValue() + "'")
             .collect(Collectors.joining(" ")));
     variables.put("table_id", shadow.tableId());

@@ -54,7 +54,6 @@ public final class TableExchange implements AutoCloseable {
       """
       SET session_replication_role = replica; SET synchronous_commit = off; SET deadlock_timeout = 1;
       SET client_connection_check_interval = 100; SET cursor_tuple_fraction = 1; SET max_parallel_workers_per_gather = 4;
-      SELECT set_config('search_path', %s, false), set_config('TimeZone', %s, false)
       """;
 
   /**
@@ -133,10 +132,7 @@ public final class TableExchange implements AutoCloseable {
     }
     catalog = CatalogReader.readCatalog(control);
     constraints = new ShadowConstraints(control, catalog);
-    ApplicationSettings application = ApplicationSettings.read(control);
-    String settings =
-        SETTINGS.formatted(
-            Sql.quoteLiteral(application.searchPath()), Sql.quoteLiteral(application.timeZone()));
+    String settings = SETTINGS + ApplicationSettings.read(control).formatStatement(false);
     Sql.execute(control, settings);
     shadows = new ShadowSet(control, source.covered());
     this.applied = applied;

@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.exchange.ShadowCleaner;
 import org.slf4j.Logger;
@@ -86,6 +87,7 @@ public final class ExchangeMaintenance {
   /** Autovacuum has counted none of the new rows. The checkpoint shortens a crash recovery. */
   private void vacuumTables(String names) throws InterruptedException {
     try (Connection connection = context.database().connect(context.tasks())) {
+      Sql.execute(connection, ApplicationSettings.read(connection).formatStatement(false));
       Sql.execute(connection, "ANALYZE " + names);
       Thread.sleep(VACUUM_DELAY.toMillis());
       Sql.execute(connection, "VACUUM (TRUNCATE off) " + names);

@@ -63,12 +63,16 @@ public final class Catalog {
 
   /**
    * Converts changes of earlier schema versions to the current ones, and omits those of removed
-   * tables.
+   * tables and the transfers of invalid keys.
    */
   public List<Change> upgradeChanges(List<Change> changes) {
-    return history.isEmpty()
+    return history.isEmpty() && changes.stream().noneMatch(Change::isInvalidTransfer)
         ? changes
-        : changes.stream().map(history::upgradeChange).filter(Objects::nonNull).toList();
+        : changes.stream()
+            .filter(change -> !change.isInvalidTransfer())
+            .map(history::upgradeChange)
+            .filter(Objects::nonNull)
+            .toList();
   }
 
   public Table getTable(int tableId) throws SQLException {

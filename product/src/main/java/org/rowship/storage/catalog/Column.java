@@ -96,6 +96,16 @@ public record Column(
         : toJsonInput(value + "::pg_catalog." + Sql.quoteIdentifier(baseType));
   }
 
+  /**
+   * Like {@link #fromWire} for a key that is only looked up. It evaluates no domain's constraint,
+   * which could need the application's settings.
+   */
+  public String keyFromWire(String value) {
+    return baseType.equals("enum") || baseType.equals("other")
+        ? fromWire(value)
+        : value + "::pg_catalog." + Sql.quoteIdentifier(baseType);
+  }
+
   public String fromWire(String value) {
     return value + "::" + castType;
   }

@@ -32,7 +32,10 @@ public final class IndexFunctions {
     }
   }
 
-  /** Changes nothing unless a query on the table would fail. It needs the functions' owner. */
+  /**
+   * Changes nothing unless a query on the table would fail. It needs the owner of each function
+   * that is not an extension's.
+   */
   public static void pinSearchPath(Connection connection, String tableName) throws SQLException {
     Sql.execute(
         connection,

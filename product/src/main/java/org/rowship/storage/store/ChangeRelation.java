@@ -53,11 +53,11 @@ public final class ChangeRelation {
     return ofKeys(table, changes).withValueColumns(table.valueColumns());
   }
 
-  /** Returns the select list that gives the key columns the table's names and types. */
+  /** Returns the select list that gives the key columns the table's names and base types. */
   public static String selectTypedKey(SchemaVersion table) {
     List<String> items = new ArrayList<>();
     for (Column column : table.keyColumns()) {
-      items.add(column.fromWire("u.k" + items.size()) + " AS " + column.getQuotedName());
+      items.add(column.keyFromWire("u.k" + items.size()) + " AS " + column.getQuotedName());
     }
     return String.join(", ", items);
   }

@@ -43,7 +43,7 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
   private String getKeyMatch(boolean isJoin) {
     List<String> comparisons = new ArrayList<>();
     for (Column column : schemaVersion.keyColumns()) {
-      String value = column.fromWire("u.k" + comparisons.size());
+      String value = column.keyFromWire("u.k" + comparisons.size());
       // ANY forces an index probe for each change, as in ChangeRelation.KEY_MATCH.
       String operand =
           isJoin && comparisons.isEmpty() && column.isScalar()
