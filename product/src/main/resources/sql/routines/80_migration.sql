@@ -1,8 +1,36 @@
 -- The history of schema changes.
 
+-- Returns row_values as parts that are below the size limit of a replicated row, and what to add to the row_key of each.
+CREATE OR REPLACE FUNCTION rowship.split_discarded_values(row_values jsonb) RETURNS TABLE (marker jsonb, part jsonb)
+LANGUAGE plpgsql IMMUTABLE ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  part_length CONSTANT int := 1 << 22;
+  whole text := row_values::text;
+  digest text;
+BEGIN
+  IF octet_length(whole) <= 4 * part_length THEN
+    RETURN QUERY SELECT '{}'::jsonb, row_values;
+  ELSE
+    digest := md5(whole);
+    RETURN QUERY SELECT jsonb_build_object('_version', jsonb_build_array(digest, start)), to_jsonb(substr(whole, start, part_length))
+    FROM generate_series(1, length(whole), part_length) start;
+  END IF;
+END $$;
+
+-- Several offices can save one value. Two reserved column names can extend an entry's row_key: _origin is the office
+-- of the edit if another one saved it, and _version identifies a part.
 CREATE OR REPLACE VIEW rowship.discarded_value WITH (security_barrier) AS
-SELECT e.version AS migration, e.table_name, e.row_key, e.row_values, rowship.get_office_name(e.id >> 51) AS office, e.edited_at
-FROM rowship.discarded_entry e
+SELECT e.version AS migration, e.table_name, e.row_key, e.row_values, rowship.get_office_name(e.office_id) AS office, e.edited_at
+FROM (
+  SELECT version, table_id, table_name, row_key, office_id, edited_at,
+    coalesce(whole, string_agg(part, '' ORDER BY marker -> 1)::jsonb) AS row_values
+  FROM (
+    SELECT DISTINCT version, table_id, table_name, row_key - '{_origin,_version}'::text[] AS row_key, edited_at,
+      coalesce((row_key ->> '_origin')::int8, id >> 51) AS office_id, row_key -> '_version' AS marker,
+      CASE WHEN row_key -> '_version' IS NULL THEN row_values END AS whole,
+      CASE WHEN row_key -> '_version' IS NOT NULL THEN row_values #>> '{}' END COLLATE "C" AS part
+    FROM rowship.discarded_entry) entry
+  GROUP BY version, table_id, table_name, row_key, office_id, edited_at, whole, marker -> 0) e
   LEFT JOIN rowship.replicated_table t USING (table_id)
   LEFT JOIN pg_class c ON c.oid = t.relation
 WHERE e.table_id <> 1 AND CASE WHEN c.oid IS NULL THEN has_table_privilege('rowship.discarded_entry', 'SELECT')
@@ -14,6 +42,18 @@ CREATE OR REPLACE FUNCTION rowship.run_script(script text) RETURNS void LANGUAGE
 BEGIN
   EXECUTE script;
 END $$;
+
+-- Counts this transaction's scans of the relations member_oids and their indexes, and the rows that it has written to
+-- other tables. An extension's own tables are its bookkeeping.
+CREATE OR REPLACE FUNCTION rowship.count_row_accesses(member_oids oid[], OUT scan_count numeric, OUT write_count numeric)
+LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SELECT sum(pg_stat_get_xact_numscans(c.oid)) FILTER (WHERE coalesce(indrelid, c.oid) = ANY (member_oids)),
+    sum(pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid)) FILTER (
+      WHERE relkind = 'r' AND c.oid <> ALL (member_oids)
+        AND (relpersistence = 't' OR rowship.is_application_object('pg_class', c.oid, relnamespace)))
+  FROM pg_class c LEFT JOIN pg_index ON indexrelid = c.oid
+  WHERE c.oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()));
+$$;
 
 -- Renames the keys of an object. new_names maps old names to new ones.
 CREATE OR REPLACE FUNCTION rowship.rename_keys(object jsonb, new_names jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE STRICT

@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import org.rowship.coordination.migration.MigrationService;
 import org.rowship.coordination.token.TokenService;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.platform.admin.AdminServer;
@@ -24,10 +25,13 @@ final class Session {
     tokens = engine.getTokenWiring().start(engine, rpc, admin, continuity);
     engine.setCloneHandler(EntropyWiring.startCloneGuard(office, rpc));
     engine.startReceipts(rpc);
-    UpgradeWiring.start(office, engine, rpc);
     SetupWiring.startEnrolment(office, engine, rpc, admin);
     ConflictWiring.startSetAside(office, engine, rpc, admin);
     EntropyWiring.start(office, engine, rpc, admin);
+  }
+
+  void startMigrations(MigrationService.LossProbe lossProbe) {
+    UpgradeWiring.start(engine.getContext(), engine, rpc, lossProbe);
   }
 
   TokenService getTokens() {

@@ -9,12 +9,14 @@ final class UpgradeWiring {
 
   private UpgradeWiring() {}
 
-  static void start(OfficeContext office, Engine engine, Rpc rpc) {
+  static void start(
+      OfficeContext office, Engine engine, Rpc rpc, MigrationService.LossProbe lossProbe) {
     new MigrationService(
             office.database,
             office.pool,
             engine,
             engine.snapshots.maintenance::isMergeFinishing,
+            lossProbe,
             office.tasks)
         .start(rpc, office.scheduler, new MigrationRecovery(engine, office.log, office.marks));
   }

@@ -69,7 +69,8 @@ public final class DroppedValues {
           connection,
           """
           WITH moved AS (DELETE FROM rowship.adopted_value RETURNING *)
-          INSERT INTO rowship.discarded_entry (version, table_id, table_name, row_key, row_values, edited_at) TABLE moved
+          INSERT INTO rowship.discarded_entry (version, table_id, table_name, row_key, row_values, edited_at)
+          SELECT version, source_table_id, table_name, row_key || marker, part, edited_at FROM moved, rowship.split_discarded_values(row_values)
           """);
     }
   }

@@ -3,15 +3,10 @@ package org.rowship.coordination.migration;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.rowship.platform.database.Sql;
 
 /** Finds the users' replicated tables that a migration concerns, so that it visits no others. */
 final class AlteredTables {
-  private static final Pattern IDENTIFIER = Pattern.compile("(?U)[\\w$]+");
-
   private static final String SELECT_IDS =
       "SELECT table_id FROM rowship.replicated_table WHERE relation IN (SELECT unnest(%s)) AND NOT starts_with(relation::text, 'rowship.')";
 
@@ -26,13 +21,7 @@ final class AlteredTables {
 
   /** Guesses from the names in {@code script}. */
   static List<Integer> predictIds(Connection connection, String script) throws SQLException {
-    String[] names =
-        IDENTIFIER
-            .matcher(script)
-            .results()
-            .flatMap(match -> Stream.of(match.group(), match.group().toLowerCase(Locale.ROOT)))
-            .distinct()
-            .toArray(String[]::new);
+    String[] names = ScriptText.listNames(script);
     return Sql.queryInts(connection, SELECT_IDS.formatted(NAMED_TABLES), names, names);
   }
 

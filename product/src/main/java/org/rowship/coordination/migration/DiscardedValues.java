@@ -6,7 +6,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
-import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Column;
@@ -18,10 +17,24 @@ import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.RowJson;
 import org.rowship.storage.store.StoredChanges;
 
-/** Keeps what a migration discards, if this office saved it and the head office had not seen it. */
+/**
+ * Keeps what a migration discards if the head office had not seen it. An office saves its own
+ * values and its descendants', since those may be retired or lose their disks.
+ */
 final class DiscardedValues {
+  /** The view {@code rowship.discarded_value} explains the additions to {@code row_key}. */
   private static final String INSERT =
-      "INSERT INTO rowship.discarded_entry (version, table_id, table_name, row_key, row_values, edited_at) SELECT ?, ?, ?, ";
+      """
+      INSERT INTO rowship.discarded_entry (version, table_id, table_name, row_key, row_values, edited_at)
+      SELECT ?, ?, ?, row_key || marker || jsonb_strip_nulls(jsonb_build_object('_origin', nullif(origin >> 48, rowship.get_office_id()))),
+        part, edited_at
+      FROM (%s) entry (row_key, row_values, edited_at, origin), rowship.split_discarded_values(row_values)
+      """;
+
+  private static final String SUBTREE_IDS =
+      """
+      WITH RECURSIVE subtree (id) AS (SELECT ?::int UNION SELECT o.id FROM subtree s JOIN rowship.office o ON o.parent_id = s.id)
+      TABLE subtree""";
 
   private DiscardedValues() {}
 
@@ -30,12 +43,9 @@ final class DiscardedValues {
       throws SQLException {
     for (SchemaVersionStep step : migration.steps()) {
       if (!step.droppedColumns().isEmpty()) {
-        saveColumns(
-            connection,
-            migration,
-            catalog.getTable(step.tableId()),
-            step.droppedColumns(),
-            officeId);
+        Table table = catalog.getTable(step.tableId());
+        saveColumns(connection, migration, table, step.droppedColumns(), officeId);
+        DiscardedLosers.saveUnseenColumns(connection, migration, table, step.droppedColumns());
       }
     }
     for (Table table : migration.change().findRemovedTables(connection, catalog)) {
@@ -45,31 +55,15 @@ final class DiscardedValues {
     }
   }
 
-  /**
-   * Keeps the values of {@code droppedColumns} in this office's unresolved losers, and those that
-   * format 1 has kept there.
-   */
-  static void saveLoserColumns(
-      Connection connection, int version, SchemaVersion table, List<String> droppedColumns)
+  /** {@code query} selects each entry's key, values, edit time and origin. */
+  static void insertEntries(
+      Connection connection, int version, SchemaVersion table, String query, Object... parameters)
       throws SQLException {
-    // The caller has the replica role, which would skip capture.
-    Sql.execute(connection, "SET LOCAL session_replication_role = origin");
     Sql.update(
         connection,
-        INSERT
-            + """
-            row_key, dropped, edited_at FROM rowship.conflict_log e, LATERAL (
-              SELECT jsonb_object_agg(v.key, value) FROM jsonb_each(losing_row) v
-              WHERE (v.key = ANY (?) OR v.key LIKE '% (dropped by migration %)') AND value <> 'null') d (dropped)
-            WHERE table_id = ? AND origin >> 48 = rowship.get_office_id() AND kind <> 'foreign_key_violation' AND dropped IS NOT NULL
-              AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)
-            """,
-        version,
-        table.tableId(),
-        table.tableName(),
-        droppedColumns.toArray(String[]::new),
-        table.tableId());
-    Sql.execute(connection, "SET LOCAL session_replication_role = replica");
+        INSERT.formatted(query),
+        ObjectArrays.concat(
+            new Object[] {version, table.tableId(), table.tableName()}, parameters, Object.class));
   }
 
   private static void saveDeletes(
@@ -77,12 +71,13 @@ final class DiscardedValues {
     SchemaVersion schemaVersion = table.schemaVersion();
     Sql.forEachRow(
         connection,
-        "SELECT %s FROM %s t WHERE t.origin >> 48 = ? AND %s"
+        "SELECT %s FROM %s t WHERE t.origin >> 48 IN (%s) AND %s"
             .formatted(
                 StoredChanges.getTombstoneStampRecord(schemaVersion),
                 new TombstoneTable(schemaVersion).getSubquery(),
+                SUBTREE_IDS,
                 StoredChanges.getUnknownCondition(
-                    migration.headVersionVector().filterOffice(officeId), "t.origin", "t.counter")),
+                    migration.headVersionVector(), "t.origin", "t.counter")),
         row -> {
           Change change = StoredChanges.readChange(row);
           if (change.isDelete()) {
@@ -90,16 +85,13 @@ final class DiscardedValues {
                 new ChangeRelation(List.of(change))
                     .withStamp()
                     .withKeyColumns(schemaVersion.keyColumns());
-            Sql.update(
+            insertEntries(
                 connection,
-                INSERT
-                    + new RowJson(schemaVersion).toKey()
-                    + ", 'null', edited_at FROM "
-                    + relation.toSql(),
-                ObjectArrays.concat(
-                    new Object[] {migration.version(), table.id(), table.name()},
-                    relation.getParameters(),
-                    Object.class));
+                migration.version(),
+                schemaVersion,
+                "SELECT %s, 'null'::jsonb, edited_at, origin FROM %s"
+                    .formatted(new RowJson(schemaVersion).toKey(), relation.toSql()),
+                relation.getParameters());
           }
         },
         officeId);
@@ -116,36 +108,26 @@ final class DiscardedValues {
                 name ->
                     "rowship.convert_to_jsonb(t.%1$s) AS %1$s".formatted(Sql.quoteIdentifier(name)))
             .collect(Collectors.joining(", "));
-    String columns =
-        names.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", t.", "t.", ""));
-    String key = table.schemaVersion().joinKeyColumns("t.%s", ", ");
-    VersionVector known = migration.headVersionVector().filterOffice(officeId);
-    String isUnknown =
-        " AND " + StoredChanges.getUnknownCondition(known, "t._origin", "t._origin_counter");
-    Sql.update(
+    // A function takes at most 100 arguments, and IS NOT NULL examines a composite's fields.
+    String hasValue =
+        names.stream()
+            .map(name -> "num_nonnulls(t.%s) = 1".formatted(Sql.quoteIdentifier(name)))
+            .collect(Collectors.joining(" OR "));
+    insertEntries(
         connection,
-        INSERT
-            + "(SELECT to_jsonb(k.*) FROM (SELECT %1$s) k), (SELECT to_jsonb(v.*) FROM (SELECT %2$s) v), t._edited_at FROM %3$s t WHERE t._origin >> 48 = ? AND num_nonnulls(%5$s) > 0%4$s"
-                .formatted(key, values, table.name(), isUnknown, columns),
         migration.version(),
-        table.id(),
-        table.name(),
-        officeId);
-  }
-
-  /** Keeps this office's unresolved losers of a table whose conflict log is about to be deleted. */
-  static void saveLosers(Connection connection, int version, Table table, int officeId)
-      throws SQLException {
-    Sql.execute(connection, "LOCK TABLE " + table.name());
-    Sql.update(
-        connection,
-        INSERT
-            + "row_key, losing_row, edited_at FROM rowship.conflict_log e WHERE table_id = ? AND origin >> 48 = ? AND losing_row IS NOT NULL"
-            + " AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)",
-        version,
-        table.id(),
-        table.name(),
-        table.id(),
+        table.schemaVersion(),
+        """
+        SELECT (SELECT to_jsonb(k.*) FROM (SELECT %s) k), (SELECT to_jsonb(v.*) FROM (SELECT %s) v), t._edited_at, t._origin
+        FROM %s t WHERE t._origin >> 48 IN (%s) AND (%s) AND %s"""
+            .formatted(
+                table.schemaVersion().joinKeyColumns("t.%s", ", "),
+                values,
+                table.name(),
+                SUBTREE_IDS,
+                hasValue,
+                StoredChanges.getUnknownCondition(
+                    migration.headVersionVector(), "t._origin", "t._origin_counter")),
         officeId);
   }
 }

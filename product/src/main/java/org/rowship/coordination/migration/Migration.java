@@ -3,6 +3,8 @@ package org.rowship.coordination.migration;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.catalog.SchemaVersionStep;
@@ -16,6 +18,9 @@ import org.rowship.storage.catalog.SchemaVersionStep;
  * @param headVersionVector the changes that the head office had applied or saved
  * @param addsConstraints whether changes in {@code headVersionVector} must be applied first, since
  *     they may violate its constraints or belong to a table that it removes
+ * @param addedTableDigests see {@link AddedTables}; null if an office before format 3 issued or
+ *     relayed the migration
+ * @param newPartitions null in the same case
  */
 public record Migration(
     int version,
@@ -25,7 +30,19 @@ public record Migration(
     SchemaChange change,
     List<SchemaVersionStep> steps,
     @JsonProperty("head_knowledge") VersionVector headVersionVector,
-    boolean addsConstraints) {
+    boolean addsConstraints,
+    @Nullable Map<String, String> addedTableDigests,
+    @Nullable List<NewPartitions.Partition> newPartitions) {
+  /** Returns the head office's value for the added value column {@code index}, if there is one. */
+  byte @Nullable [] findConstant(int tableId, int index) {
+    for (SchemaVersionStep step : steps) {
+      if (step.tableId() == tableId && index < step.sources().size()) {
+        return step.sources().get(index).constant();
+      }
+    }
+    return null;
+  }
+
   /** Returns whether it changes the replicated tables or their columns. */
   boolean changesColumns() {
     return !change.addedTables().isEmpty()

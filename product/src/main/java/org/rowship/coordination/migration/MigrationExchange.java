@@ -1,5 +1,6 @@
 package org.rowship.coordination.migration;
 
+import com.google.common.collect.Comparators;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -24,6 +25,7 @@ final class MigrationExchange {
   private static final Endpoint<Offer, Reply> ENDPOINT =
       new Endpoint<>("migration/offer", Offer.class, Reply.class);
   private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration MAX_CALL_TIMEOUT = Duration.ofMinutes(1);
   private static final int SLOWEST_CHARACTERS_PER_SECOND = 4000;
 
   private final Runnable onArrival;
@@ -31,6 +33,9 @@ final class MigrationExchange {
   private final Rpc rpc;
   private final Map<Integer, Integer> versionsByNeighbor = new HashMap<>();
   private final Map<Integer, CompletableFuture<Reply>> callsByNeighbor = new HashMap<>();
+
+  /** Doubles after each failed call, until it exceeds the link's round trip. */
+  private final Map<Integer, Duration> timeoutsByNeighbor = new HashMap<>();
 
   record Offer(int lastVersion, int lastId, @Nullable Migration migration) {}
 
@@ -53,6 +58,10 @@ final class MigrationExchange {
     for (int neighborId : replication.getNeighborIds()) {
       CompletableFuture<Reply> call = callsByNeighbor.get(neighborId);
       if (call != null && !call.isDone()) {
+        // A broken link has dropped the request or its reply.
+        if (!replication.getConnectedIds().contains(neighborId)) {
+          call.cancel(false);
+        }
         continue;
       }
       boolean hasFailed = call != null && call.isCompletedExceptionally();
@@ -60,16 +69,23 @@ final class MigrationExchange {
         recordVersion(connection, neighborId, call.join().lastVersion(), lastVersion);
       }
       callsByNeighbor.remove(neighborId);
+      Duration baseTimeout = timeoutsByNeighbor.getOrDefault(neighborId, MIN_CALL_TIMEOUT);
+      if (!replication.getConnectedIds().contains(neighborId)) {
+        timeoutsByNeighbor.remove(neighborId);
+        continue;
+      } else if (hasFailed) {
+        baseTimeout = Comparators.min(baseTimeout.multipliedBy(2), MAX_CALL_TIMEOUT);
+        timeoutsByNeighbor.put(neighborId, baseTimeout);
+      }
       Integer version = versionsByNeighbor.get(neighborId);
-      if ((version == null || version != lastVersion)
-          && replication.getConnectedIds().contains(neighborId)) {
+      if (version == null || version != lastVersion) {
         // After a failure the link is probed first, so that an outage queues no large messages.
         Migration next =
             version == null || version > lastVersion || hasFailed
                 ? null
                 : MigrationStore.readMigration(connection, version + 1);
         Duration timeout =
-            MIN_CALL_TIMEOUT.plusSeconds(
+            baseTimeout.plusSeconds(
                 next == null ? 0 : next.change().script().length() / SLOWEST_CHARACTERS_PER_SECOND);
         Offer offer = new Offer(lastVersion, MigrationStore.readId(connection, lastVersion), next);
         callsByNeighbor.put(neighborId, rpc.callAsync(neighborId, ENDPOINT, offer, timeout));

@@ -7,8 +7,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
-import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.ApplicationSettings;
@@ -20,11 +18,9 @@ import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.catalog.ObstacleFinder;
-import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
-import org.rowship.storage.store.VisibleVersionVector;
 
 /** Makes a schema change at the head office. Its agent then passes the migration on. */
 public final class MigrationIssuer {
@@ -92,8 +88,7 @@ public final class MigrationIssuer {
       throw new IllegalStateException(
           "this office has not finished the earlier migrations; see 'rowship schema list'");
     }
-    VersionVector beforeRemoval =
-        prepareRemoval(connection, change.findRemovedTables(connection, transaction.getCatalog()));
+    prepareRemoval(connection, change.findRemovedTables(connection, transaction.getCatalog()));
     int version = MigrationStore.readLastVersion(connection) + 1;
     int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
     // Dynamic SQL need not name its tables.
@@ -102,8 +97,8 @@ public final class MigrationIssuer {
     List<Integer> tableIds =
         namesItsTables ? AlteredTables.predictIds(connection, change.script()) : null;
     List<String> earlierObstacles = ObstacleFinder.findColumnObstacles(connection, tableIds);
-    List<SchemaVersionStep> steps =
-        transaction.applyChange(change, version, id, options.allowsConstraints());
+    MigrationTransaction.Effect effect =
+        transaction.issueChange(change, version, id, options.allowsConstraints());
     for (Table table : transaction.finishChange()) {
       TableInstaller.checkValidated(connection, table.name());
     }
@@ -122,11 +117,11 @@ public final class MigrationIssuer {
             MigrationStore.readId(connection, version - 1),
             Instant.now(),
             change,
-            steps,
-            beforeRemoval != null
-                ? beforeRemoval
-                : VisibleVersionVector.readVersionVector(connection),
-            options.allowsConstraints() || beforeRemoval != null));
+            effect.steps(),
+            effect.seen(),
+            options.allowsConstraints() || !change.removedTables().isEmpty(),
+            AddedTables.readDigests(connection, change.addedTables()),
+            NewPartitions.readPartitions(connection)));
     MigrationStore.markApplied(connection, version);
     MigrationRecovery.publishCopy(connection, version);
 
@@ -168,11 +163,8 @@ public final class MigrationIssuer {
     }
   }
 
-  /**
-   * Returns what other offices must apply before they remove {@code tables}, or null if there are
-   * none. It lacks the entries that the removal itself writes, since those wait for the migration.
-   */
-  private static @Nullable VersionVector prepareRemoval(Connection connection, List<Table> tables)
+  /** Locks {@code tables}, and refuses to remove one that has an open conflict. */
+  private static void prepareRemoval(Connection connection, List<Table> tables)
       throws SQLException {
     for (Table table : tables) {
       Sql.execute(connection, "LOCK TABLE " + table.name());
@@ -187,6 +179,5 @@ public final class MigrationIssuer {
                 .formatted(table.name(), conflictCount));
       }
     }
-    return tables.isEmpty() ? null : VisibleVersionVector.readVersionVector(connection);
   }
 }

@@ -40,14 +40,14 @@ public final class MigrationRecovery {
     this.marks = marks;
   }
 
-  /** Adds a copy of the migration to its transaction, unless format 1 would show it as a value. */
+  /** Adds a copy of the migration to its transaction. Format 1 lists it for privileged roles. */
   static void publishCopy(Connection connection, int version) throws SQLException {
     Sql.update(
         connection,
         """
         INSERT INTO rowship.discarded_entry (version, table_id, table_name, row_key, row_values, edited_at)
         SELECT version, ?, ? || encode(encoded, 'base64'), '{}', '{}', now()
-        FROM rowship.migration WHERE version = ? AND rowship.get_outdated_offices(2) = '{}'""",
+        FROM rowship.migration WHERE version = ?""",
         Change.MIGRATION_TABLE_ID,
         COPY_PREFIX,
         version);

@@ -7,7 +7,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.JobScheduler;
@@ -29,7 +32,9 @@ public final class MigrationService {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration RECOVERY_INTERVAL = Duration.ofSeconds(1);
 
-  /** The awaited changes may have been destroyed with the only offices that had them. */
+  private static final Duration PROBE_DELAY = Duration.ofSeconds(10);
+
+  /** The awaited changes may be destroyed, and an offline office keeps a probe from showing it. */
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(5);
 
   private static final Duration REPORT_DELAY = Duration.ofSeconds(30);
@@ -43,10 +48,18 @@ public final class MigrationService {
   private final ConnectionPool pool;
   private final Replication replication;
   private final BooleanSupplier isMergeFinishing;
+  private final LossProbe lossProbe;
   private final TaskGroup tasks;
 
   /** Whether the last attempt that got its locks failed for rows that a change can correct. */
   private boolean hasViolatingRows;
+
+  /** Asks all active offices which changes they have. */
+  @FunctionalInterface
+  public interface LossProbe {
+    /** Returns null if an office does not answer. */
+    @Nullable VersionVector findSurvivingChanges() throws InterruptedException, AdminException;
+  }
 
   @FunctionalInterface
   private interface Attempt {
@@ -58,7 +71,9 @@ public final class MigrationService {
       ConnectionPool pool,
       Replication replication,
       BooleanSupplier isMergeFinishing,
+      LossProbe lossProbe,
       TaskGroup tasks) {
+    this.lossProbe = lossProbe;
     this.isMergeFinishing = isMergeFinishing;
     this.database = database;
     this.pool = pool;
@@ -204,7 +219,9 @@ public final class MigrationService {
         recordCause(
             connection, name + " waits for the locks of " + backoff.describeBlockers(connection));
       }
-      MigrationStore.setNeedsBackfill(connection, isViolation);
+      // A script can also fail for lack of rows, which only the first copy can supply.
+      MigrationStore.setNeedsBackfill(
+          connection, isViolation || (!lacksLocks && !replication.hasRows()));
     }
   }
 
@@ -222,14 +239,15 @@ public final class MigrationService {
    */
   private void awaitEarlierChanges(Migration migration, String name)
       throws SQLException, InterruptedException {
+    VersionVector awaited = migration.headVersionVector();
     long previousCount = 0;
+    Stopwatch sinceProbe = Stopwatch.createStarted();
     Stopwatch sinceStart = Stopwatch.createStarted();
     Stopwatch sinceProgress = Stopwatch.createStarted();
     while (replication.hasRows()
         && !awaitsSnapshot()
         && sinceProgress.elapsed().compareTo(STALL_TIMEOUT) < 0) {
-      long missingCount =
-          migration.headVersionVector().subtract(replication.getAppliedVersionVector()).getCount();
+      long missingCount = awaited.subtract(replication.getAppliedVersionVector()).getCount();
       if (missingCount == 0) {
         return;
       } else if (previousCount == 0) {
@@ -242,9 +260,23 @@ public final class MigrationService {
       }
       if (missingCount != previousCount || getSources().noneMatch(PeerStatus::connected)) {
         sinceProgress.reset().start();
+        sinceProbe.reset().start();
+      } else if (sinceProbe.elapsed().compareTo(PROBE_DELAY) > 0) {
+        awaited = removeDestroyedChanges(awaited);
+        sinceProbe.reset().start();
       }
       previousCount = missingCount;
       Thread.sleep(POLL_INTERVAL.toMillis());
+    }
+  }
+
+  private VersionVector removeDestroyedChanges(VersionVector awaited) throws InterruptedException {
+    try {
+      VersionVector surviving = lossProbe.findSurvivingChanges();
+      return surviving == null ? awaited : awaited.intersect(surviving);
+    } catch (AdminException e) {
+      LOG.debug("the probe for destroyed changes has failed", e);
+      return awaited;
     }
   }
 

@@ -7,12 +7,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.adoption.DroppedValues;
 import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.core.change.Change;
+import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.replication.snapshot.FirstCopyGuard;
 import org.rowship.storage.catalog.AgentRole;
@@ -30,13 +33,19 @@ import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.catalog.TableReader;
 import org.rowship.storage.catalog.TableRemover;
+import org.rowship.storage.store.VisibleVersionVector;
 
 /** Makes one schema change at one office. The caller commits or closes the connection. */
 final class MigrationTransaction {
+  private static final String NOT_IN_PREREQUISITE_STATE = "55000";
+
   private final Connection connection;
   private final int officeId;
   private final LockBackoff backoff;
   private final Catalog catalog;
+
+  /** {@code seen} has the changes that the head office had applied or saved before the change. */
+  record Effect(List<SchemaVersionStep> steps, VersionVector seen) {}
 
   MigrationTransaction(Connection connection, int officeId, LockBackoff backoff)
       throws SQLException {
@@ -66,35 +75,89 @@ final class MigrationTransaction {
    */
   void replayMigration(Migration migration, boolean defersConstraints) throws SQLException {
     DiscardedValues.saveUnseenValues(connection, migration, catalog, officeId);
-    if (defersConstraints && !migration.change().script().isEmpty()) {
-      List<TableCopy> copies =
-          TableCopy.runOnEmptiedTables(connection, catalog, "", () -> reproduceChange(migration));
-      DeferredConstraints.deferConstraints(connection, copies, migration.version());
+    Sql.Action reproduction = () -> reproduceChange(migration);
+    List<TableCopy> copies = List.of();
+    if (migration.change().script().isEmpty()) {
+      reproduction.run();
+    } else if (defersConstraints) {
+      copies = TableCopy.runOnEmptiedTables(connection, catalog, "", reproduction);
     } else {
-      reproduceChange(migration);
+      copies = TableCopy.runOnEmptiedDefaultPartitions(connection, catalog, reproduction);
+    }
+    DeferredConstraints.deferConstraints(connection, copies, migration.version());
+    for (SchemaVersionStep step : migration.steps()) {
+      AddedColumns.correctValues(connection, step);
+    }
+    if (!defersConstraints && !copies.isEmpty()) {
+      DeferredConstraints.createConstraints(connection);
+    }
+    boolean hasRows = LocalState.hasRows(connection);
+    if (!hasRows || !copies.isEmpty()) {
+      MaterializedViews.refreshViews(connection, hasRows);
     }
     finishChange();
     MigrationStore.markApplied(connection, migration.version());
   }
 
-  private void reproduceChange(Migration migration) throws SQLException {
+  /**
+   * Makes {@code change} at the head office. Only here is a script refused for its text, because no
+   * other office could remove that cause.
+   */
+  Effect issueChange(SchemaChange change, int version, int migrationId, boolean allowsConstraints)
+      throws SQLException {
+    List<TableDefinition> definitions =
+        runScript(change, () -> ScriptRunner.runCheckedScript(connection, change));
+    if (!change.script().isEmpty()) {
+      TokenConditions.checkConditions(connection);
+    }
+    // The altered tables are locked, and the migration has not written its own entries, which
+    // other offices can apply only after it.
+    VersionVector seen = VisibleVersionVector.readVersionVector(connection);
     List<SchemaVersionStep> steps =
-        applyChange(migration.change(), migration.version(), migration.id(), true);
+        adaptTables(definitions, change, version, migrationId, allowsConstraints, null);
+    changeTableSet(change, version, migrationId);
+    return new Effect(steps, seen);
+  }
+
+  private void reproduceChange(Migration migration) throws SQLException {
+    SchemaChange change = migration.change();
+    List<TableDefinition> definitions = runScript(change, () -> replayScript(migration));
+    List<SchemaVersionStep> steps =
+        adaptTables(definitions, change, migration.version(), migration.id(), true, migration);
     if (!Json.MAPPER.valueToTree(steps).equals(Json.MAPPER.valueToTree(migration.steps()))) {
       throw new IllegalArgumentException(
           "its effect differs from that at the head office; an office must be installed with the schema that 'rowship init' saw");
     }
+    changeTableSet(change, migration.version(), migration.id());
+    if (migration.addedTableDigests() != null) {
+      AddedTables.checkDigests(connection, change.addedTables(), migration.addedTableDigests());
+    }
   }
 
-  /** Returns the conversions of the tables whose schema versions have changed. */
-  List<SchemaVersionStep> applyChange(
-      SchemaChange change, int version, int migrationId, boolean allowsConstraints)
-      throws SQLException {
-    List<TableDefinition> definitions = new ArrayList<>();
-    definitions.add(TableDefinition.read(connection, catalog.getTable(Change.MIGRATION_TABLE_ID)));
-    if (!change.script().isEmpty()) {
-      definitions.addAll(runScript(change));
+  private void replayScript(Migration migration) throws SQLException {
+    SchemaChange change = migration.change();
+    ScriptRunner.runScript(connection, change);
+    if (migration.newPartitions() != null) {
+      String correction = NewPartitions.buildCorrection(connection, migration.newPartitions());
+      if (!correction.isEmpty()) {
+        ScriptRunner.runScript(
+            connection, SchemaChange.ofScript(change.description(), correction, change.role()));
+      }
     }
+  }
+
+  /**
+   * Returns the conversions of the tables whose schema versions have changed. {@code replayed} is
+   * null at the head office.
+   */
+  private List<SchemaVersionStep> adaptTables(
+      List<TableDefinition> definitions,
+      SchemaChange change,
+      int version,
+      int migrationId,
+      boolean allowsConstraints,
+      @Nullable Migration replayed)
+      throws SQLException {
     // The replica role turns off the DDL guard, which has nothing to record in Rowship's own DDL.
     Sql.execute(connection, "SET LOCAL session_replication_role = replica");
     List<SchemaVersionStep> steps = new ArrayList<>();
@@ -108,17 +171,19 @@ final class MigrationTransaction {
       TableDefinition after = TableDefinition.read(connection, table);
       StepPlanner planner = new StepPlanner(connection, before, after, change.script());
       planner.checkStructure();
-      planner.checkTokenCondition();
+      if (replayed == null) {
+        planner.checkConversions();
+      }
       planner.checkNewPartitions();
       if (!allowsConstraints) {
         planner.checkConstraints();
       }
       if (planner.changesSchemaVersion() || table.id() == Change.MIGRATION_TABLE_ID) {
         table = renewSchemaVersion(table, migrationId);
-        SchemaVersionStep step = planner.planStep(table.schemaVersion());
+        SchemaVersionStep step = planner.planStep(table.schemaVersion(), replayed);
         DroppedValues.saveValues(connection, catalog, step, version);
-        DiscardedValues.saveLoserColumns(
-            connection, version, table.schemaVersion(), step.droppedColumns());
+        DiscardedLosers.saveColumns(
+            connection, version, table.schemaVersion(), step.droppedColumns(), replayed == null);
         SchemaVersionHistory.recordStep(connection, step);
         StoredSchemaVersions.convertStoredState(connection, step, table.schemaVersion());
         steps.add(step);
@@ -132,7 +197,6 @@ final class MigrationTransaction {
       }
     }
     Sql.execute(connection, "SET LOCAL session_replication_role = origin");
-    changeTableSet(change, version, migrationId);
     return steps;
   }
 
@@ -157,17 +221,34 @@ final class MigrationTransaction {
    * Returns the earlier definitions of the tables that the script has altered. They must be read
    * first, so the script runs again if it has altered a table that was not predicted.
    */
-  private List<TableDefinition> runScript(SchemaChange change) throws SQLException {
+  private List<TableDefinition> runScript(SchemaChange change, Sql.Action execution)
+      throws SQLException {
+    TableDefinition migrationTable =
+        TableDefinition.read(connection, catalog.getTable(Change.MIGRATION_TABLE_ID));
+    if (change.script().isEmpty()) {
+      return List.of(migrationTable);
+    }
+    boolean hasRows = LocalState.hasRows(connection);
     Set<Integer> tableIds = new TreeSet<>(AlteredTables.predictIds(connection, change.script()));
     for (Savepoint start = connection.setSavepoint(); ; connection.rollback(start)) {
-      List<TableDefinition> definitions = new ArrayList<>();
+      List<TableDefinition> definitions = new ArrayList<>(List.of(migrationTable));
       for (int tableId : tableIds) {
         definitions.add(TableDefinition.read(connection, catalog.getTable(tableId)));
       }
       // The script must see the tables' own row security, and can change it.
       FirstCopyGuard.removePolicies(
           connection, definitions.stream().map(TableDefinition::table).toList());
-      ScriptRunner.runScript(connection, change);
+      try {
+        execution.run();
+      } catch (SQLException e) {
+        // The guard has refused a table that the script reads without naming it.
+        if (!hasRows
+            && SqlStates.hasState(e, NOT_IN_PREREQUISITE_STATE)
+            && tableIds.addAll(catalog.getUserTables().stream().map(Table::id).toList())) {
+          continue;
+        }
+        throw e;
+      }
       backoff.limitLockWaits(connection);
       if (!tableIds.addAll(AlteredTables.findAlteredIds(connection))) {
         connection.releaseSavepoint(start);
@@ -179,7 +260,7 @@ final class MigrationTransaction {
   private void changeTableSet(SchemaChange change, int version, int migrationId)
       throws SQLException {
     for (Table table : change.findRemovedTables(connection, catalog)) {
-      DiscardedValues.saveLosers(connection, version, table, officeId);
+      DiscardedLosers.saveRows(connection, version, table);
       FirstCopyGuard.removePolicies(connection, List.of(table));
       RowStaging.restoreRows(connection, catalog, table);
       TableRemover.removeTable(connection, table);

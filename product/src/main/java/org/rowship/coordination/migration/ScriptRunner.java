@@ -35,7 +35,36 @@ final class ScriptRunner {
 
   private ScriptRunner() {}
 
+  /** Runs a script that the head office has accepted. */
   static void runScript(Connection connection, SchemaChange change) throws SQLException {
+    RangedSequences sequences = new RangedSequences(connection, change.script());
+    runAsOwner(connection, change, () -> executeSql(connection, change.script()));
+    sequences.restoreRanges();
+  }
+
+  /** Runs a script at the head office, and refuses what another office could not repeat. */
+  static void runCheckedScript(Connection connection, SchemaChange change) throws SQLException {
+    RangedSequences sequences = new RangedSequences(connection, change.script());
+    ScriptChecks checks = new ScriptChecks(connection);
+    runAsOwner(connection, change, () -> checks.runStatements(change.script()));
+    List<String> changedNames = sequences.restoreRanges();
+    if (!changedNames.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the migration sets the sequence %s, which has another range at each office; remove that statement, since the ranges already keep new keys above the earlier ones"
+              .formatted(String.join(", ", changedNames)));
+    }
+  }
+
+  static void executeSql(Connection connection, String sql) throws SQLException {
+    try {
+      Sql.call(connection, "SELECT rowship.run_script(?)", sql);
+    } catch (SQLException e) {
+      throw describeFailure(e);
+    }
+  }
+
+  private static void runAsOwner(Connection connection, SchemaChange change, Sql.Action action)
+      throws SQLException {
     String role = change.role() != null ? change.role() : findOwner(connection);
     Set<Integer> emptiedTableIds = readWrittenTables(connection).keySet();
     List<String> functions = Sql.queryStrings(connection, PARTITION_TRIGGER_FUNCTIONS, role);
@@ -47,11 +76,7 @@ final class ScriptRunner {
         "SET ROLE "
             + Sql.quoteIdentifier(role)
             + "; SET search_path = public; SET row_security = on; SET check_function_bodies = off");
-    try {
-      Sql.call(connection, "SELECT rowship.run_script(?)", change.script());
-    } catch (SQLException e) {
-      throw describeFailure(e);
-    }
+    action.run();
     Sql.execute(connection, "SET CONSTRAINTS ALL IMMEDIATE; RESET ROLE");
     Database.applySettings(connection);
     Map<Integer, String> writtenTables = readWrittenTables(connection);

@@ -3,15 +3,12 @@ package org.rowship.coordination.migration;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.rowship.core.change.RowImage;
 import org.rowship.platform.database.Sql;
-import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.SchemaVersion;
@@ -24,8 +21,6 @@ import org.rowship.storage.catalog.SchemaVersionStep;
 final class StepPlanner {
   private static final Pattern CONVERSION =
       Pattern.compile("(?i)\\bALTER\\b[^;]*\\bTYPE\\b[^;]*\\bUSING\\b");
-  private static final Pattern RELATIVE_TIME =
-      Pattern.compile("(?i)\\bDEFAULT\\b[^;,']*'(now|today|tomorrow|yesterday)'");
 
   private final Connection connection;
   private final TableDefinition before;
@@ -54,23 +49,17 @@ final class StepPlanner {
                 + ", which offline offices may still use");
       }
     }
-    if (!before.fileNodes().equals(after.fileNodes()) && CONVERSION.matcher(script).find()) {
-      throw createRefusal(
-          "USING would not be applied to the changes of offline offices; widen the type without it");
-    }
   }
 
-  void checkTokenCondition() {
-    String condition = after.table().tokenCondition();
-    if (condition != null) {
-      try {
-        Sql.execute(
-            connection,
-            "SELECT FROM " + after.table().name() + " t WHERE (\n" + condition + "\n) LIMIT 0");
-      } catch (SQLException e) {
-        throw createRefusal(
-            "its token_condition '" + condition + "' would fail: " + e.getMessage());
-      }
+  void checkConversions() throws SQLException {
+    if (!before.fileNodes().equals(after.fileNodes())
+        && ScriptText.readSources(connection, script).stream()
+            .anyMatch(
+                source ->
+                    CONVERSION.matcher(source).find()
+                        || new ScriptText(source).containsCode(CONVERSION))) {
+      throw createRefusal(
+          "USING would not be applied to the changes of offline offices; widen the type without it");
     }
   }
 
@@ -121,8 +110,12 @@ final class StepPlanner {
     return !describeColumns(before).equals(describeColumns(after));
   }
 
-  /** Returns the conversion to {@code schemaVersion}, which has the columns after the script. */
-  SchemaVersionStep planStep(SchemaVersion schemaVersion) throws SQLException {
+  /**
+   * Returns the conversion to {@code schemaVersion}, which has the columns after the script. {@code
+   * replayed} is null at the head office, and otherwise supplies the values of added columns.
+   */
+  SchemaVersionStep planStep(SchemaVersion schemaVersion, @Nullable Migration replayed)
+      throws SQLException {
     SchemaVersion earlier = before.table().schemaVersion();
     Map<String, String> renamedColumns = new TreeMap<>();
     List<String> droppedColumns = new ArrayList<>();
@@ -154,7 +147,12 @@ final class StepPlanner {
       sources.add(
           name == null
               ? new SchemaVersionStep.Source(
-                  -1, evaluateDefault(column, attribute), column.getImageType(), 0)
+                  -1,
+                  replayed == null
+                      ? AddedColumns.evaluateDefault(connection, before, after, column, script)
+                      : replayed.findConstant(schemaVersion.tableId(), sources.size()),
+                  column.getImageType(),
+                  0)
               : new SchemaVersionStep.Source(
                   earlierNames.indexOf(name),
                   null,
@@ -185,54 +183,6 @@ final class StepPlanner {
     }
   }
 
-  /** Returns the value that the existing rows have in an added column. */
-  private byte @Nullable [] evaluateDefault(Column column, TableDefinition.Attribute attribute)
-      throws SQLException {
-    String remedy =
-        "the default of the new column "
-            + column.name()
-            + " must be a constant, so that all offices compute the same value; ALTER COLUMN SET DEFAULT can follow in the same file";
-    String expression =
-        Sql.queryString(
-            connection,
-            "SELECT coalesce(first_default, 'NULL') FROM rowship.migration_column WHERE relation = ?::regclass AND column_number = ?",
-            after.table().name(),
-            attribute.number());
-    if (attribute.isNotNull() && expression.equals("NULL")) {
-      throw createRefusal(remedy);
-    } else if (!expression.equals("NULL")
-        && column.baseType().matches("date|time.*")
-        && RELATIVE_TIME.matcher(script).find()) {
-      throw createRefusal(remedy);
-    }
-    try {
-      // PostgreSQL accepts only an immutable expression for a generated column.
-      Sql.execute(
-          connection,
-          "CREATE TEMP TABLE probe (%s %s GENERATED ALWAYS AS (%s) STORED); INSERT INTO pg_temp.probe DEFAULT VALUES"
-              .formatted(column.getQuotedName(), column.declaredType(), expression));
-    } catch (SQLException e) {
-      if (SqlStates.hasState(e, SqlStates.INVALID_OBJECT_DEFINITION)) {
-        throw createRefusal(remedy);
-      }
-      throw e;
-    }
-    byte[] image = readFirstImage(column, "pg_temp.probe").get(0);
-    Sql.execute(connection, "DROP TABLE pg_temp.probe");
-    if (!readFirstImage(column, after.table().name()).stream()
-        .allMatch(stored -> Arrays.equals(stored, image))) {
-      throw createRefusal(remedy);
-    }
-    return SchemaVersionStep.readValue(image, RowImage.FIRST_COLUMN_OFFSET);
-  }
-
-  private List<byte[]> readFirstImage(Column column, String table) throws SQLException {
-    return Sql.query(
-        connection,
-        "SELECT record_send(ROW(" + column.toWire("t") + ")) FROM " + table + " t LIMIT 1",
-        row -> row.getBytes(1));
-  }
-
   private static List<List<Object>> describeColumns(TableDefinition definition) {
     return definition.table().schemaVersion().getColumns().stream()
         .map(column -> List.<Object>of(column, definition.getColumn(column.name()).number()))
@@ -240,6 +190,10 @@ final class StepPlanner {
   }
 
   private IllegalArgumentException createRefusal(String cause) {
+    return createRefusal(before, cause);
+  }
+
+  static IllegalArgumentException createRefusal(TableDefinition before, String cause) {
     return new IllegalArgumentException(
         "the migration is refused for " + before.table().name() + ": " + cause);
   }

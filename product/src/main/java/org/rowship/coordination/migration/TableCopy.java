@@ -4,9 +4,12 @@ import com.google.common.base.Throwables;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.postgresql.util.ServerErrorMessage;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
@@ -48,7 +51,11 @@ final class TableCopy {
   private final Connection connection;
   private final int tableId;
   private final String name;
+  private final String selectClause;
   private final List<String> constraintIds;
+
+  /** A replicated table or one of its partitions. */
+  private record Source(int tableId, String relationName) {}
 
   private TableCopy(Connection connection, Table table, String orderClause) throws SQLException {
     this.connection = connection;
@@ -57,12 +64,16 @@ final class TableCopy {
     constraintIds =
         Sql.queryStrings(
             connection, "SELECT id FROM rowship.list_constraints(?::regclass)", table.name());
-    String columns = Sql.queryString(connection, COPIED_COLUMNS, table.name());
-    String script =
-        "LOCK TABLE %1$s; CREATE TEMP TABLE %2$s ON COMMIT DROP AS SELECT row_number() OVER (%3$s), %4$s AS key_image, %5$s FROM %1$s t; DELETE FROM %1$s"
+    selectClause =
+        "SELECT row_number() OVER (%s), %s AS key_image, %s"
             .formatted(
-                table.name(), name, orderClause, table.schemaVersion().getKeyImage("t"), columns);
-    runWithoutTriggers(() -> Sql.execute(connection, script));
+                orderClause,
+                table.schemaVersion().getKeyImage("t"),
+                Sql.queryString(connection, COPIED_COLUMNS, table.name()));
+    Sql.execute(
+        connection,
+        "LOCK TABLE %1$s; CREATE TEMP TABLE %2$s ON COMMIT DROP AS %3$s FROM %1$s t WITH NO DATA"
+            .formatted(table.name(), name, selectClause));
   }
 
   /**
@@ -72,10 +83,40 @@ final class TableCopy {
   static List<TableCopy> runOnEmptiedTables(
       Connection connection, Catalog catalog, String orderClause, Sql.Action action)
       throws SQLException {
+    return runOnEmptiedRelations(connection, catalog, orderClause, true, action);
+  }
+
+  /**
+   * Like {@link #runOnEmptiedTables}, but empties only a default partition that has rows for a new
+   * partition, and the tables that then fail without those rows.
+   */
+  static List<TableCopy> runOnEmptiedDefaultPartitions(
+      Connection connection, Catalog catalog, Sql.Action action) throws SQLException {
+    return runOnEmptiedRelations(connection, catalog, "", false, action);
+  }
+
+  private static List<TableCopy> runOnEmptiedRelations(
+      Connection connection,
+      Catalog catalog,
+      String orderClause,
+      boolean emptiesAnyTable,
+      Sql.Action action)
+      throws SQLException {
     Map<Integer, TableCopy> copies = new LinkedHashMap<>();
-    for (List<Integer> tableIds = DeferredConstraints.readTableIds(connection); ; ) {
-      for (int tableId : tableIds) {
-        copies.put(tableId, new TableCopy(connection, catalog.getTable(tableId), orderClause));
+    Set<Source> emptiedSources = new HashSet<>();
+    List<Source> sources = new ArrayList<>();
+    for (int tableId : DeferredConstraints.readTableIds(connection)) {
+      sources.add(new Source(tableId, catalog.getTable(tableId).name()));
+    }
+    while (true) {
+      for (Source source : sources) {
+        TableCopy copy = copies.get(source.tableId());
+        if (copy == null) {
+          copy = new TableCopy(connection, catalog.getTable(source.tableId()), orderClause);
+          copies.put(source.tableId(), copy);
+        }
+        copy.takeRows(source.relationName());
+        emptiedSources.add(source);
       }
       Savepoint start = connection.setSavepoint();
       try {
@@ -84,12 +125,21 @@ final class TableCopy {
         return List.copyOf(copies.values());
       } catch (SQLException e) {
         connection.rollback(start);
-        tableIds = findViolatingTable(connection, e);
-        if (copies.keySet().containsAll(tableIds)) {
+        boolean emptiesPartition = !emptiesAnyTable && isPartitionViolation(e);
+        sources = findViolatingSource(connection, e, emptiesPartition);
+        if (emptiedSources.containsAll(sources)
+            || !(emptiesAnyTable || emptiesPartition || !copies.isEmpty())) {
           throw e;
         }
       }
     }
+  }
+
+  private void takeRows(String relationName) throws SQLException {
+    String script =
+        "INSERT INTO %1$s %2$s FROM %3$s t; DELETE FROM %3$s"
+            .formatted(name, selectClause, relationName);
+    runWithoutTriggers(() -> Sql.execute(connection, script));
   }
 
   Table readCurrentTable() throws SQLException {
@@ -116,6 +166,11 @@ final class TableCopy {
   }
 
   void runWithoutTriggers(Sql.Action action) throws SQLException {
+    runWithoutTriggers(connection, tableId, action);
+  }
+
+  static void runWithoutTriggers(Connection connection, int tableId, Sql.Action action)
+      throws SQLException {
     List<String> scripts =
         Sql.queryOne(
             connection,
@@ -127,16 +182,23 @@ final class TableCopy {
     Sql.execute(connection, scripts.get(1) + "SET LOCAL session_replication_role = origin");
   }
 
-  /** Returns the ID of the replicated table that {@code failure} names as violating, if any. */
-  private static List<Integer> findViolatingTable(Connection connection, SQLException failure)
-      throws SQLException {
+  /** A partition's bound is checked like a constraint that has no name. */
+  private static boolean isPartitionViolation(SQLException failure) {
+    ServerErrorMessage error = SqlStates.getServerError(Throwables.getRootCause(failure));
+    return error != null && SqlStates.hasState(failure, "23514") && error.getConstraint() == null;
+  }
+
+  /** Returns the replicated table, or its partition, that {@code failure} names as violating. */
+  private static List<Source> findViolatingSource(
+      Connection connection, SQLException failure, boolean returnsPartition) throws SQLException {
     ServerErrorMessage error = SqlStates.getServerError(Throwables.getRootCause(failure));
     if (error == null || !ViolatingRows.isViolation(failure) || error.getTable() == null) {
       return List.of();
     }
-    return Sql.queryInts(
+    return Sql.query(
         connection,
-        "SELECT table_id FROM rowship.replicated_table, to_regclass(format('%I.%I', ?::text, ?::text)) member WHERE relation IN (member, pg_partition_root(member))",
+        "SELECT table_id, relation::text, member::text FROM rowship.replicated_table, to_regclass(format('%I.%I', ?::text, ?::text)) member WHERE relation IN (member, pg_partition_root(member))",
+        row -> new Source(row.getInt(1), row.getString(returnsPartition ? 3 : 2)),
         error.getSchema(),
         error.getTable());
   }

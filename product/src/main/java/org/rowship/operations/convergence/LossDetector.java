@@ -9,6 +9,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.conflict.UnreportedConflicts;
 import org.rowship.operations.merge.Merger;
@@ -80,15 +81,28 @@ public final class LossDetector {
     }
   }
 
-  private boolean tryReport(UnreportedConflicts conflicts, ProbeService probes)
-      throws SQLException, InterruptedException, AdminException {
+  /**
+   * Returns the earlier changes that any active office still has, or null if an office does not
+   * answer.
+   */
+  public static @Nullable VersionVector findSurvivingChanges(ProbeService probes)
+      throws InterruptedException, AdminException {
     VersionVector surviving = VersionVector.EMPTY;
     for (int index = 0; index < PROBE_COUNT; index++) {
       Probe.Result result = probes.runProbe(new Probe(null, PROBE_TIMEOUT.toMillis(), Set.of()));
       if (!result.doneIds().containsAll(result.activeIds())) {
-        return false;
+        return null;
       }
       surviving = surviving.union(result.captured());
+    }
+    return surviving;
+  }
+
+  private boolean tryReport(UnreportedConflicts conflicts, ProbeService probes)
+      throws SQLException, InterruptedException, AdminException {
+    VersionVector surviving = findSurvivingChanges(probes);
+    if (surviving == null) {
+      return false;
     }
     Deadline deadline = Deadline.after(APPLY_TIMEOUT);
     while (!replication.getCheckedVersionVector().containsAll(surviving)) {

@@ -41,10 +41,14 @@ public final class SchemaVersionHistory {
         Json.encode(step));
   }
 
+  /** The table's ID also covers a schema version that only another office had. */
   static void recordRemoval(Connection connection, SchemaVersion schemaVersion)
       throws SQLException {
     Sql.update(
-        connection, "INSERT INTO rowship.earlier_shape VALUES (?, NULL)", schemaVersion.id());
+        connection,
+        "INSERT INTO rowship.earlier_shape VALUES (?, NULL), (?, NULL)",
+        schemaVersion.id(),
+        schemaVersion.tableId());
   }
 
   boolean isEmpty() {
@@ -62,6 +66,9 @@ public final class SchemaVersionHistory {
         step = stepsBySchemaVersionId.get(step.toSchemaVersionId())) {
       upgraded = step.convertChange(upgraded);
     }
-    return removedSchemaVersionIds.contains(upgraded.schemaVersionId()) ? null : upgraded;
+    return removedSchemaVersionIds.contains(upgraded.schemaVersionId())
+            || removedSchemaVersionIds.contains(change.key().tableId())
+        ? null
+        : upgraded;
   }
 }

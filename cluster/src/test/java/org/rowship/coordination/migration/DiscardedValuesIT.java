@@ -1,0 +1,141 @@
+package org.rowship.coordination.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.testing.TestCluster;
+
+/** Each test drops other columns of one table, or removes another table. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+final class DiscardedValuesIT {
+  private static final String OPEN_CONFLICTS =
+      "SELECT count(*) FROM rowship.conflict WHERE state = 'open' AND row_key ->> 'id' = '%s'";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              TestCluster.CHAIN,
+              "parcel: {}\nform: {}",
+              """
+              CREATE TABLE parcel (id int PRIMARY KEY, status text, a text, b text, c text, d text, photo bytea);
+              CREATE TABLE form (id int PRIMARY KEY, %s);
+              """
+                  .formatted(
+                      IntStream.rangeClosed(1, 300)
+                          .mapToObj(index -> "field_" + index + " int")
+                          .collect(Collectors.joining(", "))))
+          .withSeed("INSERT INTO parcel SELECT generate_series(1, 9)");
+
+  @Test
+  void keepsALoserWhoseOriginLosesItsDiskBeforeTheMigration() throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute("depot-1", "UPDATE parcel SET a = 'loser' WHERE id = 1");
+    cluster.execute("head", "UPDATE parcel SET status = 'winner' WHERE id = 1");
+    cluster.healLink("depot-1");
+    cluster.waitUntilConverged();
+    cluster.deleteDisk("depot-1");
+    cluster.applyMigration("ALTER TABLE parcel DROP a").assertSuccess();
+    waitUntilMigrated("hub-1");
+    cluster.start("depot-1", ProcessKind.BOTH);
+    assertDiscarded(1, "depot-1 {\"a\": \"loser\"}");
+  }
+
+  @Test
+  void keepsALoserThatIsTheCurrentRowAtItsOrigin() throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute("head", "UPDATE parcel SET b = 'loser' WHERE id = 2");
+    cluster.waitUntilValue("hub-1", "SELECT b FROM parcel WHERE id = 2", "loser");
+    cluster.cutLink("hub-1");
+    cluster.execute("depot-1", "UPDATE parcel SET status = 'winner' WHERE id = 2");
+    cluster.healLink("depot-1");
+    cluster.waitUntilValue("hub-1", OPEN_CONFLICTS.formatted(2), 1);
+    cluster.applyMigration("ALTER TABLE parcel DROP b").assertSuccess();
+    cluster.healLink("hub-1");
+    assertDiscarded(2, "head {\"b\": \"loser\"}");
+  }
+
+  @Test
+  void keepsAValueThatOnlyTheHubHas() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.cutLink("hub-1");
+    cluster.execute("depot-1", "UPDATE parcel SET c = 'relayed' WHERE id = 3");
+    cluster.waitUntilValue("hub-1", "SELECT c FROM parcel WHERE id = 3", "relayed");
+    cluster.deleteDisk("depot-1");
+    cluster.applyMigration("ALTER TABLE parcel DROP c").assertSuccess();
+    cluster.healLink("hub-1");
+    waitUntilMigrated("hub-1");
+    cluster.start("depot-1", ProcessKind.BOTH);
+    assertDiscarded(3, "depot-1 {\"c\": \"relayed\"}");
+  }
+
+  /** Other offices apply the head office's entry only after the migration. */
+  @Test
+  void runsAConstraintWithoutWaitingForTheMigrationsOwnEntries() throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute("head", "UPDATE parcel SET d = 'loser' WHERE id = 4");
+    cluster.execute("depot-1", "UPDATE parcel SET status = 'winner' WHERE id = 4");
+    cluster.healLink("depot-1");
+    cluster.waitUntilConverged();
+    cluster
+        .applyMigration("ALTER TABLE parcel DROP d, ADD CHECK (id > 0)", "--allow-constraints")
+        .assertSuccess();
+    assertDiscarded(4, "head {\"d\": \"loser\"}");
+  }
+
+  @Test
+  void keepsAValueWhoseJsonExceedsTheRowLimit() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    String photo = "convert_to(repeat('0123456789abcdefg', 1 << 20), 'UTF8')";
+    cluster.execute("depot-1", "UPDATE parcel SET photo = " + photo + " WHERE id = 5");
+    cluster.applyMigration("ALTER TABLE parcel DROP photo").assertSuccess();
+    cluster.start("depot-1", ProcessKind.AGENT);
+    cluster.runCommand("wait").assertSuccess();
+    assertThat(
+            cluster.queryStrings(
+                "head",
+                "SELECT (row_values ->> 'photo')::bytea = %s FROM rowship.discarded_value WHERE row_key = '{\"id\": 5}'"
+                    .formatted(photo)))
+        .containsExactly("t");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void removesATableWithHundredsOfColumns() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.execute("depot-1", "INSERT INTO form (id, field_300) VALUES (6, 7)");
+    cluster.runCommand("table", "remove", "form", "--allow-offline").assertSuccess();
+    cluster.start("depot-1", ProcessKind.AGENT);
+    cluster.runCommand("wait").assertSuccess();
+    assertThat(
+            cluster.queryStrings(
+                "head",
+                "SELECT row_values ->> 'field_300' FROM rowship.discarded_value WHERE table_name = 'public.form'"))
+        .containsExactly("7");
+  }
+
+  private static void waitUntilMigrated(String office) throws Exception {
+    String query = "SELECT max(version) FROM rowship.migration WHERE applied_at IS NOT NULL";
+    cluster.waitUntilValue(office, query, cluster.queryLong("head", query));
+  }
+
+  private static void assertDiscarded(int id, String expected) throws Exception {
+    cluster.runCommand("wait").assertSuccess();
+    cluster.assertCopiesEqual(cluster.getOfficeNames(), List.of("parcel"));
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(
+              cluster.queryStrings(
+                  office,
+                  "SELECT concat(office, ' ', row_values) FROM rowship.discarded_value WHERE row_key = jsonb_build_object('id', ?)",
+                  id))
+          .containsExactly(expected);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package org.rowship.coordination.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
+
+/** The head office refuses a migration, or every other office can run it. */
+final class MigrationReplayIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              TestCluster.CHAIN,
+              """
+              item: {}
+              claim: {}
+              scan: {}
+              pickup: {}
+              rate: {token: true, token_condition: "public.is_contract(kind)"}""",
+              """
+              CREATE SEQUENCE item_seq;
+              CREATE TABLE item (id bigint PRIMARY KEY, weight int);
+              CREATE TABLE claim (id int PRIMARY KEY);
+              CREATE TABLE archive (id bigint, weight int);
+              CREATE TABLE truck (id int PRIMARY KEY, plate varchar(10));
+              CREATE TABLE scan (id int PRIMARY KEY, weight int) PARTITION BY RANGE (id);
+              CREATE TABLE scan_default PARTITION OF scan DEFAULT;
+              CREATE TABLE pickup (id int PRIMARY KEY) PARTITION BY RANGE (id);
+              CREATE TABLE pickup_0 PARTITION OF pickup FOR VALUES FROM (0) TO (10);
+              CREATE TABLE rate (id int PRIMARY KEY, kind text);
+              CREATE FUNCTION get_contract_kind() RETURNS text IMMUTABLE RETURN 'contract';
+              CREATE FUNCTION is_contract(kind text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE
+                AS 'BEGIN RETURN kind = public.get_contract_kind(); END';
+              CREATE FUNCTION reset_keys() RETURNS bigint LANGUAGE sql AS $$ SELECT setval('item_seq', max(id)) FROM item $$;
+              CREATE FUNCTION repair_database() RETURNS bigint LANGUAGE sql AS 'SELECT reset_keys()';
+              """)
+          .withOtherPostgres("hub-1")
+          .withSeed("INSERT INTO item VALUES (1, 5)");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ALTER TABLE item ADD valid tstzrange DEFAULT tstzrange('now', 'infinity') | must be a constant
+          ALTER TABLE item ADD days date[] DEFAULT '{2020-01-01,Tomorrow}' | must be a constant
+          ALTER TABLE item ADD due timestamp DEFAULT $$today 08:00$$ | must be a constant
+          CREATE DOMAIN day AS date DEFAULT 'today'; ALTER TABLE item ADD due day | must be a constant
+          ALTER TABLE claim ADD priority int, ALTER priority SET DEFAULT 5 | must be a constant
+          ALTER TABLE item ALTER weight TYPE bigint /* kilograms; now grams */ USING weight * 1000 | USING
+          SELECT setval('item_seq', (SELECT max(id) FROM item)) | sets the sequence public.item_seq
+          SELECT pg_catalog.setval('item_seq', (SELECT max(id) + 1000 FROM item)) | sets the sequence
+          SELECT repair_database() | sets the sequence
+          ALTER SEQUENCE item_seq RESTART | sets the sequence
+          CREATE TABLE copy AS SELECT id, weight FROM item; ALTER TABLE item DROP weight | reads replicated rows
+          CREATE TABLE copy AS TABLE claim | reads replicated rows
+          INSERT INTO archive SELECT id, weight FROM item WHERE id = 1 | reads replicated rows
+          DO 'BEGIN INSERT INTO archive SELECT max(id) FROM item; END' | reads replicated rows
+          CREATE MATERIALIZED VIEW keys AS SELECT id FROM item; CREATE UNIQUE INDEX ON keys (id); REFRESH MATERIALIZED VIEW CONCURRENTLY keys | CONCURRENTLY
+          ALTER FUNCTION is_contract RENAME TO is_contract_kind | token_condition
+          DROP FUNCTION get_contract_kind | token_condition
+          """)
+  void refusesScript(String script, String expectedError) throws Exception {
+    cluster.execute("head", "INSERT INTO item VALUES (nextval('item_seq'))");
+    String stateQuery =
+        "SELECT (s.*, v.last_value, (SELECT count(*) FROM rowship.migration))::text FROM pg_sequence s, item_seq v WHERE seqrelid = v.tableoid";
+    String state = cluster.queryString("head", stateQuery);
+    assertThatThrownBy(() -> issueScript(script)).hasMessageContaining(expectedError);
+    assertThat(cluster.queryString("head", stateQuery)).isEqualTo(state);
+  }
+
+  @Test
+  void acceptsStatementsThatOnlyResembleRefusedOnes() throws Exception {
+    issueScript(
+        """
+        SELECT max(id) FROM item;
+        ALTER TABLE item ADD remark text DEFAULT 'call today';
+        ALTER TABLE item ADD tags text[] NOT NULL DEFAULT '{a,b}', ADD code varchar(3) DEFAULT 'a';
+        ALTER TABLE item ALTER code TYPE text;
+        ALTER TABLE claim ADD item_id bigint REFERENCES item;
+        INSERT INTO archive VALUES (1, 1);
+        CREATE SEQUENCE label_seq;
+        SELECT setval('label_seq', 100);
+        ALTER SEQUENCE item_seq CACHE 1;
+        CREATE FUNCTION count_items() RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM item; END;
+        """);
+    for (String office : cluster.getOfficeNames()) {
+      waitUntilEqual("item");
+      cluster.execute(office, "INSERT INTO item (id) VALUES (nextval('item_seq'))");
+    }
+    waitUntilEqual("item");
+    assertThat(cluster.queryStrings("head", "SELECT DISTINCT id >> 51 FROM item WHERE id > 1"))
+        .containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
+  void movesRowsFromTheDefaultPartitionIntoANewOne() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.execute("depot-1", "INSERT INTO scan VALUES (15, 1), (25, 2)");
+    cluster
+        .applyMigration(
+            """
+            CREATE TABLE scan_10 PARTITION OF scan FOR VALUES FROM (10) TO (20);
+            ALTER TABLE scan ADD CHECK (weight > 0), ADD zone text DEFAULT 'north';
+            CREATE MATERIALIZED VIEW scan_total AS SELECT sum(weight) FROM scan
+            """,
+            "--allow-constraints")
+        .assertSuccess();
+    cluster.start("depot-1", ProcessKind.AGENT);
+    waitUntilEqual("scan");
+    assertThat(
+            cluster.queryStrings(
+                "depot-1", "SELECT (tableoid::regclass, id, zone)::text FROM scan"))
+        .containsExactlyInAnyOrder("(scan_10,15,north)", "(scan_default,25,north)");
+    assertThat(cluster.queryLong("depot-1", "TABLE scan_total")).isEqualTo(3);
+    assertThatThrownBy(() -> cluster.execute("depot-1", "UPDATE scan SET weight = 0"))
+        .hasMessageContaining("scan_weight_check");
+  }
+
+  @Test
+  void createsThePartitionsOfTheHeadOffice() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.execute("depot-1", "INSERT INTO pickup VALUES (3)");
+    issueScript(
+        """
+        DO $$ DECLARE n int := (SELECT coalesce(max(id), 1) FROM pickup); BEGIN
+          EXECUTE format('CREATE TABLE pickup_%s PARTITION OF pickup FOR VALUES FROM (%1$s0) TO (%1$s9)', n);
+        END $$""");
+    cluster.start("depot-1", ProcessKind.AGENT);
+    waitUntilEqual("pickup");
+    cluster.execute("depot-1", "INSERT INTO pickup VALUES (11)");
+    waitUntilEqual("pickup");
+    assertThat(cluster.queryStrings("depot-1", "SELECT relid FROM pg_partition_tree('pickup')"))
+        .containsExactlyInAnyOrder("pickup", "pickup_0", "pickup_1");
+  }
+
+  @Test
+  void addsATableOnceItEqualsThatOfTheHeadOffice() throws Exception {
+    cluster.execute(
+        "depot-1", "ALTER TABLE truck ALTER plate TYPE text; INSERT INTO truck VALUES (2, 'b')");
+    cluster.execute("head", "INSERT INTO truck VALUES (1, 'a')");
+    cluster.runCommand("table", "add", "truck").assertSuccess();
+    waitUntilFailure("depot-1", "the columns of public.truck differ");
+    cluster.execute("depot-1", "ALTER TABLE truck ALTER plate TYPE varchar(10)");
+    waitUntilEqual("truck");
+    assertThat(cluster.queryStrings("head", "SELECT plate FROM truck"))
+        .containsExactlyInAnyOrder("a", "b");
+  }
+
+  private static void waitUntilFailure(String office, String cause) {
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.queryString(office, "SELECT cause FROM rowship.migration_failure"))
+                .contains(cause));
+  }
+
+  private static void issueScript(String script) throws Exception {
+    new MigrationIssuer(
+            OfficeDirectory.open(cluster.getOffice("head").getDirectory()),
+            new MigrationIssuer.Options(false, false, false))
+        .issueMigration(SchemaChange.ofScript("test", script, null));
+  }
+
+  private static void waitUntilEqual(String table) throws Exception {
+    cluster.runCommand("wait").assertSuccess();
+    cluster.assertCopiesEqual(cluster.getOfficeNames(), List.of(table));
+  }
+}

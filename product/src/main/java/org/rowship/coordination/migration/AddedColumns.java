@@ -1,0 +1,148 @@
+package org.rowship.coordination.migration;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.RowImage;
+import org.rowship.platform.database.ApplicationSettings;
+import org.rowship.platform.database.BinaryArray;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.SchemaVersionStep;
+import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TableReader;
+
+/**
+ * The value that earlier rows have in an added column. The head office determines it, and every
+ * office uses that value.
+ */
+final class AddedColumns {
+  private static final Pattern RELATIVE_DEFAULT =
+      Pattern.compile("(?i)\\bDEFAULT\\b[^;,']*'(now|today|tomorrow|yesterday)'");
+  private static final Pattern RELATIVE_TIME =
+      Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b");
+
+  /** A date or a time of day, as PostgreSQL prints it in any {@code DateStyle}. */
+  private static final Pattern PRINTED_TIME = Pattern.compile("\\d\\d([-/.:])\\d\\d\\1\\d\\d");
+
+  /** Compares the value that each partition supplies for rows which precede the column. */
+  private static final String HAS_OTHER_MISSING_VALUE =
+      """
+      SELECT EXISTS (
+        SELECT FROM rowship.get_table_tree(?::regclass) member JOIN pg_class c ON c.oid = member AND relkind = 'r'
+          JOIN pg_attribute a ON a.attrelid = member JOIN pg_attribute p USING (attname)
+        WHERE p.attrelid = 'pg_temp.probe'::regclass AND p.attnum = 1 AND a.attmissingval::text IS DISTINCT FROM p.attmissingval::text)
+      """;
+
+  private AddedColumns() {}
+
+  /** Returns the value, or refuses a default that another office could evaluate differently. */
+  static byte @Nullable [] evaluateDefault(
+      Connection connection,
+      TableDefinition before,
+      TableDefinition after,
+      Column column,
+      String script)
+      throws SQLException {
+    String tableName = after.table().name();
+    IllegalArgumentException refusal =
+        StepPlanner.createRefusal(
+            before,
+            "the default of the new column "
+                + column.name()
+                + " must be a constant, so that all offices compute the same value; ALTER COLUMN SET DEFAULT can follow in a second statement");
+    TableDefinition.Attribute attribute = after.getColumn(column.name());
+    String expression =
+        Sql.queryString(
+            connection,
+            "SELECT coalesce(first_default, 'NULL') FROM rowship.migration_column WHERE relation = ?::regclass AND column_number = ?",
+            tableName,
+            attribute.number());
+    if (expression.equals("NULL")
+        ? attribute.isNotNull()
+        : hasRelativeTime(column, expression, script)) {
+      throw refusal;
+    }
+    String definition = column.getQuotedName() + " " + column.declaredType();
+    try {
+      // PostgreSQL accepts only an immutable expression for a generated column.
+      Sql.execute(
+          connection,
+          "CREATE TEMP TABLE probe (%s GENERATED ALWAYS AS (%s) STORED); INSERT INTO pg_temp.probe DEFAULT VALUES"
+              .formatted(definition, expression));
+    } catch (SQLException e) {
+      if (SqlStates.hasState(e, SqlStates.INVALID_OBJECT_DEFINITION)) {
+        throw refusal;
+      }
+      throw e;
+    }
+    byte[] value = readValue(readFirstImage(connection, column, "pg_temp.probe").get(0));
+    Sql.execute(
+        connection,
+        "DROP TABLE pg_temp.probe; CREATE TEMP TABLE probe (); ALTER TABLE pg_temp.probe ADD %s DEFAULT %s"
+            .formatted(definition, expression));
+    // The table can be empty here only. A rewrite removes the missing values.
+    if (hasOtherValue(connection, column, tableName, value)
+        || (before.fileNodes().equals(after.fileNodes())
+            && Sql.queryBoolean(connection, HAS_OTHER_MISSING_VALUE, tableName))) {
+      throw refusal;
+    }
+    Sql.execute(connection, "DROP TABLE pg_temp.probe");
+    return value;
+  }
+
+  /** Writes the values of {@code step} into the stored rows, if the script gave those others. */
+  static void correctValues(Connection connection, SchemaVersionStep step) throws SQLException {
+    for (int index = 0; index < step.sources().size(); index++) {
+      SchemaVersionStep.Source source = step.sources().get(index);
+      if (source.index() >= 0) {
+        continue;
+      }
+      Table table = TableReader.readTable(connection, step.tableId());
+      Column column = table.schemaVersion().valueColumns().get(index);
+      if (hasOtherValue(connection, column, table.name(), source.constant())) {
+        BinaryArray value = new BinaryArray(column.wireType(), 1);
+        value.addBytes(source.constant());
+        String update =
+            "UPDATE %s SET %s = (SELECT %s FROM unnest(?) v)"
+                .formatted(table.name(), column.getQuotedName(), column.fromWire("v"));
+        TableCopy.runWithoutTriggers(
+            connection,
+            table.id(),
+            () ->
+                ApplicationSettings.runUpdate(
+                    connection, unused -> Sql.update(connection, update, value)));
+      }
+    }
+  }
+
+  /** PostgreSQL replaces a literal such as {@code 'now'} with a constant when it parses it. */
+  private static boolean hasRelativeTime(Column column, String expression, String script) {
+    return (column.baseType().matches("date|time.*") && RELATIVE_DEFAULT.matcher(script).find())
+        || (PRINTED_TIME.matcher(expression).find()
+            && new ScriptText(script).containsLiteral(RELATIVE_TIME));
+  }
+
+  private static boolean hasOtherValue(
+      Connection connection, Column column, String tableName, byte @Nullable [] value)
+      throws SQLException {
+    return readFirstImage(connection, column, tableName).stream()
+        .anyMatch(image -> !Arrays.equals(readValue(image), value));
+  }
+
+  private static byte @Nullable [] readValue(byte[] image) {
+    return SchemaVersionStep.readValue(image, RowImage.FIRST_COLUMN_OFFSET);
+  }
+
+  private static List<byte[]> readFirstImage(Connection connection, Column column, String tableName)
+      throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT record_send(ROW(" + column.toWire("t") + ")) FROM " + tableName + " t LIMIT 1",
+        row -> row.getBytes(1));
+  }
+}

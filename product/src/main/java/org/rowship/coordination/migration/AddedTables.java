@@ -1,0 +1,50 @@
+package org.rowship.coordination.migration;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.TableInstaller;
+
+/**
+ * Compares the tables that a migration adds with the head office's. A local table has no DDL guard,
+ * so it can differ, and its owner can correct it only until it is replicated.
+ */
+final class AddedTables {
+  private static final String DIGESTS =
+      """
+      SELECT key, left(md5(value::text), 16) FROM jsonb_each(rowship.describe_table(?::regclass))
+      WHERE key IN ('columns', 'column types', 'partitions', 'unique or exclusion constraints')
+      """;
+
+  private AddedTables() {}
+
+  /** Returns a digest for each part of each table's definition, by a name for messages. */
+  static Map<String, String> readDigests(Connection connection, List<TableConfig> tables)
+      throws SQLException {
+    Map<String, String> digests = new TreeMap<>();
+    for (String name : TableInstaller.resolveNames(connection, tables)) {
+      Sql.forEachRow(
+          connection,
+          DIGESTS,
+          row -> digests.put(row.getString(1) + " of " + name, row.getString(2)),
+          name);
+    }
+    return digests;
+  }
+
+  static void checkDigests(
+      Connection connection, List<TableConfig> tables, Map<String, String> headDigests)
+      throws SQLException {
+    Map<String, String> differences = readDigests(connection, tables);
+    differences.entrySet().removeAll(headDigests.entrySet());
+    if (!differences.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the %s differ from those at the head office; alter the table at this office until they are equal"
+              .formatted(String.join(" and the ", differences.keySet())));
+    }
+  }
+}

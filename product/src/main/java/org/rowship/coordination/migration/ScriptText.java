@@ -1,0 +1,145 @@
+package org.rowship.coordination.migration;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.postgresql.core.Parser;
+import org.rowship.platform.database.Sql;
+
+/** The lexical structure of an SQL script, for properties that the catalog does not show. */
+final class ScriptText {
+  private static final Pattern IDENTIFIER = Pattern.compile("(?U)[\\w$]+");
+  private static final Pattern ATOMIC_START = Pattern.compile("(?i)\\bBEGIN\\s+ATOMIC\\b");
+  private static final Pattern ATOMIC_END = Pattern.compile("(?i)(;|\\bATOMIC)\\s*END\\s*\\z");
+
+  /** PostgreSQL records no dependencies for a body that is a string, so calls are found by name. */
+  private static final String CALLED_FUNCTIONS =
+      """
+      WITH RECURSIVE called (name) AS (
+        SELECT unnest(?::name[])
+        UNION
+        SELECT callee FROM called JOIN pg_proc p ON proname = name,
+          regexp_matches(coalesce(pg_get_function_sqlbody(p.oid), prosrc), '(\\w+)"{0,1}\\s*\\(', 'g') call,
+          unnest(ARRAY[call[1], lower(call[1])]::name[]) callee
+        WHERE rowship.is_application_object('pg_proc', p.oid, pronamespace))
+      SELECT coalesce(pg_get_function_sqlbody(p.oid), prosrc) FROM called JOIN pg_proc p ON proname = name
+      WHERE rowship.is_application_object('pg_proc', p.oid, pronamespace)
+      """;
+
+  private final List<Statement> statements = new ArrayList<>();
+  private final List<String> literals = new ArrayList<>();
+
+  /** {@code code} is {@code text} without comments, and with each quoted token emptied. */
+  record Statement(String text, String code) {}
+
+  ScriptText(String script) {
+    char[] characters = script.toCharArray();
+    StringBuilder code = new StringBuilder();
+    int start = 0;
+    int depth = 0;
+    for (int index = 0; index < characters.length; index++) {
+      char character = characters[index];
+      int last = Math.min(findTokenEnd(characters, index), characters.length - 1);
+      if (last > index) {
+        code.append(consumeToken(script.substring(index, last + 1)));
+        index = last;
+      } else if (character == ';' && depth == 0 && !isInFunctionBody(code)) {
+        statements.add(new Statement(script.substring(start, index + 1), code.toString().strip()));
+        code.setLength(0);
+        start = index + 1;
+      } else {
+        depth += character == '(' ? 1 : character == ')' ? -1 : 0;
+        code.append(character);
+      }
+    }
+    statements.add(new Statement(script.substring(start), code.toString().strip()));
+  }
+
+  /** Returns {@code script} and the body of each application function that it may call. */
+  static List<String> readSources(Connection connection, String script) throws SQLException {
+    List<String> sources = new ArrayList<>(List.of(script));
+    sources.addAll(Sql.queryStrings(connection, CALLED_FUNCTIONS, (Object) listNames(script)));
+    return sources;
+  }
+
+  /** Returns each word of {@code script}, as written and in lower case. */
+  static String[] listNames(String script) {
+    return IDENTIFIER
+        .matcher(script)
+        .results()
+        .flatMap(match -> Stream.of(match.group(), match.group().toLowerCase(Locale.ROOT)))
+        .distinct()
+        .toArray(String[]::new);
+  }
+
+  List<Statement> getStatements() {
+    return statements.stream().filter(statement -> !statement.code().isEmpty()).toList();
+  }
+
+  /** Also searches the literals, which can be function bodies or dynamic SQL. */
+  boolean containsCode(Pattern pattern) {
+    return statements.stream().anyMatch(statement -> pattern.matcher(statement.code()).find())
+        || literals.stream().anyMatch(literal -> new ScriptText(literal).containsCode(pattern));
+  }
+
+  /** Searches the innermost literals, so not the code of a function body that has literals. */
+  boolean containsLiteral(Pattern pattern) {
+    for (String literal : literals) {
+      ScriptText nested = new ScriptText(literal);
+      if (nested.literals.isEmpty()
+          ? pattern.matcher(literal).find()
+          : nested.containsLiteral(pattern)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the last index of the comment or quoted token at {@code index}, or else that index. */
+  private static int findTokenEnd(char[] characters, int index) {
+    return switch (characters[index]) {
+      case '\'' -> findStringEnd(characters, index);
+      case '"' -> Parser.parseDoubleQuotes(characters, index);
+      case '$' -> Parser.parseDollarQuotes(characters, index);
+      case '-' -> Parser.parseLineComment(characters, index);
+      case '/' -> Parser.parseBlockComment(characters, index);
+      default -> index;
+    };
+  }
+
+  /** The driver's function ends at a doubled quote, and then forgets the prefix {@code E}. */
+  private static int findStringEnd(char[] characters, int index) {
+    boolean hasEscapes =
+        index > 0
+            && Character.toUpperCase(characters[index - 1]) == 'E'
+            && (index == 1 || !Parser.isIdentifierContChar(characters[index - 2]));
+    int last = Parser.parseSingleQuotes(characters, index, !hasEscapes);
+    while (last + 1 < characters.length && characters[last + 1] == '\'') {
+      last = Parser.parseSingleQuotes(characters, last + 1, !hasEscapes);
+    }
+    return last;
+  }
+
+  /** Returns what stands for {@code token} in a statement's code. */
+  private String consumeToken(String token) {
+    char first = token.charAt(0);
+    if (first == '-' || first == '/') {
+      return " ";
+    } else if (first == '"') {
+      return "\"\"";
+    }
+    int quoteLength = first == '$' ? token.indexOf('$', 1) + 1 : 1;
+    String content =
+        token.substring(quoteLength, Math.max(quoteLength, token.length() - quoteLength));
+    literals.add(first == '$' ? content : content.replace("''", "'"));
+    return "''";
+  }
+
+  private static boolean isInFunctionBody(CharSequence code) {
+    return ATOMIC_START.matcher(code).find() && !ATOMIC_END.matcher(code).find();
+  }
+}
