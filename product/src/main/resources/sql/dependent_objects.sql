@@ -18,36 +18,42 @@ dependent (catalog, oid, depth) AS (
 object AS (
   SELECT catalog, oid, max(depth) AS depth, upper(type) AS kind, identity
   FROM dependent, pg_identify_object(catalog, oid, 0) GROUP BY catalog, oid, type, identity),
-definition (catalog, oid, statement, owner, acl) AS (
-  SELECT catalog, oid, concat_ws(E';\n',
-      format(E'CREATE %s %s%s AS\n%s%s', kind, identity, ' WITH (' || array_to_string(reloptions, ', ') || ')',
-        rtrim(pg_get_viewdef(oid), ';'), CASE WHEN NOT relispopulated THEN ' WITH NO DATA' END),
+-- The completion follows the change of the owner, as whom PostgreSQL builds an index and refreshes a materialized view,
+-- and the REVOKE, which also removes the privileges on columns.
+definition (catalog, oid, statement, completion, owner, acl) AS (
+  SELECT catalog, oid,
+    format(E'CREATE %s %s%s AS\n%s%s', kind, identity, ' WITH (' || array_to_string(reloptions, ', ') || ')',
+      rtrim(pg_get_viewdef(oid), ';'), CASE WHEN relkind = 'm' THEN ' WITH NO DATA' END),
+    nullif(concat_ws(E';\n',
       (SELECT string_agg(pg_get_indexdef(indexrelid), E';\n') FROM pg_index WHERE indrelid = c.oid),
       (SELECT string_agg(part, E';\n') FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum, LATERAL (
           VALUES (format('ALTER VIEW %s ALTER %I SET DEFAULT ', identity, attname) || pg_get_expr(adbin, adrelid)),
             (format('COMMENT ON COLUMN %s.%I IS ', identity, attname) || quote_literal(col_description(attrelid, attnum)))
           UNION ALL
-          SELECT format('GRANT %s (%I) ON %s TO %s', privilege_type, attname, identity, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'))
+          SELECT format('GRANT %s (%I) ON %s TO %s%s', privilege_type, attname, identity, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
+            CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
           FROM aclexplode(attacl)) p (part)
-        WHERE attrelid = c.oid)), relowner, coalesce(relacl, acldefault('r', relowner))
+        WHERE attrelid = c.oid),
+      CASE WHEN relkind = 'm' AND relispopulated THEN 'REFRESH MATERIALIZED VIEW ' || identity END), ''),
+    relowner, coalesce(relacl, acldefault('r', relowner))
   FROM object JOIN pg_class c USING (oid) WHERE catalog = 'pg_class'::regclass
   UNION ALL
-  SELECT catalog, oid, pg_get_functiondef(oid), proowner, coalesce(proacl, acldefault('f', proowner))
+  SELECT catalog, oid, pg_get_functiondef(oid), NULL, proowner, coalesce(proacl, acldefault('f', proowner))
   FROM object JOIN pg_proc USING (oid) WHERE catalog = 'pg_proc'::regclass
   UNION ALL
   SELECT catalog, oid, concat(pg_get_triggerdef(oid), format(E';\nALTER TABLE %s ', tgrelid::regclass)
-    || CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'A' THEN 'ENABLE ALWAYS' WHEN 'R' THEN 'ENABLE REPLICA' END || format(' TRIGGER %I', tgname)), NULL, NULL
+    || CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'A' THEN 'ENABLE ALWAYS' WHEN 'R' THEN 'ENABLE REPLICA' END || format(' TRIGGER %I', tgname)), NULL, NULL, NULL
   FROM object JOIN pg_trigger USING (oid) WHERE catalog = 'pg_trigger'::regclass AND tgparentid = 0 AND tgfoid::regproc::text !~ '\.lo_manage$'
   UNION ALL
   -- An earlier fix drops the rules of the tables themselves.
-  SELECT catalog, oid, rtrim(pg_get_ruledef(oid), ';'), NULL, NULL FROM object JOIN pg_rewrite USING (oid)
+  SELECT catalog, oid, rtrim(pg_get_ruledef(oid), ';'), NULL, NULL, NULL FROM object JOIN pg_rewrite USING (oid)
   WHERE catalog = 'pg_rewrite'::regclass AND coalesce(pg_partition_root(ev_class), ev_class) <> ALL (?::regclass[])
   UNION ALL
   SELECT catalog, oid, format('CREATE POLICY %s AS %s FOR %s TO %s%s%s', identity,
     CASE WHEN polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END,
     CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,
     (SELECT string_agg(coalesce(nullif(role, 0)::regrole::text, 'PUBLIC'), ', ') FROM unnest(polroles) role),
-    ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')'), NULL, NULL
+    ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')'), NULL, NULL, NULL
   FROM object JOIN pg_policy USING (oid) WHERE catalog = 'pg_policy'::regclass)
 SELECT format('DROP %s %s;', kind, identity), concat_ws(E';\n', statement,
   format('ALTER %s %s OWNER TO ', kind, identity) || owner::regrole,
@@ -57,6 +63,7 @@ SELECT format('DROP %s %s;', kind, identity), concat_ws(E';\n', statement,
   (SELECT string_agg(format('GRANT %s ON %s TO %s%s', privileges, target, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
       CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), E';\n')
     FROM (SELECT grantee, is_grantable, string_agg(privilege_type, ', ') AS privileges FROM aclexplode(nullif(acl, '{}')) GROUP BY 1, 2) g),
+  completion,
   (SELECT format('COMMENT ON %s %s IS %L', kind, identity, description) FROM pg_description WHERE classoid = catalog AND objoid = oid AND objsubid = 0)) || ';'
 FROM object JOIN definition USING (catalog, oid), concat(CASE WHEN catalog = 'pg_proc'::regclass THEN 'ROUTINE ' END, identity) target
 ORDER BY depth, identity

@@ -28,6 +28,9 @@ BEGIN
   ELSE
     SELECT rowship.find_dependent_tables(array_agg(classid), array_agg(objid)) INTO relations FROM pg_event_trigger_ddl_commands();
   END IF;
+  IF TG_TAG = 'ALTER TABLE' AND TG_EVENT <> 'sql_drop' THEN
+    PERFORM rowship.check_first_copy_guard(relations);
+  END IF;
   FOR replicated IN
     SELECT t.relation, t.definition FROM rowship.replicated_table t WHERE t.relation = ANY (relations) AND t.definition IS NOT NULL
   LOOP

@@ -6,10 +6,13 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.rowship.coordination.enrolment.DumpScript;
 import org.rowship.coordination.enrolment.SchemaDump;
 import org.rowship.coordination.enrolment.SchemaTemplate;
 import org.rowship.platform.database.Database;
@@ -19,8 +22,10 @@ import org.rowship.platform.database.SqlStates;
 /** Creates a joining office's database, roles and schema from a {@link SchemaDump}. */
 public final class DumpRestorer {
   private static final Pattern DATABASE_NAME = Pattern.compile("^(\\w+://[^/]*/)([^?]+)");
-  private static final Pattern QUOTED_OFFICE_ROLE =
-      Pattern.compile("\"?" + OfficeRoles.NAME.pattern() + "\"?");
+
+  /** The dump creates the application's event triggers, which may depend on its search path. */
+  private static final String DISABLE_EVENT_TRIGGERS =
+      "SET LOCAL session_replication_role = replica";
 
   private DumpRestorer() {}
 
@@ -62,10 +67,8 @@ public final class DumpRestorer {
     OfficeRoles roles = new OfficeRoles(connection);
     createRoles(connection, roles, dump.roles(), notices);
     String script =
-        QUOTED_OFFICE_ROLE
-            .matcher(dump.script())
-            .replaceAll(match -> Sql.quoteIdentifier(roles.getName(match.group(1))))
-            .replace(SchemaDump.DATABASE_PLACEHOLDER, Sql.quoteIdentifier(connection.getCatalog()));
+        DumpScript.replaceNames(dump.script(), connection.getCatalog(), roles::toLocalName);
+    Sql.execute(connection, DISABLE_EVENT_TRIGGERS);
     try {
       Sql.call(connection, "SELECT rowship.run_script(?)", script);
     } catch (SQLException e) {
@@ -75,6 +78,8 @@ public final class DumpRestorer {
     }
     Sql.execute(connection, "RESET ALL");
     Database.applySettings(connection);
+    Sql.execute(connection, DISABLE_EVENT_TRIGGERS);
+    Objects.requireNonNullElse(dump.notices(), List.<String>of()).forEach(notices);
   }
 
   private static boolean isPresent(Database database) throws SQLException {
@@ -96,14 +101,11 @@ public final class DumpRestorer {
       List<SchemaDump.Role> roles,
       Consumer<String> notices)
       throws SQLException {
-    UnaryOperator<String> renameRole =
-        name ->
-            OfficeRoles.NAME.matcher(name).replaceAll(match -> officeRoles.getName(match.group(1)));
     List<String> createdNames = new ArrayList<>();
     for (SchemaDump.Role role : roles) {
       boolean canLogin = role.canLogin() && !OfficeRoles.NAME.matcher(role.name()).matches();
       if (officeRoles.createRole(
-          renameRole.apply(role.name()), role.options() + (canLogin ? " LOGIN" : ""))) {
+          officeRoles.toLocalName(role.name()), role.options() + (canLogin ? " LOGIN" : ""))) {
         createdNames.add(role.name());
         if (canLogin) {
           notices.accept(
@@ -112,15 +114,30 @@ public final class DumpRestorer {
         }
       }
     }
+    boolean hasMembershipOptions = connection.getMetaData().getDatabaseMajorVersion() >= 16;
     for (SchemaDump.Role role : roles) {
-      for (String group : role.groups()) {
-        if (createdNames.contains(role.name()) || createdNames.contains(group)) {
-          Sql.execute(
-              connection,
-              "GRANT %s TO %s"
-                  .formatted(
-                      Sql.quoteIdentifier(renameRole.apply(group)),
-                      Sql.quoteIdentifier(renameRole.apply(role.name()))));
+      Map<String, String> optionsByGroup = new TreeMap<>();
+      role.groups().forEach(group -> optionsByGroup.put(group, ""));
+      for (var membership :
+          Objects.requireNonNullElse(role.customMemberships(), List.<SchemaDump.Membership>of())) {
+        optionsByGroup.put(
+            membership.name(),
+            " WITH INHERIT %s, SET %s".formatted(membership.inherits(), membership.canSet()));
+      }
+      optionsByGroup
+          .keySet()
+          .removeIf(group -> !createdNames.contains(role.name()) && !createdNames.contains(group));
+      for (Map.Entry<String, String> group : optionsByGroup.entrySet()) {
+        String grant =
+            "GRANT %s TO %s%s"
+                .formatted(
+                    Sql.quoteIdentifier(officeRoles.toLocalName(group.getKey())),
+                    Sql.quoteIdentifier(officeRoles.toLocalName(role.name())),
+                    group.getValue());
+        if (group.getValue().isEmpty() || hasMembershipOptions) {
+          Sql.execute(connection, grant);
+        } else {
+          notices.accept("Omitted " + grant + ", because these options need PostgreSQL 16.");
         }
       }
     }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.PGConnection;
 import org.rowship.platform.config.Secrets;
@@ -40,6 +41,12 @@ final class OfficeRoles {
 
   String getName(String purpose) {
     return "rowship_" + purpose + "_" + suffix;
+  }
+
+  /** Returns this office's counterpart of another office's role, and any other name unchanged. */
+  String toLocalName(String name) {
+    Matcher matcher = NAME.matcher(name);
+    return matcher.matches() ? getName(matcher.group(1)) : name;
   }
 
   /** Returns whether the role was missing. */

@@ -3,7 +3,6 @@ package org.rowship.coordination.enrolment;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
-import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,34 +15,52 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.rowship.platform.database.Database;
+import org.rowship.platform.database.LibpqLogin;
 import org.rowship.platform.database.Sql;
 
 /** Writes the application's schema with pg_dump. Of Rowship's objects, the stamp columns remain. */
 final class PgDump {
   /**
    * Rowship's triggers and policies, and the local tables that the agent cannot lock, with all that
-   * depends on those. Each has its key in the archive's list, and a relation also its name.
+   * depends on those.
    */
   private static final String OMITTED_OBJECTS =
       """
       WITH RECURSIVE omitted (catalog, oid) AS (
         SELECT g.tableoid, g.oid FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid WHERE pronamespace::regnamespace::text IN ('rowship', 'rowship_shadow')
         UNION SELECT tableoid, oid FROM pg_event_trigger WHERE starts_with(evtname, 'rowship_')
-        UNION SELECT tableoid, oid FROM pg_policy WHERE starts_with(polname, 'rowship_')
+        UNION SELECT tableoid, oid FROM pg_policy WHERE starts_with(polname, 'rowship_first_copy')
         UNION SELECT tableoid, oid FROM pg_class WHERE relkind IN ('r', 'p') AND oid >= 16384
           AND NOT (has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))
         UNION SELECT CASE WHEN r.oid IS NULL THEN classid ELSE 'pg_class'::regclass END, coalesce(ev_class, objid)
         FROM omitted o JOIN pg_depend ON refclassid = catalog AND refobjid = o.oid
           LEFT JOIN pg_rewrite r ON classid = r.tableoid AND r.oid = objid AND rulename = '_RETURN')
-      SELECT catalog || ' ' || oid, CASE WHEN catalog = 'pg_class'::regclass THEN oid::regclass::text END FROM omitted
+      """;
+
+  /** The key of each omitted object in the archive's list, and for a relation also its name. */
+  private static final String OMITTED_KEYS =
+      OMITTED_OBJECTS
+          + "SELECT catalog || ' ' || oid, CASE WHEN catalog = 'pg_class'::regclass THEN oid::regclass::text END FROM omitted";
+
+  /** Without a restrictive policy, its table would admit more rows than at this office. */
+  private static final String SUBSTITUTE_POLICIES =
+      OMITTED_OBJECTS
+          + """
+      SELECT format('CREATE POLICY %I ON %s AS RESTRICTIVE FOR %s TO %s %s (false);', polname, polrelid::regclass,
+          CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,
+          (SELECT string_agg(coalesce(nullif(role, 0)::regrole::text, 'PUBLIC'), ', ') FROM unnest(polroles) role),
+          CASE polcmd WHEN 'a' THEN 'WITH CHECK' ELSE 'USING' END),
+        format('The restrictive policy %I on %s admits no row, because it uses a table that the agent of the inviting office cannot read. Create that table, and correct the policy with ALTER POLICY.',
+          polname, polrelid::regclass)
+      FROM pg_policy p WHERE NOT polpermissive AND NOT starts_with(polname, 'rowship_first_copy')
+        AND (p.tableoid, p.oid) IN (TABLE omitted) AND ('pg_class'::regclass::oid, polrelid) NOT IN (TABLE omitted)
+      ORDER BY 1
       """;
 
   private static final Pattern LIST_ENTRY = Pattern.compile("^\\d+; (\\d+ \\d+) (?!USER MAPPING)");
-  private static final Pattern PASSWORD = Pattern.compile("(?<=//)([^:/@]*):([^/]*)@");
 
-  /** psql's commands, and a setting that older servers lack. */
-  private static final Pattern CLIENT_LINE =
-      Pattern.compile("(?m)^(\\\\(un)?restrict \\w+|SET transaction_timeout = 0;)$");
+  /** {@code notice} tells the joining office's operator about {@code statement}. */
+  record SubstitutePolicy(String statement, String notice) {}
 
   private final Database database;
   private final Connection connection;
@@ -53,14 +70,21 @@ final class PgDump {
     this.connection = connection;
   }
 
+  List<SubstitutePolicy> readSubstitutePolicies() throws SQLException {
+    return Sql.query(
+        connection,
+        SUBSTITUTE_POLICIES,
+        row -> new SubstitutePolicy(row.getString(1), row.getString(2)));
+  }
+
   String dumpSchema() throws SQLException, IOException {
     Path directory = Files.createTempDirectory("rowship-schema-");
     try {
       String archive = directory.resolve("archive").toString();
-      Set<String> omittedKeys = writeArchive(archive);
+      Set<String> omittedKeys = writeArchive(archive, directory);
       Path list = directory.resolve("list");
       Path script = directory.resolve("script");
-      runProgram("pg_restore", List.of("--list", "--file=" + list, archive));
+      runProgram(createBuilder("pg_restore", List.of("--list", "--file=" + list, archive)));
       List<String> entries = new ArrayList<>(Files.readAllLines(list));
       entries.removeIf(
           line -> {
@@ -69,16 +93,18 @@ final class PgDump {
           });
       Files.write(list, entries);
       runProgram(
-          "pg_restore",
-          List.of("--use-list=" + list, "--no-tablespaces", "--file=" + script, archive));
-      return CLIENT_LINE.matcher(Files.readString(script)).replaceAll("");
+          createBuilder(
+              "pg_restore",
+              List.of("--use-list=" + list, "--no-tablespaces", "--file=" + script, archive)));
+      return DumpScript.removeClientCommands(Files.readString(script));
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 
   /** Returns the keys of the entries that no option of pg_dump excludes. */
-  private Set<String> writeArchive(String archive) throws SQLException, IOException {
+  private Set<String> writeArchive(String archive, Path directory)
+      throws SQLException, IOException {
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -90,35 +116,35 @@ final class PgDump {
                 "--no-subscriptions",
                 "--no-password",
                 "--lock-wait-timeout=10000",
-                "--file=" + archive,
-                "--dbname=" + PASSWORD.matcher(database.getUrl()).replaceFirst("$1@")));
+                "--file=" + archive));
     Set<String> omittedKeys = new HashSet<>();
     Sql.forEachRow(
         connection,
-        OMITTED_OBJECTS,
+        OMITTED_KEYS,
         row -> {
           omittedKeys.add(row.getString(1));
           if (row.getString(2) != null) {
             arguments.add("--exclude-table=" + row.getString(2));
           }
         });
-    runProgram("pg_dump", arguments);
+    ProcessBuilder builder = createBuilder("pg_dump", arguments);
+    // The joining office parses the whole script before the script's own setting takes effect.
+    LibpqLogin.addLogin(builder, database, "-c standard_conforming_strings=on", directory);
+    runProgram(builder);
     return omittedKeys;
   }
 
-  /** The password goes in the environment, because other users can read arguments. */
-  private void runProgram(String name, List<String> arguments) throws SQLException, IOException {
+  private ProcessBuilder createBuilder(String name, List<String> arguments) throws SQLException {
     ProcessBuilder builder = new ProcessBuilder(findProgram(name)).redirectErrorStream(true);
     builder.command().addAll(arguments);
-    Matcher login = PASSWORD.matcher(database.getUrl());
-    if (login.find()) {
-      String encoded = login.group(2).replace("+", "%2B");
-      builder.environment().put("PGPASSWORD", URLDecoder.decode(encoded, StandardCharsets.UTF_8));
-    }
+    return builder;
+  }
+
+  private static void runProgram(ProcessBuilder builder) throws IOException {
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (process.onExit().join().exitValue() != 0) {
-      throw new IOException(name + " could not write the schema: " + output);
+      throw new IOException(builder.command().get(0) + " could not write the schema: " + output);
     }
   }
 

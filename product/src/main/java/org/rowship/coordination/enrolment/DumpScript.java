@@ -1,0 +1,166 @@
+package org.rowship.coordination.enrolment;
+
+import com.google.common.base.Ascii;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.postgresql.core.Parser;
+import org.rowship.platform.database.Sql;
+
+/**
+ * Edits the text of a dump by its tokens, so that literals, comments, function bodies and the names
+ * of other objects stay as they are. The dump must have {@code standard_conforming_strings} on.
+ */
+public final class DumpScript {
+  private static final List<String> TRANSACTION_TIMEOUT_SETTING =
+      List.of("set", "transaction_timeout", "=", "0", ";");
+
+  /**
+   * In these commands, a keyword of {@link #ROLE_KEYWORDS} outside parentheses starts a list of
+   * roles.
+   */
+  private static final Set<String> ROLE_COMMANDS = Set.of("alter", "grant", "revoke", "set");
+
+  private static final Set<String> ROLE_KEYWORDS = Set.of("authorization", "from", "role", "to");
+
+  /** {@code text} is as written, and starts at {@code offset} in the script. */
+  private record Token(int offset, String text) {
+    int getEndOffset() {
+      return offset + text.length();
+    }
+
+    String toLowerCase() {
+      return Ascii.toLowerCase(text);
+    }
+
+    String toIdentifier() {
+      return text.startsWith("\"")
+          ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
+          : toLowerCase();
+    }
+  }
+
+  private final String script;
+  private final StringBuilder result = new StringBuilder();
+  private int copiedLength;
+
+  private DumpScript(String script) {
+    this.script = script;
+  }
+
+  /** Removes psql's commands, and a setting that older servers lack. */
+  static String removeClientCommands(String script) {
+    DumpScript editor = new DumpScript(script);
+    for (List<Token> statement : splitStatements(script)) {
+      if (statement.get(0).text().startsWith("\\")
+          || statement.stream()
+              .map(Token::toLowerCase)
+              .toList()
+              .equals(TRANSACTION_TIMEOUT_SETTING)) {
+        statement.forEach(token -> editor.replaceToken(token, ""));
+      }
+    }
+    return editor.finishScript();
+  }
+
+  /**
+   * Replaces {@link SchemaDump#DATABASE_PLACEHOLDER}, and each role that {@code renameRole}
+   * changes.
+   */
+  public static String replaceNames(
+      String script, String databaseName, UnaryOperator<String> renameRole) {
+    DumpScript editor = new DumpScript(script);
+    for (List<Token> statement : splitStatements(script)) {
+      if (ROLE_COMMANDS.contains(statement.get(0).toLowerCase())
+          || (statement.size() > 1 && statement.get(1).toLowerCase().equals("policy"))) {
+        editor.replaceStatementNames(statement, databaseName, renameRole);
+      }
+    }
+    return editor.finishScript();
+  }
+
+  private void replaceStatementNames(
+      List<Token> statement, String databaseName, UnaryOperator<String> renameRole) {
+    int depth = 0;
+    boolean isRoleList = false;
+    for (int index = 1; index < statement.size() - 1; index++) {
+      String previous = statement.get(index - 1).toLowerCase();
+      Token token = statement.get(index);
+      depth += previous.equals("(") ? 1 : previous.equals(")") ? -1 : 0;
+      boolean isUnqualified = depth == 0 && !statement.get(index + 1).text().equals(".");
+      isRoleList =
+          ROLE_KEYWORDS.contains(previous)
+              || (isRoleList && (previous.equals(",") || token.text().equals(",")));
+      if (isUnqualified
+          && previous.equals("database")
+          && token.text().equals(SchemaDump.DATABASE_PLACEHOLDER)) {
+        replaceToken(token, Sql.quoteIdentifier(databaseName));
+      } else if (isUnqualified && isRoleList) {
+        String newName = renameRole.apply(token.toIdentifier());
+        if (!newName.equals(token.toIdentifier())) {
+          replaceToken(token, Sql.quoteIdentifier(newName));
+        }
+      }
+    }
+  }
+
+  private void replaceToken(Token token, String text) {
+    result.append(script, copiedLength, token.offset()).append(text);
+    copiedLength = token.getEndOffset();
+  }
+
+  private String finishScript() {
+    return result.append(script, copiedLength, script.length()).toString();
+  }
+
+  /** Omits comments and white space. A command of psql is one token and one statement. */
+  private static List<List<Token>> splitStatements(String script) {
+    char[] characters = script.toCharArray();
+    List<List<Token>> statements = new ArrayList<>();
+    List<Token> tokens = new ArrayList<>();
+    for (int offset = 0; offset < characters.length; ) {
+      int endOffset = Math.min(findLastIndex(script, characters, offset) + 1, characters.length);
+      String text = script.substring(offset, endOffset);
+      if (characters[offset] > ' ' && !text.startsWith("--") && !text.startsWith("/*")) {
+        tokens.add(new Token(offset, text));
+      }
+      if (text.equals(";") || text.startsWith("\\")) {
+        statements.add(tokens);
+        tokens = new ArrayList<>();
+      }
+      offset = endOffset;
+    }
+    return statements;
+  }
+
+  /** Returns the index of the last character of the token at {@code offset}. */
+  private static int findLastIndex(String script, char[] characters, int offset) {
+    int index = offset;
+    switch (characters[offset]) {
+      case '\'' -> index = Parser.parseSingleQuotes(characters, offset, true);
+      case '$' -> index = Parser.parseDollarQuotes(characters, offset);
+      case '-' -> index = Parser.parseLineComment(characters, offset);
+      case '/' -> index = Parser.parseBlockComment(characters, offset);
+      case '"' -> {
+        index = Parser.parseDoubleQuotes(characters, offset);
+        while (script.startsWith("\"", index + 1)) {
+          index = Parser.parseDoubleQuotes(characters, index + 1);
+        }
+      }
+      case '\\' -> {
+        while (index + 1 < characters.length && characters[index + 1] != '\n') {
+          index++;
+        }
+      }
+      default -> {
+        while (Parser.isIdentifierStartChar(characters[offset])
+            && index + 1 < characters.length
+            && Parser.isIdentifierContChar(characters[index + 1])) {
+          index++;
+        }
+      }
+    }
+    return index;
+  }
+}
