@@ -14,9 +14,14 @@ DECLARE
   row_count bigint;
   base_origin bigint;
   base_counter bigint;
+  delete_mark bigint;
+  unused_result text;
 BEGIN
   IF NOT rowship.is_stamp_final(${relations}) THEN
     RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s changed or skipped the stamp of a row', TG_RELID::regclass);
+  END IF;
+  IF pg_trigger_depth() > 1 THEN
+    unused_result := set_config('rowship.has_nested_writes', 'on', true);
   END IF;
   ${body}
   RETURN NULL;

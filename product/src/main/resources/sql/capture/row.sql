@@ -6,6 +6,9 @@ IF ${is_same_key} THEN
   END IF;
 ELSE
   IF TG_OP <> 'INSERT' THEN
+    IF rowship.has_nested_writes() THEN
+      delete_mark := coalesce(NEW._origin_counter - 1, rowship.get_delete_mark('rowship.delete_marks_${table_id}'));
+    END IF;
     ${capture_delete}
   END IF;
   IF TG_OP <> 'DELETE' THEN

@@ -75,7 +75,8 @@ BEGIN
     NEW._edited_at := pg_catalog.clock_timestamp();
     -- The lookup only saves a restamp, which resets the session's plans, takes predicate locks and runs the table's functions.
     -- After a key change it would also check unchanged foreign keys, and a row trigger would restamp each row separately.
-    IF NEW._counter OPERATOR(pg_catalog.<>) drawn_counter OR rowship.has_replica_triggers(${relations})
+    -- The token guard takes version 1 for a key that had no tombstone.
+    IF ${has_tokens} OR NEW._counter OPERATOR(pg_catalog.<>) drawn_counter OR rowship.has_replica_triggers(${relations})
       OR rowship.has_table_functions(${relations}) OR rowship.is_lookup_useful(drawn_counter) THEN
       NEW := rowship.look_up_base_${table_id}(NEW);
     END IF;
@@ -88,3 +89,7 @@ BEGIN
 END $rowship$;
 
 REVOKE ALL ON FUNCTION rowship.look_up_base_${table_id}, rowship.stamp_${table_id} FROM PUBLIC;
+
+-- Its condition is never true. See routines/32_delete_order.sql.
+CREATE OR REPLACE TRIGGER "!rowship_mark_delete" AFTER DELETE ON ${table} FOR EACH ROW
+  WHEN (rowship.mark_delete('rowship.delete_marks_${table_id}')) EXECUTE FUNCTION rowship.stamp_${table_id}();

@@ -1,125 +1,160 @@
 package org.rowship.replication.capture;
 
 import com.google.common.collect.Iterables;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
+import org.rowship.replication.capture.SortFile.Extent;
 
-/** An external merge sort of changes. A small input stays in memory. */
-final class ChangeSorter implements AutoCloseable {
-  /** A change with a number that the comparator may use. */
-  record Entry(Change change, long position) {}
+/**
+ * An external merge sort of changes. A small input stays in memory. A merge holds one block of each
+ * run, so large values are stored outside the blocks, and the number of runs is bounded.
+ */
+final class ChangeSorter {
+  /**
+   * A change with two numbers that the comparator may use.
+   *
+   * @param storedValues if not null, the values of {@code change}, whose own are then empty
+   */
+  record Entry(Change change, long position, int depth, @Nullable Extent storedValues) {}
 
-  private record Block(long offset, int length) {}
+  /** {@code level} counts the merges that have made the run. */
+  private record Run(Iterable<Entry> entries, int level) {}
 
   private static final int RUN_BYTES = 16 << 20;
   private static final int BLOCK_BYTES = 32 << 10;
+  private static final int MAX_RUNS_IN_LEVEL = 128;
 
   /** The heap that an entry takes beside its images. */
   private static final int ENTRY_BYTES = 200;
 
+  private final SortFile file;
   private final Comparator<Entry> order;
+  private final int runBytes;
   private final List<Entry> entries = new ArrayList<>();
-  private final List<Iterable<Entry>> runs = new ArrayList<>();
+  private final List<Run> runs = new ArrayList<>();
   private long entryBytes;
-  private @Nullable FileChannel file;
 
-  ChangeSorter(Comparator<Entry> order) {
-    this.order = order;
-    runs.add(entries);
+  ChangeSorter(SortFile file, Comparator<Entry> order) {
+    this(file, order, RUN_BYTES);
   }
 
-  void addChange(Change change, long position) {
-    entries.add(new Entry(change, position));
-    entryBytes += ENTRY_BYTES + change.getByteCount();
-    if (entryBytes > RUN_BYTES) {
-      try {
-        writeRun();
-      } catch (IOException e) {
-        throw new UncheckedIOException(
-            "cannot sort a large transaction in the directory java.io.tmpdir", e);
-      }
+  ChangeSorter(SortFile file, Comparator<Entry> order, int runBytes) {
+    this.file = file;
+    this.order = order;
+    this.runBytes = runBytes;
+  }
+
+  void addEntry(Entry entry) {
+    entries.add(entry);
+    entryBytes += getByteCount(entry);
+    if (entryBytes > runBytes) {
+      entries.sort(order);
+      writeRun(entries, 0);
+      entries.clear();
+      entryBytes = 0;
     }
   }
 
-  /** Ends the input. The result can be iterated repeatedly until this object is closed. */
+  /** Ends the input. The result can be iterated repeatedly until the file is closed. */
   Iterable<Entry> sortEntries() {
     entries.sort(order);
-    return Iterables.mergeSorted(runs, order);
+    return Iterables.mergeSorted(
+        Iterables.concat(Iterables.transform(runs, Run::entries), List.of(entries)), order);
   }
 
-  @Override
-  public void close() {
-    if (file != null) {
-      try {
-        file.close();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+  /** Returns the change of {@code entry} with its values. */
+  Change readChange(Entry entry) {
+    return entry.storedValues == null
+        ? entry.change
+        : replaceValues(entry.change, file.readBytes(entry.storedValues));
   }
 
-  private void writeRun() throws IOException {
-    entries.sort(order);
-    List<Block> blocks = new ArrayList<>();
+  private void writeRun(Iterable<Entry> sorted, int level) {
+    List<Extent> blocks = new ArrayList<>();
+    List<Entry> block = new ArrayList<>();
     long blockBytes = 0;
-    for (int start = 0, end = 1; end <= entries.size(); end++) {
-      blockBytes += ENTRY_BYTES + entries.get(end - 1).change.getByteCount();
-      if (blockBytes > BLOCK_BYTES || end == entries.size()) {
-        blocks.add(writeBlock(entries.subList(start, end)));
-        start = end;
+    for (Iterator<Entry> iterator = sorted.iterator(); iterator.hasNext(); ) {
+      Entry entry = storeLargeValues(iterator.next());
+      block.add(entry);
+      blockBytes += getByteCount(entry);
+      if (blockBytes > BLOCK_BYTES || !iterator.hasNext()) {
+        blocks.add(writeBlock(block));
+        block.clear();
         blockBytes = 0;
       }
     }
-    runs.add(Iterables.concat(Iterables.transform(blocks, this::readBlock)));
-    entries.clear();
-    entryBytes = 0;
+    runs.add(new Run(Iterables.concat(Iterables.transform(blocks, this::readBlock)), level));
+    // The levels of the runs never rise along the list.
+    int start = runs.size() - MAX_RUNS_IN_LEVEL;
+    if (start >= 0 && runs.get(start).level == level) {
+      List<Run> merged = runs.subList(start, runs.size());
+      Iterable<Entry> longRun =
+          Iterables.mergeSorted(merged.stream().map(Run::entries).toList(), order);
+      merged.clear();
+      writeRun(longRun, level + 1);
+    }
   }
 
-  private Block writeBlock(List<Entry> block) throws IOException {
+  private Entry storeLargeValues(Entry entry) {
+    byte[] values = entry.change.values();
+    return values == null || values.length <= BLOCK_BYTES
+        ? entry
+        : new Entry(
+            replaceValues(entry.change, new byte[0]),
+            entry.position,
+            entry.depth,
+            file.appendBytes(values));
+  }
+
+  /** Empty values are no row image, so such a change is encoded as a delete. */
+  private Extent writeBlock(List<Entry> block) {
     Encoder encoder =
-        new Encoder().writeBytes(BlockCodec.encode(block.stream().map(Entry::change).toList()));
-    block.forEach(entry -> encoder.writeUnsigned(entry.position));
-    byte[] bytes = encoder.toByteArray();
-    long offset = getFile().size();
-    Channels.newOutputStream(getFile().position(offset)).write(bytes);
-    return new Block(offset, bytes.length);
+        new Encoder()
+            .writeBytes(
+                BlockCodec.encode(
+                    block.stream()
+                        .map(
+                            entry ->
+                                entry.storedValues == null
+                                    ? entry.change
+                                    : replaceValues(entry.change, null))
+                        .toList()));
+    for (Entry entry : block) {
+      Extent values = entry.storedValues == null ? new Extent(0, 0) : entry.storedValues;
+      encoder.writeUnsigned(entry.position).writeUnsigned(entry.depth);
+      encoder.writeUnsigned(values.offset()).writeUnsigned(values.length());
+    }
+    return file.appendBytes(encoder.toByteArray());
   }
 
-  private List<Entry> readBlock(Block block) {
-    try {
-      Decoder decoder =
-          new Decoder(
-              Channels.newInputStream(getFile().position(block.offset)).readNBytes(block.length));
-      return BlockCodec.decode(decoder.readBytes()).stream()
-          .map(change -> new Entry(change, decoder.readLong("a position", Long.MAX_VALUE)))
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private List<Entry> readBlock(Extent block) {
+    Decoder decoder = new Decoder(file.readBytes(block));
+    List<Entry> decoded = new ArrayList<>();
+    for (Change change : BlockCodec.decode(decoder.readBytes())) {
+      long position = decoder.readUnsigned();
+      int depth = (int) decoder.readUnsigned();
+      Extent values = new Extent(decoder.readUnsigned(), (int) decoder.readUnsigned());
+      decoded.add(
+          values.length() == 0
+              ? new Entry(change, position, depth, null)
+              : new Entry(replaceValues(change, new byte[0]), position, depth, values));
     }
+    return decoded;
   }
 
-  /** The file is unlinked as soon as it is open, so a crash leaves nothing. */
-  private FileChannel getFile() throws IOException {
-    if (file == null) {
-      file =
-          FileChannel.open(
-              Files.createTempFile("rowship-sort", null),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
-    }
-    return file;
+  private static int getByteCount(Entry entry) {
+    return ENTRY_BYTES + entry.change.getByteCount();
+  }
+
+  private static Change replaceValues(Change change, byte @Nullable [] values) {
+    return new Change(
+        change.key(), change.schemaVersionId(), values, change.stamp(), change.base());
   }
 }

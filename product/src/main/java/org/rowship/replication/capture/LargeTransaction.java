@@ -29,8 +29,8 @@ final class LargeTransaction {
     return chunkWriter;
   }
 
-  boolean mayBreakChain() {
-    return orderCheck.mayBreakChain();
+  boolean isUnsorted() {
+    return orderCheck.isUnsorted();
   }
 
   Set<Integer> getTableIds() {

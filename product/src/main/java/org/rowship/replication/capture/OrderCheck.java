@@ -10,13 +10,13 @@ final class OrderCheck {
   private final long[] maxBaseCounters = new long[2];
 
   private long maxCounter;
-  private boolean mayBreakChain;
   private boolean isUnsorted;
 
   void addRows(List<Change> rows) {
     for (Change row : rows) {
       long counter = row.id().counter();
-      mayBreakChain |= row.isLink() || counter <= maxBaseCounters[getRangeIndex(counter)];
+      // A link, or a change that may precede its base.
+      isUnsorted |= row.isLink() || counter <= maxBaseCounters[getRangeIndex(counter)];
       if (row.base().origin() == row.id().origin()) {
         int index = getRangeIndex(row.base().counter());
         maxBaseCounters[index] = Math.max(maxBaseCounters[index], row.base().counter());
@@ -28,14 +28,9 @@ final class OrderCheck {
     }
   }
 
-  /** Returns whether there is a link, or a change that may precede its base. */
-  boolean mayBreakChain() {
-    return mayBreakChain;
-  }
-
   /** Returns whether any changes, also of different keys, were captured out of order. */
   boolean isUnsorted() {
-    return isUnsorted || mayBreakChain;
+    return isUnsorted;
   }
 
   private static int getRangeIndex(long counter) {

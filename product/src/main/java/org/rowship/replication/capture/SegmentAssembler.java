@@ -95,7 +95,7 @@ final class SegmentAssembler {
   }
 
   void commitLargeTransaction(LargeTransaction large) throws SQLException, InterruptedException {
-    Segment segment = large.mayBreakChain() ? sortLargeTransaction(large.finish()) : large.finish();
+    Segment segment = large.isUnsorted() ? sortLargeTransaction(large.finish()) : large.finish();
     boolean isConstrained = large.getTableIds().stream().anyMatch(constraints::isConstrained);
     appendAfterCommitted(List.of(segment.withDependencyVector(getDependencyVector(isConstrained))));
   }

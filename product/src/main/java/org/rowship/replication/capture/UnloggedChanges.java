@@ -45,7 +45,7 @@ public final class UnloggedChanges {
   private static final String INSERT_MISSING_BASES =
       """
       INSERT INTO rowship.missing_base SELECT base_origin, base_counter, version - 1, table_id, key
-      FROM rowship.outbox o WHERE NOT %s ON CONFLICT DO NOTHING
+      FROM rowship.outbox o WHERE version > 0 AND NOT %s ON CONFLICT DO NOTHING
       """;
 
   private static final Logger LOG = LoggerFactory.getLogger(UnloggedChanges.class);

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.rowship.core.change.Change;
+import org.rowship.core.topology.Office;
 import org.rowship.platform.database.SqlTemplate;
 import org.rowship.platform.database.WireType;
 
@@ -55,8 +56,15 @@ final class CaptureSql {
         isPartitioned ? "(SELECT * FROM new_rows WHERE _counter = _origin_counter)" : "new_rows";
     Map<String, String> bodies = new HashMap<>();
     bodies.put("insert", captureInserts(selectRows(insertedRows, getImageColumns())));
-    bodies.put("update", logReplacedRows() + captureUpdates("old_rows", "new_rows"));
-    bodies.put("delete", logReplacedRows() + captureDeletes(oldRows, restampRows(oldRows)));
+    String takeMark = renderFragment("delete_mark", oldRows, Map.of());
+    // A move between partitions leaves a mark too.
+    bodies.put(
+        "update",
+        (isPartitioned ? takeMark : "")
+            + logReplacedRows()
+            + captureUpdates("old_rows", "new_rows"));
+    bodies.put(
+        "delete", takeMark + logReplacedRows() + captureDeletes(oldRows, restampRows(oldRows)));
     if (isPartitioned) {
       String oldRow = selectRows(selectFields("OLD"), "");
       Map<String, String> variables = new HashMap<>();
@@ -80,12 +88,10 @@ final class CaptureSql {
         "replace_single_evicted_row",
         replaceEvictedRows(rows + " n", "base_origin", "base_counter"));
     variables.put("outranks_tombstone", OUTRANKS_TOMBSTONE);
-    variables.put("has_tokens", String.valueOf(table.token()));
-    variables.put("token_guard", TokenSql.getInsertGuard(table, pairs));
     variables.put(
-        "new_key_token_guard",
-        TokenSql.getInsertGuard(
-            table, "%s n, (SELECT (NULL::%s).*) d".formatted(rows, tombstones.getName())));
+        "token_guard",
+        TokenSql.getInsertGuard(table, pairs) + guardNewKeys(selectDeletedNewKeys(pairs)));
+    variables.put("new_key_token_guard", guardNewKeys(rows));
     // Without CASE, the first condition would get a plan node of its own.
     variables.put(
         "append_single_new_key",
@@ -110,6 +116,22 @@ final class CaptureSql {
         "restamp",
         restampRows("(SELECT n.* FROM " + pairs + " WHERE num_nulls(d.tid) = 0 OFFSET 0)"));
     return renderFragment("inserts", rows, variables);
+  }
+
+  private String guardNewKeys(String rows) {
+    return TokenSql.getInsertGuard(
+        table, "%s n, (SELECT (NULL::%s).*) d".formatted(rows, tombstones.getName()));
+  }
+
+  /**
+   * Selects the inserted rows whose keys had no tombstone until a nested statement deleted them.
+   * Such a tombstone has the row's unchecked holder, and so proves no token.
+   */
+  private String selectDeletedNewKeys(String pairs) {
+    return """
+        (SELECT n.* FROM %s WHERE CASE WHEN n.version = 1 AND d.origin = rowship.get_origin()
+          THEN NOT EXISTS (SELECT FROM %s t WHERE t.counter < d.counter OR t.version <= d.version) END OFFSET 0)"""
+        .formatted(pairs, findStoredRow());
   }
 
   /** A local tombstone can be that of a nested delete, which has replaced the evicted row's. */
@@ -195,12 +217,18 @@ final class CaptureSql {
           SELECT rowship.get_origin() AS origin,
             CASE WHEN rowship.has_counter_block() THEN rowship.draw_block_counter() ELSE rowship.draw_counter() END AS counter,
             n.version + 1 AS version, clock_timestamp() AS edited_at, n.token_epoch, n.token_holder, n.compact_key,
-            n.origin AS base_origin, n.counter AS base_counter FROM %s n WHERE %s),
+            n.origin AS base_origin, n.counter AS base_counter%s FROM %s n WHERE %s),
         stored AS (INSERT INTO %s SELECT n.origin, n.counter, n.version, n.edited_at, n.token_epoch, n.token_holder, n.compact_key FROM n"""
             .formatted(
-                rows, claimDelete("n.origin, n.counter, n.compact_key"), tombstones.getName());
+                TokenSql.selectGuardColumns(table, "n"),
+                rows,
+                claimDelete("n.origin, n.counter, n.compact_key"),
+                tombstones.getName());
     String selectDeletes =
-        selectDelete(STAMP, "n.base_origin, n.base_counter", schemaVersion.id(), "n") + " FROM n";
+        selectDelete(STAMP, "n.base_origin, n.base_counter", schemaVersion.id(), "n")
+            + " FROM n UNION ALL "
+            + selectHint("n.base_origin, n.base_counter")
+            + " FROM n WHERE delete_mark IS NOT NULL";
     String single =
         "(VALUES %s) n (origin, counter, version, edited_at, token_epoch, token_holder, compact_key)"
             .formatted(tombstone);
@@ -215,8 +243,15 @@ final class CaptureSql {
             : "");
     variables.put(
         "append_single",
-        appendRow(selectDelete(STAMP, SINGLE_BASE, schemaVersion.id(), "n") + " FROM " + single));
-    variables.put("replace_single", appendChunks(replaceTombstones(single)));
+        appendRow(selectDelete(STAMP, SINGLE_BASE, schemaVersion.id(), "n") + " FROM " + single)
+            + "IF delete_mark IS NOT NULL THEN %s END IF;"
+                .formatted(appendChunks(selectHint(SINGLE_BASE) + " FROM " + single)));
+    variables.put(
+        "replace_single",
+        appendChunks(
+            replaceTombstones(
+                "(SELECT n.*%s FROM %s, %s r) n"
+                    .formatted(TokenSql.selectGuardColumns(table, "r"), single, rows))));
     variables.put("append_bulk", appendChunks(storeDeletes + ") " + selectDeletes));
     variables.put(
         "append_bulk_with_links",
@@ -233,6 +268,16 @@ final class CaptureSql {
     return renderFragment("deletes", rows, variables);
   }
 
+  /** A hint is a link of version 0 that has the mark and the trigger depth in its token fields. */
+  private String selectHint(String base) {
+    return selectDelete(
+        "n.origin, n.counter, 0::int8, n.edited_at, greatest(delete_mark, 0), least(pg_trigger_depth(), %s)"
+            .formatted(Office.MAX_ID),
+        base,
+        Change.LINK_SCHEMA_VERSION_ID,
+        "n");
+  }
+
   private String claimDelete(String arguments) {
     return isPartitioned
         ? "(NOT rowship.captures_rows(true) OR rowship.claim_delete(%s, %s))"
@@ -240,12 +285,15 @@ final class CaptureSql {
         : "true";
   }
 
-  /** Stores the tombstones {@code n} over those that their keys have, and selects the links. */
+  /**
+   * Stores the tombstones {@code n} over those that their keys have, and selects the links. The
+   * insert of each deleted row is not captured yet, and its guard will not see the replaced one.
+   */
   private String replaceTombstones(String source) {
     return selectLinks(
         "n",
-        "%s, rowship.replace_tombstone(ROW(%s, n.compact_key)::%s) d"
-            .formatted(source, STAMP, tombstones.getName()));
+        "%s, rowship.replace_tombstone(ROW(%s, n.compact_key)::%s) d%s"
+            .formatted(source, STAMP, tombstones.getName(), TokenSql.getInsertFilter(table)));
   }
 
   /** The insert of a row that is still stored has named the tombstone, and needs no link. */
@@ -312,7 +360,7 @@ final class CaptureSql {
 
   private String findStoredRow() {
     return """
-        (SELECT t._origin AS origin, t._origin_counter AS counter, t._token_holder AS token_holder
+        (SELECT t._origin AS origin, t._origin_counter AS counter, t._version AS version, t._token_holder AS token_holder
           FROM %s t WHERE %s OFFSET 0)"""
         .formatted(table.name(), joinKeyColumns("t.%s = n.k%s", " AND "));
   }

@@ -20,14 +20,17 @@ public final class TokenSql {
   private static final String LACKS_TOKEN =
       """
       CASE WHEN %1$s.token_holder <> rowship.get_office_id() THEN true
-        WHEN (are_all_usable OR rowship.is_token_usable(%1$s.origin, %1$s.counter)) IS NOT TRUE THEN true
+        WHEN (%4$s OR rowship.is_token_usable(%1$s.origin, %1$s.counter)) IS NOT TRUE THEN true
         WHEN %1$s.origin >> 48 <> rowship.get_office_id()
           THEN NOT rowship.check_transfer(%2$s, %3$s, %1$s.origin, %1$s.counter, %1$s.version, %1$s.edited_at, %1$s.token_epoch) END""";
 
   private static final String IS_INSERT_REFUSED =
       """
       CASE WHEN d.token_holder <> 0 THEN %s
-        WHEN n.token_holder <> 0 AND may_create_all IS NOT TRUE THEN NOT rowship.may_create_token(%s, n.home_key) END""";
+        WHEN n.token_holder <> 0 AND %s IS NOT TRUE THEN NOT rowship.may_create_token(%s, n.home_key) END""";
+
+  private static final String INSERT_HOLDER =
+      "coalesce(nullif(d.token_holder, 0), rowship.get_first_holder(%s, n.home_key))";
 
   /** The keys of one home office for which this office may create tokens form a range. */
   private static final String CHECK_FIRST_TOKENS =
@@ -105,7 +108,7 @@ public final class TokenSql {
     return renderGuard(
         table,
         oldRows + " n",
-        "n.token_holder <> 0 AND " + getTokenCheck(table, "n"),
+        "n.token_holder <> 0 AND " + getTokenCheck(table, "n", "are_all_usable"),
         "n.token_holder",
         "");
   }
@@ -115,11 +118,29 @@ public final class TokenSql {
     return renderGuard(
         table,
         pairs,
-        IS_INSERT_REFUSED.formatted(getTokenCheck(table, "d"), table.id()),
-        "coalesce(nullif(d.token_holder, 0), rowship.get_first_holder("
-            + table.id()
-            + ", n.home_key))",
+        IS_INSERT_REFUSED.formatted(
+            getTokenCheck(table, "d", "are_all_usable"), "may_create_all", table.id()),
+        INSERT_HOLDER.formatted(table.id()),
         CHECK_FIRST_TOKENS.formatted(pairs, table.id()));
+  }
+
+  /**
+   * Returns {@link #getInsertGuard} as a WHERE clause, which is true unless it raises the error.
+   */
+  static String getInsertFilter(Table table) {
+    return table.token()
+        ? " WHERE CASE WHEN %s THEN rowship.raise_token_error(%s, n.key_json, %s) IS NULL ELSE true END"
+            .formatted(
+                IS_INSERT_REFUSED.formatted(
+                    getTokenCheck(table, "d", "false"), "false", table.id()),
+                Sql.quoteLiteral(table.name()),
+                INSERT_HOLDER.formatted(table.id()))
+        : "";
+  }
+
+  /** Passes on the columns of {@link #getGuardColumns}. */
+  static String selectGuardColumns(Table table, String row) {
+    return table.token() ? ", %1$s.key_json, %1$s.home_key".formatted(row) : "";
   }
 
   private static String renderGuard(
@@ -137,9 +158,9 @@ public final class TokenSql {
             "check_first_tokens", firstTokenCheck));
   }
 
-  private static String getTokenCheck(Table table, String row) {
+  private static String getTokenCheck(Table table, String row, String isUsable) {
     return LACKS_TOKEN.formatted(
-        row, table.id(), new TombstoneTable(table.schemaVersion()).getKeyImage(row));
+        row, table.id(), new TombstoneTable(table.schemaVersion()).getKeyImage(row), isUsable);
   }
 
   /** Creates the table's token functions and returns the token variables of its stamp trigger. */
@@ -147,7 +168,8 @@ public final class TokenSql {
       Connection connection, Table table, int officeId, Map<String, Object> triggerVariables)
       throws SQLException {
     if (!table.token()) {
-      return Map.of("first_token_holder", "0::smallint", "first_token_epoch", "0");
+      return Map.of(
+          "has_tokens", "false", "first_token_holder", "0::smallint", "first_token_epoch", "0");
     }
     SchemaVersion schemaVersion = table.schemaVersion();
     Map<String, Object> variables = new HashMap<>(triggerVariables);
@@ -165,6 +187,8 @@ public final class TokenSql {
     String isProtected =
         table.tokenCondition() == null ? "true" : "rowship.is_protected_" + table.id() + "(NEW)";
     return Map.of(
+        "has_tokens",
+        "true",
         "first_token_holder",
         "CASE WHEN %s THEN %s ELSE 0 END".formatted(isProtected, officeId),
         "first_token_epoch",
