@@ -58,6 +58,7 @@ SELECT conflict_id, relation::text AS table_name, row_key, losing_row,
   (SELECT jsonb_agg(jsonb_build_object('table', t.relation::text, 'row', p.row_values) ORDER BY p.resolver_origin, p.row_index)
     FROM rowship.replaced_row_log p JOIN rowship.readable_table t USING (table_id)
     WHERE p.conflict_id = c.conflict_id AND p.keep <> 'winner' AND (p.row_index > 0 OR p.resolver_origin <> c.resolver_origin)) AS other_replaced_rows,
-  (SELECT e.merge_error FROM rowship.conflict_entry e WHERE c.state = 'open' AND e.conflict_id = c.conflict_id LIMIT 1) AS merge_error
+  (SELECT e.merge_error FROM rowship.conflict_entry e WHERE c.state = 'open' AND e.conflict_id = c.conflict_id LIMIT 1) AS merge_error,
+  (SELECT v.return_error FROM rowship.violation v WHERE c.state = 'open' AND v.conflict_id = c.conflict_id LIMIT 1) AS return_error
 FROM rowship.conflict_detail c, LATERAL (SELECT coalesce(rowship.get_stamped_row(relation, winning_key), tombstone_stamp) AS stamp) w;
 GRANT SELECT ON rowship.readable_conflict, rowship.conflict_detail, rowship.conflict TO PUBLIC;

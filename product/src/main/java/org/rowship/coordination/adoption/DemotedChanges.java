@@ -53,7 +53,9 @@ public record DemotedChanges(int officeId, LogWriter writer) {
     public void appendToLog(long origin, CounterSet counters)
         throws InterruptedException, ExecutionException {
       ChunkedPayload payload =
-          chunks != null || lastBlock.length > ChunkedPayload.CHUNK_BYTES
+          chunks != null
+                  || imageBytes > BlockCodec.TARGET_BYTES
+                  || lastBlock.length > ChunkedPayload.CHUNK_BYTES
               ? storeLastBlock().finish()
               : null;
       Segment segment = new Segment(origin, counters, rowCount, imageBytes, lastBlock, payload);

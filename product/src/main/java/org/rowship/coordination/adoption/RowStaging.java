@@ -116,7 +116,7 @@ public final class RowStaging {
                       + " FROM rowship.adopted_row t WHERE counter = ?",
                   StoredChanges::readChange,
                   row.getLong(1));
-          if (!new RowStore(connection, table.schemaVersion())
+          if (!new RowStore(() -> connection, table)
               .insertRows(catalog.upgradeChanges(staged), change -> new Arrival(0, 0))
               .isEmpty()) {
             throw new IllegalArgumentException(

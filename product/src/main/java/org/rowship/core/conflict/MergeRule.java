@@ -7,8 +7,8 @@ package org.rowship.core.conflict;
  * @param isEqual whether the winner and the loser are both deletes, or both inserts with the same
  *     values
  * @param areRows whether neither the winner nor the loser is a delete
- * @param isExcluded whether the row is protected, or the loser is from a retired office or an
- *     adopted copy
+ * @param isExcluded whether the row is protected, or the loser was set aside or is from a retired
+ *     office or an adopted copy
  * @param hasMissingBase whether the row has a missing base that is not known to be destroyed
  */
 public record MergeRule(

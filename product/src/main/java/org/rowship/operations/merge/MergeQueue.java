@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.conflict.MergeRule;
+import org.rowship.core.conflict.SetAsideRule;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
@@ -27,6 +28,8 @@ record MergeQueue(Connection connection) {
 
   /**
    * Version 0 is an adopted row or a retired office's late change. An evicted winner is no delete.
+   * A winner 2 microseconds after the loser is from {@link SetAsideRule}, and a merge would be
+   * rejected again.
    */
   private static final String PAGE =
       """
@@ -35,13 +38,14 @@ record MergeQueue(Connection connection) {
             SELECT FROM rowship.violation v WHERE (v.cause, v.table_id, v.key) = ('eviction', e.table_id, e.key) AND v.is_head OFFSET 0)
           ELSE w.is_equal_insert END,
         e.row_values IS NOT NULL AND w._version IS NOT NULL,
-        e.version = 0 OR w._token_holder <> 0 OR e.origin >> 48 IN (SELECT id FROM rowship.office WHERE retired),
+        e.version = 0 OR w._token_holder <> 0 OR w._edited_at = e.edited_at + interval '2 microseconds'
+          OR e.origin >> 48 IN (SELECT id FROM rowship.office WHERE retired),
         EXISTS (SELECT FROM rowship.missing_base m WHERE (m.table_id, m.key) = (e.table_id, e.key) AND m.sequence_number > ? OFFSET 0)
       FROM (SELECT *, sum(length(row_values)) OVER (ORDER BY key, conflict_id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS preceding_bytes
           FROM (SELECT * FROM rowship.conflict_entry WHERE %2$s AND table_id = ? AND (key, conflict_id) > (?, ?)
               AND NOT EXISTS (SELECT FROM rowship.earlier_shape s WHERE s.shape_id = ?)
             ORDER BY key, conflict_id LIMIT %3$s) e) e
-        LEFT JOIN LATERAL (SELECT t._version, t._token_holder, CASE WHEN greatest(t._version, e.version) <= 1 THEN %5$s = e.row_values END AS is_equal_insert
+        LEFT JOIN LATERAL (SELECT t._version, t._token_holder, t._edited_at, CASE WHEN greatest(t._version, e.version) <= 1 THEN %5$s = e.row_values END AS is_equal_insert
           FROM %6$s t WHERE %7$s OFFSET 0) w ON true
       WHERE coalesce(e.preceding_bytes, 0) < %4$s ORDER BY e.key, e.conflict_id
       """;

@@ -43,7 +43,7 @@ public final class Database {
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
       SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed';
       SET default_transaction_read_only = off; SET row_security = off;
-      SET standard_conforming_strings = on; SET TimeZone = 'UTC';
+      SET standard_conforming_strings = on; SET quote_all_identifiers = off; SET TimeZone = 'UTC';
       SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) IS NOT NULL;
       SELECT set_config('synchronous_commit', 'local', false) WHERE current_setting('synchronous_commit') = 'off';
       """;

@@ -216,6 +216,7 @@ public final class Applier {
               () -> {
                 isExclusiveJobRunning = false;
                 if (failure == null) {
+                  scheduler.cancelRetryDelays(System.nanoTime());
                   exclusive.result().complete(null);
                 } else {
                   escalation.recordFailure(policy, failure);

@@ -20,6 +20,11 @@ final class ApplyChannel {
   private static final Duration OVERDUE_GATE_DURATION = Duration.ofSeconds(1);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(250);
 
+  /** Each failed attempt leaves dead rows and WAL, so a large batch is retried less often. */
+  private static final long REWRITE_NANOS_PER_BYTE = 20;
+
+  private static final Duration MAX_REWRITE_DELAY = Duration.ofMinutes(1);
+
   private final ChannelCursor cursor;
   private final SegmentGate gate;
   private final PartialEntries partialEntries;
@@ -145,13 +150,22 @@ final class ApplyChannel {
     endBatch();
   }
 
-  void recordFailure(LockPolicy policy, ApplyFailure failure, long nowNanos) {
+  void recordFailure(ScheduledBatch batch, ApplyFailure failure, long nowNanos) {
+    LockPolicy policy = batch.getLockPolicy();
     if (!isRewinding) {
       isRewinding = true;
       failureCount++;
       long delayNanos = TimeUnit.MILLISECONDS.toNanos(1L << Math.min(failureCount, 10));
       retryAtNanos =
           nowNanos + (failureCount == 1 ? 0 : Math.min(MAX_RETRY_DELAY.toNanos(), delayNanos));
+      if (failureCount > 1 && failure.isPersistent()) {
+        long imageBytes =
+            batch.getEntries().stream().mapToLong(entry -> entry.segment().imageBytes()).sum();
+        retryAtNanos +=
+            Math.min(
+                MAX_REWRITE_DELAY.toNanos(),
+                (imageBytes * REWRITE_NANOS_PER_BYTE) << Math.min(failureCount, 8));
+      }
       if (escalation == null) {
         escalation = new LockEscalation(policy.isQueued() ? policy.firstAttemptNanos() : nowNanos);
       }
@@ -159,6 +173,10 @@ final class ApplyChannel {
       failureWait = extendWait(failureWait, failure.describeCause(), nowNanos);
     }
     endBatch();
+  }
+
+  void cancelRetryDelay(long nowNanos) {
+    retryAtNanos = nowNanos;
   }
 
   private boolean isGateWaitAbove(Duration duration, long nowNanos) {

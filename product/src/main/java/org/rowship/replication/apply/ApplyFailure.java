@@ -11,6 +11,13 @@ public record ApplyFailure(Kind kind, Exception cause) {
     OTHER
   }
 
+  /** Returns whether the same attempt will fail until an operator acts. */
+  boolean isPersistent() {
+    return SqlStates.isRowRejection(cause)
+        || SqlStates.isUniqueViolation(cause)
+        || SqlStates.isInsufficientPrivilege(cause);
+  }
+
   /** Returns the cause, and the command that ends it if the database has rejected a row. */
   public String describeCause() {
     return cause.getMessage()

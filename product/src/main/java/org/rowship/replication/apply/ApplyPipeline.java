@@ -65,8 +65,8 @@ final class ApplyPipeline {
     if (checks.expectsCollision()) {
       // Finding a collision rolls back and splits the changes, which needs all rows at once.
       order.releaseEdits(edits, released -> {}, null);
-      applyBisecting(transaction, unobserved);
-      applyBisecting(transaction, observed);
+      applyBisecting(transaction, unobserved, false);
+      applyBisecting(transaction, observed, true);
       return;
     }
     transaction.beginSequence(unobserved);
@@ -81,8 +81,8 @@ final class ApplyPipeline {
     }
   }
 
-  private static void applyBisecting(ApplyTransaction transaction, List<Change> changes)
-      throws SQLException {
+  private static void applyBisecting(
+      ApplyTransaction transaction, List<Change> changes, boolean areObserved) throws SQLException {
     transaction.beginSequence(changes);
     transaction
         .getChecks()
@@ -90,13 +90,23 @@ final class ApplyPipeline {
             changes,
             Change::key,
             part -> {
-              transaction.setSequencePosition(part.get(0));
-              ObservedWriter observedWriter = new ObservedWriter(transaction, part);
-              writeEdits(transaction, RowEdit.groupByRow(part), observedWriter);
-              if (transaction.getCatalog().observesEachChange(part.get(0).key().tableId())) {
-                observedWriter.writeRemaining();
+              if (areObserved) {
+                writeInOrder(transaction, part);
+              } else {
+                transaction.setSequencePosition(part.get(0));
+                writeEdits(
+                    transaction, RowEdit.groupByRow(part), new ObservedWriter(transaction, part));
               }
-            });
+            },
+            areObserved ? null : part -> writeInOrder(transaction, part));
+  }
+
+  private static void writeInOrder(ApplyTransaction transaction, List<Change> changes)
+      throws SQLException {
+    transaction.setSequencePosition(changes.get(0));
+    ObservedWriter writer = new ObservedWriter(transaction, changes);
+    writer.lockRows(RowEdit.groupByRow(changes));
+    writer.writeRemaining();
   }
 
   /** Writes the net effect of each edit, but only locks the rows that a trigger observes. */

@@ -103,7 +103,7 @@ public final class ApplyScheduler {
       if (failure == null) {
         channel.recordCommit(end.getValue());
       } else {
-        channel.recordFailure(batch.getLockPolicy(), failure, nowNanos);
+        channel.recordFailure(batch, failure, nowNanos);
       }
     }
   }
@@ -116,6 +116,11 @@ public final class ApplyScheduler {
   /** Returns whether backlogs occupy all of their connections. */
   public boolean isCatchingUp() {
     return countRunning(batch -> !batch.isLive()) >= maxBacklogBatchCount;
+  }
+
+  /** Lets each failed channel retry at once, because the cause may be gone. */
+  void cancelRetryDelays(long nowNanos) {
+    channels.values().forEach(channel -> channel.cancelRetryDelay(nowNanos));
   }
 
   public boolean hasFailures() {

@@ -4,12 +4,14 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.platform.database.RetryException;
@@ -23,8 +25,27 @@ public abstract class ApplyTrial implements LocalJob {
   private static final Pattern UNRELATED_STATES =
       Pattern.compile("(08|40|53|55|57|58)...|42501|" + SqlStates.UNDEFINED_OBJECT);
 
-  /** The applier resolves a collision by an eviction. */
-  private static final Pattern COLLISION_STATES = Pattern.compile("23505|23P01");
+  /** The search for transactions among refused changes takes quadratic time. */
+  private static final int MAX_REFUSED_COUNT = 64;
+
+  private static final int MAX_REFUSED_BYTES = 4 << 20;
+
+  /** Passes the blocks of one segment, at each call. */
+  @FunctionalInterface
+  protected interface BlockSource {
+    void forEachBlock(BlockConsumer consumer) throws SQLException, InterruptedException;
+  }
+
+  /** Takes changes in their current schema versions. */
+  @FunctionalInterface
+  protected interface BlockConsumer {
+    void accept(List<Change> block) throws SQLException, InterruptedException;
+  }
+
+  @FunctionalInterface
+  private interface Attempt {
+    void run() throws SQLException, InterruptedException;
+  }
 
   /** A change without its values, and the error that writing it raised. */
   public record Rejection(Change change, String cause) {}
@@ -44,7 +65,8 @@ public abstract class ApplyTrial implements LocalJob {
 
   @Override
   public void apply(ApplyTransaction transaction) throws SQLException, InterruptedException {
-    Sql.execute(transaction.getConnection(), "SAVEPOINT trial; SET CONSTRAINTS ALL IMMEDIATE");
+    Sql.execute(transaction.getConnection(), "SAVEPOINT trial; SET CONSTRAINTS ALL DEFERRED");
+    transaction.getChecks().expectCollision();
     try {
       tryAllChanges(transaction);
     } catch (SQLException e) {
@@ -56,7 +78,7 @@ public abstract class ApplyTrial implements LocalJob {
     Sql.execute(transaction.getConnection(), "ROLLBACK TO trial");
   }
 
-  /** Passes the unapplied changes to {@link #tryChanges}, in their current schema versions. */
+  /** Passes the unapplied changes to {@link #tryChanges}. */
   protected abstract void tryAllChanges(ApplyTransaction transaction)
       throws SQLException, InterruptedException;
 
@@ -65,34 +87,95 @@ public abstract class ApplyTrial implements LocalJob {
     acceptedKeys.addAll(Sets.difference(keys, rejections.keySet()));
   }
 
-  protected void tryChanges(ApplyTransaction transaction, List<Change> changes)
+  /**
+   * Tries whole transactions. Deferred triggers run after all of them, as in apply. Only if one of
+   * those fails do they run after each part.
+   */
+  protected void tryChanges(ApplyTransaction transaction, BlockSource source)
       throws SQLException, InterruptedException {
-    if (changes.isEmpty()) {
+    Attempt applyAll = () -> source.forEachBlock(block -> applyBisecting(transaction, block, null));
+    if (runAttempt(transaction, true, applyAll) != null) {
+      List<Change> refused = new ArrayList<>();
+      source.forEachBlock(block -> applyBisecting(transaction, block, refused));
+    }
+  }
+
+  /** With {@code refused}, the deferred triggers run too, and it collects the rejected changes. */
+  private void applyBisecting(
+      ApplyTransaction transaction, List<Change> changes, @Nullable List<Change> refused)
+      throws SQLException, InterruptedException {
+    SQLException failure =
+        changes.isEmpty() ? null : applyPart(transaction, changes, refused != null);
+    if (failure == null) {
+      return;
+    } else if (changes.size() > 1) {
+      for (List<Change> half : Lists.partition(changes, (changes.size() + 1) / 2)) {
+        applyBisecting(transaction, half, refused);
+      }
       return;
     }
+    Change change = changes.get(0);
+    if (!acceptedKeys.contains(change.key())) {
+      Change stampOnly =
+          new Change(change.key(), change.schemaVersionId(), null, change.stamp(), change.base());
+      String cause = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+      rejections.put(change.key(), new Rejection(stampOnly, cause));
+    }
+    if (refused != null) {
+      refused.add(change);
+      acceptSplitTransaction(transaction, refused);
+    }
+  }
+
+  /**
+   * A segment does not mark its transactions, so bisecting can split one that a deferred trigger
+   * accepts only whole. Its parts are then the last of {@code refused}.
+   */
+  private void acceptSplitTransaction(ApplyTransaction transaction, List<Change> refused)
+      throws SQLException, InterruptedException {
+    for (int start = refused.size() - 2; start >= 0; start--) {
+      List<Change> parts = refused.subList(start, refused.size());
+      if (applyPart(transaction, List.copyOf(parts), true) == null) {
+        parts.forEach(part -> rejections.remove(part.key()));
+        parts.clear();
+        return;
+      }
+    }
+    while (refused.size() > MAX_REFUSED_COUNT
+        || Change.sumByteCounts(refused) > MAX_REFUSED_BYTES) {
+      refused.remove(0);
+    }
+  }
+
+  private static @Nullable SQLException applyPart(
+      ApplyTransaction transaction, List<Change> changes, boolean runsDeferredTriggers)
+      throws SQLException, InterruptedException {
+    return runAttempt(
+        transaction,
+        runsDeferredTriggers,
+        () -> ApplyPipeline.applyChanges(transaction, changes, ApplyPipeline.RowOrder.EXCLUSIVE));
+  }
+
+  /** Returns the rejection for which {@code attempt} was rolled back, or null. */
+  private static @Nullable SQLException runAttempt(
+      ApplyTransaction transaction, boolean runsDeferredTriggers, Attempt attempt)
+      throws SQLException, InterruptedException {
     Connection connection = transaction.getConnection();
     Sql.execute(connection, "SAVEPOINT attempt");
     try {
-      ApplyPipeline.applyChanges(transaction, changes, ApplyPipeline.RowOrder.EXCLUSIVE);
+      attempt.run();
+      if (runsDeferredTriggers) {
+        Sql.execute(connection, "SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED");
+      }
       Sql.execute(connection, "RELEASE attempt");
+      return null;
     } catch (SQLException e) {
       String state = String.valueOf(e.getSQLState());
       if (!(e instanceof RetryException) && UNRELATED_STATES.matcher(state).matches()) {
         throw e;
       }
       Sql.execute(connection, "ROLLBACK TO attempt; RELEASE attempt");
-      Change first = changes.get(0);
-      if (changes.size() > 1) {
-        for (List<Change> half : Lists.partition(changes, (changes.size() + 1) / 2)) {
-          tryChanges(transaction, half);
-        }
-      } else if (!COLLISION_STATES.matcher(state).matches()
-          && !acceptedKeys.contains(first.key())) {
-        Change stampOnly =
-            new Change(first.key(), first.schemaVersionId(), null, first.stamp(), first.base());
-        String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-        rejections.put(first.key(), new Rejection(stampOnly, cause));
-      }
+      return e;
     }
   }
 }

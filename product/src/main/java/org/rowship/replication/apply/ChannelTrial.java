@@ -56,23 +56,27 @@ public final class ChannelTrial extends ApplyTrial {
   private Set<RowKey> trySegment(ApplyTransaction transaction, Segment segment)
       throws SQLException, InterruptedException {
     Set<RowKey> keys = new HashSet<>();
-    tryBlock(transaction, segment.decodeBlock(), keys);
-    if (segment.chunkedPayload() != null) {
-      ChunkReader reader = new ChunkReader(log.getStore(), segment.chunkedPayload());
-      while (reader.hasNextBlock()) {
-        tryBlock(transaction, reader.readBlock(), keys);
-      }
-    }
+    tryChanges(
+        transaction,
+        consumer -> {
+          consumer.accept(filterBlock(transaction, segment.decodeBlock(), keys));
+          if (segment.chunkedPayload() != null) {
+            ChunkReader reader = new ChunkReader(log.getStore(), segment.chunkedPayload());
+            while (reader.hasNextBlock()) {
+              consumer.accept(filterBlock(transaction, reader.readBlock(), keys));
+            }
+          }
+        });
     return keys;
   }
 
-  private void tryBlock(ApplyTransaction transaction, List<Change> block, Set<RowKey> keys)
-      throws SQLException, InterruptedException {
+  private List<Change> filterBlock(
+      ApplyTransaction transaction, List<Change> block, Set<RowKey> keys) throws SQLException {
     List<Change> changes =
         block.stream().filter(change -> !applied.get().contains(change.id())).toList();
     if (keys.size() < MAX_CHANGE_COUNT) {
       changes.forEach(change -> keys.add(change.key()));
     }
-    tryChanges(transaction, transaction.getCatalog().upgradeChanges(changes));
+    return transaction.getCatalog().upgradeChanges(changes);
   }
 }

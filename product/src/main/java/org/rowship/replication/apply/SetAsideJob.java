@@ -7,6 +7,9 @@ import java.util.List;
 import org.rowship.core.change.Change;
 import org.rowship.core.conflict.SetAsideRule;
 import org.rowship.core.version.ChangeId;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.InternalWrite;
+import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.OutboxStore;
 
 /**
@@ -20,22 +23,44 @@ public record SetAsideJob(List<Change> changes) implements LocalJob {
   public void apply(ApplyTransaction transaction) throws SQLException {
     Connection connection = transaction.getConnection();
     // One row at a time bounds the memory, and the rows that block replication are few.
+    transaction.getChecks().expectCollision();
     for (Change change : changes) {
       ChangeId id = OutboxStore.drawChangeId(connection);
-      List<Change> replacements = new ArrayList<>();
-      SlowPath.mergeRows(
-          transaction,
-          List.of(change),
-          (key, heads, isKnown) -> {
-            Change replacement =
-                SetAsideRule.createReplacement(
-                    change, heads.getHeads().isEmpty() ? null : heads.getWinner(), id);
-            if (replacement != null) {
-              heads.applyChange(replacement, isKnown);
-              replacements.add(replacement);
-            }
-          });
-      OutboxStore.appendChanges(connection, replacements);
+      transaction
+          .getChecks()
+          .applyBisecting(
+              List.of(change), Change::key, unused -> saveReplacement(transaction, change, id));
     }
+  }
+
+  /**
+   * A replacement with values repeats the stored ones, so no replica trigger sees or refuses it.
+   */
+  private static void saveReplacement(ApplyTransaction transaction, Change change, ChangeId id)
+      throws SQLException {
+    List<Change> replacements = new ArrayList<>();
+    Sql.Action merge =
+        () ->
+            SlowPath.mergeRows(
+                transaction,
+                List.of(change),
+                (key, heads, isKnown) -> {
+                  Change replacement =
+                      SetAsideRule.createReplacement(
+                          change, heads.getHeads().isEmpty() ? null : heads.getWinner(), id);
+                  if (replacement != null) {
+                    heads.applyChange(replacement, isKnown);
+                    replacements.add(replacement);
+                  }
+                });
+    SchemaVersion schemaVersion =
+        transaction.getCatalog().getTable(change.key().tableId()).schemaVersion();
+    if (transaction.getRowStore(schemaVersion).lockRows(List.of(change)).values().stream()
+        .anyMatch(stored -> !stored.id().equals(change.id()))) {
+      InternalWrite.STAMP.runMarked(transaction.getConnection(), merge);
+    } else {
+      merge.run();
+    }
+    OutboxStore.appendChanges(transaction.getConnection(), replacements);
   }
 }

@@ -1,5 +1,6 @@
 package org.rowship.replication.constraint;
 
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -17,6 +18,9 @@ import org.rowship.storage.store.StoredChanges;
 
 /** The rows in the table that collide with one change, in descending rank and without values. */
 record Colliders(List<Collider> list) {
+  /** The number of a statement's branches doubles with each such column. */
+  private static final int MAX_PROBED_NULL_COUNT = 4;
+
   record Collider(Change row, String keyJson, boolean isExclusion) {}
 
   /** Returns the colliders of each change under {@code indexes}, with one probe of each index. */
@@ -37,7 +41,10 @@ record Colliders(List<Collider> list) {
                 relation.toSql(),
                 table.selectRow(),
                 indexes.stream()
-                    .map(index -> selectColliders(table, index))
+                    .flatMap(
+                        index ->
+                            listMatches(index).stream()
+                                .map(match -> selectColliders(table, index, match)))
                     .collect(Collectors.joining(" UNION ALL "))),
         row -> {
           Change collider = StoredChanges.readChange(row);
@@ -71,18 +78,33 @@ record Colliders(List<Collider> list) {
         .collect(Collectors.joining(", ", "[", "]"));
   }
 
-  /** An unqualified column in an index expression binds to the innermost relation, s or t. */
-  private static String selectColliders(TableConstraints table, Index index) {
-    List<String> values = new ArrayList<>();
-    List<String> comparisons = new ArrayList<>();
+  /**
+   * Returns the alternative conditions for a collision with the values {@code k}. An index cannot
+   * be probed for "equal or both null", so each combination of nulls has its own.
+   */
+  private static List<String> listMatches(Index index) {
+    List<List<String>> alternatives = new ArrayList<>();
     for (Term term : index.terms()) {
-      String value = "k.e" + values.size();
+      String value = "k.e" + alternatives.size();
+      String areEqual = term.expression() + " " + term.operator() + " " + value;
+      String areNull = "%s IS NULL AND %s IS NULL".formatted(value, term.expression());
+      if (!index.matchesNulls()) {
+        alternatives.add(List.of(areEqual));
+      } else if (alternatives.size() < MAX_PROBED_NULL_COUNT) {
+        alternatives.add(List.of(value + " IS DISTINCT FROM NULL AND " + areEqual, areNull));
+      } else {
+        alternatives.add(List.of("(%s OR %s)".formatted(areEqual, areNull)));
+      }
+    }
+    return Lists.transform(
+        Lists.cartesianProduct(alternatives), terms -> String.join(" AND ", terms));
+  }
+
+  /** An unqualified column in an index expression binds to the innermost relation, s or t. */
+  private static String selectColliders(TableConstraints table, Index index, String match) {
+    List<String> values = new ArrayList<>();
+    for (Term term : index.terms()) {
       values.add(term.expression() + " AS e" + values.size());
-      String comparison = term.expression() + " " + term.operator() + " " + value;
-      comparisons.add(
-          index.matchesNulls()
-              ? "(%s OR %s IS NULL AND %s IS NULL)".formatted(comparison, term.expression(), value)
-              : comparison);
     }
     SchemaVersion schemaVersion = table.schemaVersion();
     return """
@@ -96,7 +118,7 @@ record Colliders(List<Collider> list) {
             schemaVersion.joinKeyColumns("t.%s", ", "),
             index.isExclusion(),
             schemaVersion.tableName(),
-            String.join(" AND ", comparisons),
+            match,
             table.matchKey());
   }
 }

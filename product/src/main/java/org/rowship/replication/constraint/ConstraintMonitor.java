@@ -16,6 +16,7 @@ import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.constraint.PendingChecks.Check;
 import org.rowship.replication.constraint.TableConstraints.ForeignKey;
+import org.rowship.replication.constraint.ViolationStore.Scope;
 import org.rowship.storage.catalog.CatalogCache;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.log.ChannelStatus;
@@ -41,7 +42,7 @@ public final class ConstraintMonitor {
 
   /** Like an apply transaction, it gives way to applications. */
   private static final String SETTINGS =
-      "SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = 100; SET LOCAL plan_cache_mode = force_custom_plan";
+      "SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = 100; SET LOCAL plan_cache_mode = force_custom_plan; SET CONSTRAINTS ALL IMMEDIATE";
 
   /** Lock timeouts are expected under contention, so fewer failures than this are not reported. */
   private static final int REPORTED_FAILURE_COUNT = 10;
@@ -53,6 +54,10 @@ public final class ConstraintMonitor {
   private long checkedAtNanos = System.nanoTime();
   private long refreshedAtNanos = System.nanoTime();
   private boolean hasWork;
+
+  /** An evicted row that its table has refused is tried again with each refresh. */
+  private boolean retriesRefused = true;
+
   private int failureCount;
   private volatile @Nullable ChannelStatus failure;
 
@@ -103,6 +108,7 @@ public final class ConstraintMonitor {
 
   private boolean needsPass(Constraints.Definitions definitions) {
     return hasWork
+        || retriesRefused
         || !definitions.equals(checkedDefinitions)
         || !(definitions.isEmpty() || constraints.getApplied().equals(checkedVersionVector))
         || System.nanoTime() - checkedAtNanos >= OVERDUE_CHECK_INTERVAL.toNanos();
@@ -126,6 +132,10 @@ public final class ConstraintMonitor {
     if (needsRefresh()) {
       refreshedAtNanos = System.nanoTime();
       constraints.refreshDefinitions(connection, catalogs.get());
+      retriesRefused =
+          Sql.queryBoolean(
+              connection,
+              "SELECT EXISTS (SELECT FROM rowship.violation WHERE is_head AND return_error IS NOT NULL)");
     }
     VersionVector applied = constraints.getApplied();
     Constraints.Definitions definitions = constraints.getDefinitions(connection, catalogs.get());
@@ -145,6 +155,7 @@ public final class ConstraintMonitor {
     AwaitedDependencies.deleteCovered(connection, applied.countByOffice());
     hasWork = new PendingChecks(connection).readLastId() > 0;
     commitIfCurrent(connection, definitions);
+    retriesRefused = false;
     checkedVersionVector = applied;
     checkedDefinitions = definitions;
     checkedAtNanos = System.nanoTime();
@@ -164,9 +175,10 @@ public final class ConstraintMonitor {
             cause)) {
       TableConstraints table = definitions.tables().get(tableId);
       if (table != null && cause.equals(ViolationStore.EVICTION)) {
-        new Evictor(connection, table, DependencyVector.EMPTY).settleEvictions(true, applied);
+        new Evictor(connection, table, DependencyVector.EMPTY)
+            .settleEvictions(retriesRefused ? Scope.ALL_WITH_REFUSED : Scope.ALL, applied);
       } else if (table != null) {
-        new OrphanChecker(connection, table).settleOrphans(applied);
+        new OrphanChecker(connection, table).settleOrphans(applied, constraints.getOfficeId());
       }
       commitIfCurrent(connection, definitions);
     }
@@ -233,7 +245,7 @@ public final class ConstraintMonitor {
       List<Change> duplicates = evictor.findDuplicates(keys);
       if (!duplicates.isEmpty()) {
         evictor.evictDuplicates(duplicates);
-        evictor.settleEvictions(true, constraints.getApplied());
+        evictor.settleEvictions(Scope.NEW, constraints.getApplied());
       }
     }
     new OrphanChecker(connection, table).checkRows(keys, dependencyVector);

@@ -27,11 +27,14 @@ final class ConstraintReader {
       "coalesce((SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = #), '')";
 
   /**
-   * A unique index compares with the equality of its B-tree operator class, which is strategy 3.
+   * A unique index compares with the equality of its B-tree operator class, which is strategy 3. A
+   * domain does not match {@code anyenum}; CASE has its base type, and the planner removes it.
    */
   private static final String INDEXES =
       """
-      SELECT ARRAY(SELECT '(' || pg_get_indexdef(i.indexrelid, n, false) || ')' || %s FROM generate_series(1, i.indnkeyatts) n ORDER BY n),
+      SELECT ARRAY(SELECT format(CASE o.opcintype WHEN 'anyenum'::regtype THEN '(CASE WHEN true THEN %%s END)' ELSE '(%%s)' END,
+            pg_get_indexdef(i.indexrelid, n, false)) || %s
+          FROM generate_series(1, i.indnkeyatts) n JOIN pg_opclass o ON o.oid = i.indclass[n - 1] ORDER BY n),
         ARRAY(SELECT %s FROM generate_series(1, i.indnkeyatts) n JOIN pg_opclass o ON o.oid = i.indclass[n - 1]
           LEFT JOIN pg_amop a ON (a.amopfamily, a.amoplefttype, a.amoprighttype, a.amopstrategy) = (o.opcfamily, o.opcintype, o.opcintype, 3)
           ORDER BY n),

@@ -4,10 +4,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +16,6 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
-import org.rowship.replication.constraint.ViolationStore.Entry;
 import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.storage.catalog.OfficeReleases;
 import org.rowship.storage.store.Arrival;
@@ -42,7 +39,6 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
   private final ViolationStore violations;
   private final PendingChecks checks;
   private final Set<RowKey> evictedDuplicates = new HashSet<>();
-  private boolean hasReinstated;
   private @Nullable Comparator<Change> rank;
 
   /**
@@ -119,12 +115,16 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
 
   @Override
   public void reinstateRow(Change row) throws SQLException {
-    List<Change> changes = List.of(row);
+    reinstateRows(List.of(row));
+  }
+
+  void reinstateRows(List<Change> changes) throws SQLException {
     tombstones.lockKeys(changes);
-    checkUnchanged(readTombstoneIds(changes).contains(new Version(row)));
+    checkUnchanged(readTombstoneIds(changes).equals(toVersions(changes)));
     tombstones.deleteTombstones(changes);
     violations.deleteEntries(changes);
-    checkUnchanged(rows.insertRows(changes, change -> new Arrival(0, 0)).isEmpty());
+    violations.requeueMerges(changes);
+    rows.appendRows(changes, change -> new Arrival(0, 0));
     if (!table.foreignKeys().isEmpty() || table.hasDeferrableIndex()) {
       checks.addRows(changes, dependencyVector);
     }
@@ -161,46 +161,9 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
         });
   }
 
-  /**
-   * Reinstates the evicted rows that nothing blocks, and reports the others.
-   *
-   * @param includesReported false to examine only the new evictions
-   */
-  void settleEvictions(boolean includesReported, VersionVector applied) throws SQLException {
-    do {
-      hasReinstated = false;
-      violations.forEachPage(includesReported, this::reinstatePage);
-    } while (hasReinstated);
-    violations.forEachPage(
-        false,
-        page ->
-            violations.markReported(
-                page.stream()
-                    .filter(entry -> entry.needsReport(applied))
-                    .map(Entry::change)
-                    .toList()));
-  }
-
-  private void reinstatePage(List<Entry> page) throws SQLException {
-    List<Change> logged = page.stream().map(Entry::change).toList();
-    Set<Version> current = readTombstoneIds(logged);
-    violations.markSuperseded(
-        logged.stream().filter(row -> !current.contains(new Version(row))).toList());
-    List<Change> evicted =
-        logged.stream().filter(row -> current.contains(new Version(row))).toList();
-    List<Colliders> colliders =
-        Colliders.findColliders(connection, table, table.indexes(), evicted);
-    Map<Change, Colliders> blocked = new HashMap<>();
-    List<Change> unblocked = new ArrayList<>();
-    for (int index = 0; index < evicted.size(); index++) {
-      if (CollisionRule.isBlocked(getRank(), evicted.get(index), colliders.get(index).getRows())) {
-        blocked.put(evicted.get(index), colliders.get(index));
-      } else {
-        unblocked.add(evicted.get(index));
-      }
-    }
-    violations.updateColliders(blocked);
-    hasReinstated |= CollisionRule.reinstateRows(this, unblocked);
+  /** See {@link Reinstater#settleEvictions}. */
+  void settleEvictions(ViolationStore.Scope scope, VersionVector applied) throws SQLException {
+    new Reinstater(connection, table, this).settleEvictions(scope, applied);
   }
 
   /** Seeded rows share a change ID, so it identifies a version only with the key. */
@@ -210,7 +173,7 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
     }
   }
 
-  private Set<Version> readTombstoneIds(List<Change> changes) throws SQLException {
+  Set<Version> readTombstoneIds(List<Change> changes) throws SQLException {
     return toVersions(tombstones.readStamps(changes));
   }
 

@@ -14,8 +14,10 @@ import org.rowship.platform.database.Sql;
 import org.rowship.replication.constraint.Evictor.Version;
 import org.rowship.replication.constraint.TableConstraints.ForeignKey;
 import org.rowship.replication.constraint.ViolationStore.Entry;
+import org.rowship.replication.constraint.ViolationStore.Scope;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.StoredChanges;
+import org.rowship.storage.store.TombstoneStore;
 import org.rowship.storage.store.WinnerReader;
 
 /** Logs the rows of one table whose foreign key has no parent. The rows themselves stay. */
@@ -25,6 +27,7 @@ final class OrphanChecker {
   private final TableConstraints table;
   private final ViolationStore violations;
   private final PendingChecks checks;
+  private boolean hasLocalDelete;
 
   /**
    * Rows without their values.
@@ -63,13 +66,20 @@ final class OrphanChecker {
   }
 
   /** Deletes the entries of rows that are no longer orphans, and reports the certain ones. */
-  void settleOrphans(VersionVector applied) throws SQLException {
-    violations.forEachPage(true, page -> settlePage(page, applied));
+  void settleOrphans(VersionVector applied, int officeId) throws SQLException {
+    violations.forEachPage(Scope.ALL, page -> settlePage(page, applied, officeId));
     // The first pass can add entries.
-    violations.forEachPage(false, page -> settlePage(page, applied));
+    violations.forEachPage(Scope.UNREPORTED, page -> settlePage(page, applied, officeId));
+    if (hasLocalDelete) {
+      // The delete may be a local change of the orphan's primary key, which is not queued.
+      for (ForeignKey key : table.foreignKeys()) {
+        checks.addWholeTable(key);
+      }
+    }
   }
 
-  private void settlePage(List<Entry> page, VersionVector applied) throws SQLException {
+  private void settlePage(List<Entry> page, VersionVector applied, int officeId)
+      throws SQLException {
     Result result = findOrphans(page.stream().map(Entry::change).toList());
     Set<Version> orphans = result.orphans().stream().map(Version::new).collect(Collectors.toSet());
     Set<RowKey> undecided =
@@ -86,6 +96,10 @@ final class OrphanChecker {
       }
     }
     cleared.removeIf(row -> undecided.contains(row.key()));
+    hasLocalDelete |=
+        new TombstoneStore(connection, table.schemaVersion())
+            .readStamps(cleared).stream()
+                .anyMatch(tombstone -> tombstone.id().getOfficeId() == officeId);
     violations.deleteEntries(cleared);
     violations.markReported(certain);
     // A local edit of an orphan's other columns is not queued, and leaves it an orphan.

@@ -42,20 +42,24 @@ public final class ShadowConstraints {
     List<String> queries = new ArrayList<>();
     for (TableConstraints.Index index : getTable(shadow).indexes()) {
       List<String> values = new ArrayList<>();
+      List<String> names = new ArrayList<>();
       List<String> comparisons = new ArrayList<>();
       for (TableConstraints.Term term : index.terms()) {
         String name = "e" + values.size();
         values.add(term.expression() + " AS " + name);
-        comparisons.add(
-            "(a.%1$s %2$s b.%1$s OR %3$s AND a.%1$s IS NULL AND b.%1$s IS NULL)"
-                .formatted(name, term.operator(), index.matchesNulls()));
+        names.add(name);
+        comparisons.add("a.%1$s %2$s b.%1$s".formatted(name, term.operator()));
       }
       String rows =
           "(SELECT tableoid, ctid, %s FROM %s t WHERE %s)"
               .formatted(String.join(", ", values), shadow.tableName(), index.predicate());
+      // A join that matches nulls can be neither hashed nor merged.
       queries.add(
-          "SELECT tableoid, ctid FROM %1$s a WHERE EXISTS (SELECT FROM %1$s b WHERE %2$s AND (a.tableoid, a.ctid) <> (b.tableoid, b.ctid))"
-              .formatted(rows, String.join(" AND ", comparisons)));
+          index.matchesNulls()
+              ? "SELECT tableoid, ctid FROM (SELECT *, count(*) OVER (PARTITION BY %s) AS row_count FROM %s a) a WHERE row_count > 1"
+                  .formatted(String.join(", ", names), rows)
+              : "SELECT tableoid, ctid FROM %1$s a WHERE EXISTS (SELECT FROM %1$s b WHERE %2$s AND (a.tableoid, a.ctid) <> (b.tableoid, b.ctid))"
+                  .formatted(rows, String.join(" AND ", comparisons)));
     }
     return queries;
   }
@@ -106,7 +110,7 @@ public final class ShadowConstraints {
       Sql.execute(connection, "BEGIN; SET LOCAL lock_timeout = 25; SET LOCAL enable_seqscan = off");
       for (SchemaVersion shadow : shadows) {
         new Evictor(connection, getTable(shadow), DependencyVector.EMPTY)
-            .settleEvictions(true, VersionVector.EMPTY);
+            .settleEvictions(ViolationStore.Scope.ALL, VersionVector.EMPTY);
       }
       Sql.execute(connection, "COMMIT");
       return true;

@@ -41,13 +41,13 @@ public final class TransactionChecks {
   private final VersionVector versionVector;
   private final DependencyVector dependencyVector;
   private final Set<Integer> channels;
-  private final boolean expectsCollision;
   private final Map<Long, TableConstraints> deferredChecks = new HashMap<>();
   private final Map<Integer, Evictor> evictors = new HashMap<>();
 
   /** The keys of the part that is being applied with evictions. */
   private Set<RowKey> evictingKeys = Set.of();
 
+  private boolean expectsCollision;
   private boolean hasCollided;
   private int savepointCount;
 
@@ -77,6 +77,11 @@ public final class TransactionChecks {
     return expectsCollision;
   }
 
+  /** Makes a job that is not retried resolve its collisions in its first attempt. */
+  public void expectCollision() {
+    expectsCollision = true;
+  }
+
   public boolean hasConstraints() {
     return !definitions.isEmpty();
   }
@@ -99,6 +104,17 @@ public final class TransactionChecks {
    */
   public <T> void applyBisecting(List<T> items, Function<T, RowKey> toKey, Step<T> step)
       throws SQLException {
+    applyBisecting(items, toKey, step, null);
+  }
+
+  /**
+   * Like {@link #applyBisecting(List, Function, Step)}.
+   *
+   * @param orderedStep if not null, writes each item by itself, which spares swaps the splitting
+   */
+  public <T> void applyBisecting(
+      List<T> items, Function<T, RowKey> toKey, Step<T> step, @Nullable Step<T> orderedStep)
+      throws SQLException {
     if (items.isEmpty()) {
       return;
     } else if (definitions.isEmpty()
@@ -108,14 +124,22 @@ public final class TransactionChecks {
     } else if (tryStep(items, step) == null) {
       return;
     }
-    evictingKeys = items.stream().map(toKey).collect(Collectors.toSet());
-    SQLException collision = tryStep(items, step);
-    evictingKeys = Set.of();
+    Set<RowKey> keys = items.stream().map(toKey).collect(Collectors.toSet());
+    if (orderedStep != null && keys.size() < items.size() && tryStep(items, orderedStep) == null) {
+      return;
+    }
+    evictingKeys = keys;
+    SQLException collision;
+    try {
+      collision = tryStep(items, step);
+    } finally {
+      evictingKeys = Set.of();
+    }
     if (collision != null && items.size() == 1) {
       throw collision;
     } else if (collision != null) {
       for (List<T> half : Lists.partition(items, (items.size() + 1) / 2)) {
-        applyBisecting(half, toKey, step);
+        applyBisecting(half, toKey, step, orderedStep);
       }
     }
   }
@@ -215,7 +239,8 @@ public final class TransactionChecks {
       }
     }
     for (Evictor evictor : evictors.values()) {
-      evictor.settleEvictions(false, constraints.getApplied().union(versionVector));
+      evictor.settleEvictions(
+          ViolationStore.Scope.NEW, constraints.getApplied().union(versionVector));
     }
   }
 

@@ -26,23 +26,54 @@ final class ViolationStore {
   private static final int PAGE_SIZE = 1000;
   private static final int PAGE_BYTES = 2 << 20;
 
-  /** Limits the row count and the bytes, and keeps the entries of one key together. */
+  /**
+   * Each row has the keys of one page. In about descending rank, few evictions depend on later
+   * pages.
+   */
+  private static final String PAGE_KEYS =
+      """
+      DECLARE violation_pages NO SCROLL CURSOR FOR SELECT array_agg(key)::text FROM (
+        SELECT key, (row_number() OVER ranked - 1) / %s AS count_index, sum(length(row_values)) OVER ranked / %s AS size_index
+        FROM %s t WHERE %s WINDOW ranked AS (ORDER BY version - token_epoch DESC, edited_at DESC, key ROWS UNBOUNDED PRECEDING)) t
+      GROUP BY count_index, size_index ORDER BY count_index, size_index
+      """;
+
   private static final String PAGE =
       """
-      SELECT %s, t.is_reported, t.frontier, t.detected_at < now() - interval '1 day' FROM (
-        SELECT *, sum(length(row_values)) OVER (ORDER BY key) - sum(length(row_values)) OVER (PARTITION BY key) AS preceding_bytes
-        FROM (SELECT * FROM %s t WHERE %s AND t.is_head AND %s AND t.key > ? ORDER BY t.key FETCH FIRST %s ROWS WITH TIES) t) t
-      WHERE coalesce(preceding_bytes, 0) < %s ORDER BY t.key
+      SELECT %s, t.is_reported, t.frontier, t.detected_at < now() - interval '1 day', t.return_error IS NOT NULL
+      FROM (SELECT DISTINCT unnest(?::text::bytea[])) u (key),
+        LATERAL (SELECT * FROM %s t WHERE %s AND t.key = u.key OFFSET 0) t WHERE %s
       """;
+
+  /** A subset of the open entries. */
+  enum Scope {
+    /** The unreported ones that this transaction has added. */
+    NEW("NOT t.is_reported AND t.detected_at = now()"),
+    UNREPORTED("NOT t.is_reported"),
+    ALL("true"),
+    /** Like {@link #ALL}, and each evicted row that the table has refused is tried again. */
+    ALL_WITH_REFUSED("true");
+
+    private final String condition;
+
+    Scope(String condition) {
+      this.condition = condition;
+    }
+  }
 
   /**
    * An open entry.
    *
    * @param isOverdue whether it has waited so long for its dependency vector that the changes may
    *     be lost
+   * @param isRefused whether the table has refused the evicted row's return
    */
   record Entry(
-      Change change, boolean isReported, DependencyVector dependencyVector, boolean isOverdue) {
+      Change change,
+      boolean isReported,
+      DependencyVector dependencyVector,
+      boolean isOverdue,
+      boolean isRefused) {
     boolean needsReport(VersionVector applied) {
       return !isReported && (isOverdue || dependencyVector.isCoveredBy(applied));
     }
@@ -84,41 +115,60 @@ final class ViolationStore {
               Map.of("cause", "'" + cause + "'", "is_head", "true", "is_reported", "false"));
       updateEntries(
           new ChangeRelation(changes).withBytes("frontier", change -> awaited),
-          "is_head = true, frontier = u.frontier",
+          "is_head = true, frontier = u.frontier, detected_at = CASE WHEN t.is_reported THEN t.detected_at ELSE now() END",
           "true");
     }
   }
 
-  /** Passes the open entries in the order of their keys. */
-  void forEachPage(boolean includesReported, PageConsumer consumer) throws SQLException {
-    byte[] lastKey = new byte[0];
-    while (true) {
+  /** Passes the entries that are in {@code scope} at the call. Those of one key share a page. */
+  void forEachPage(Scope scope, PageConsumer consumer) throws SQLException {
+    String isOpen = condition + " AND t.is_head";
+    Sql.execute(
+        connection,
+        PAGE_KEYS.formatted(PAGE_SIZE, PAGE_BYTES, tableName, isOpen + " AND " + scope.condition));
+    for (List<String> keys = fetchKeys(); !keys.isEmpty(); keys = fetchKeys()) {
       List<Entry> page =
           Sql.query(
               connection,
-              PAGE.formatted(
-                  StoredChanges.LOSER_RECORD,
-                  tableName,
-                  condition,
-                  includesReported ? "true" : "NOT t.is_reported",
-                  PAGE_SIZE,
-                  PAGE_BYTES),
+              PAGE.formatted(StoredChanges.LOSER_RECORD, tableName, isOpen, scope.condition),
               row ->
                   new Entry(
                       StoredChanges.readChange(row),
                       row.getBoolean(2),
                       DependencyVectorCodec.decode(row.getBytes(3)),
-                      row.getBoolean(4)),
-              (Object) lastKey);
-      if (page.isEmpty()) {
-        return;
-      }
+                      row.getBoolean(4),
+                      row.getBoolean(5)),
+              keys.get(0));
       if (page.stream().anyMatch(entry -> entry.change().schemaVersionId() != schemaVersion.id())) {
         throw new RetryException("the columns of " + schemaVersion.tableName() + " have changed");
+      } else if (!page.isEmpty()) {
+        consumer.accept(page);
       }
-      consumer.accept(page);
-      lastKey = page.get(page.size() - 1).change().key().image();
     }
+    Sql.execute(connection, "CLOSE violation_pages");
+  }
+
+  private List<String> fetchKeys() throws SQLException {
+    return Sql.queryStrings(connection, "FETCH violation_pages");
+  }
+
+  /** Records why the table refuses an evicted row. */
+  void markRefused(Change row, String error) throws SQLException {
+    updateEntries(
+        new ChangeRelation(List.of(row))
+            .withBytes("error", change -> error.getBytes(StandardCharsets.UTF_8)),
+        "colliders = '[]', return_error = convert_from(u.error, 'UTF8')",
+        "t.return_error IS DISTINCT FROM convert_from(u.error, 'UTF8')");
+  }
+
+  /** Has the losers of these keys examined again, since an evicted winner cannot be merged. */
+  void requeueMerges(List<Change> changes) throws SQLException {
+    ChangeRelation relation = new ChangeRelation(changes).withRowKey();
+    Sql.update(
+        connection,
+        "UPDATE %s.conflict_entry t SET is_examined = false FROM %s%s AND t.is_head AND t.is_examined"
+            .formatted(schemaVersion.getSideSchema(), relation.toSql(), ChangeRelation.KEY_MATCH),
+        relation.getParameters());
   }
 
   void markReported(List<Change> changes) throws SQLException {
@@ -137,6 +187,7 @@ final class ViolationStore {
           "NOT EXISTS (SELECT FROM %s d WHERE (d.compact_key, d.origin, d.counter) = (%s, t.origin, t.counter))"
               .formatted(tombstones.getName(), tombstones.compactImage("t.key")));
       deleteEntries(changes, "NOT t.is_head AND NOT t.is_reported");
+      requeueMerges(changes);
     }
   }
 
@@ -157,7 +208,7 @@ final class ViolationStore {
     String json = "convert_from(u.colliders, 'UTF8')::jsonb";
     updateEntries(
         relation,
-        "colliders = " + json + ", is_exclusion = u.is_exclusion = 1",
+        "colliders = " + json + ", is_exclusion = u.is_exclusion = 1, return_error = NULL",
         "t.colliders <> " + json);
   }
 

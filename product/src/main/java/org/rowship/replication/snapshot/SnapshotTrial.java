@@ -40,8 +40,8 @@ final class SnapshotTrial extends ApplyTrial {
       winners.values().removeIf(winner -> applied.contains(winner.id()));
       // Batches share no row, so each releases its locks at once.
       Sql.execute(transaction.getConnection(), "SAVEPOINT batch");
-      tryChanges(
-          transaction, transaction.getCatalog().upgradeChanges(List.copyOf(winners.values())));
+      List<Change> changes = transaction.getCatalog().upgradeChanges(List.copyOf(winners.values()));
+      tryChanges(transaction, consumer -> consumer.accept(changes));
       Sql.execute(transaction.getConnection(), "ROLLBACK TO batch; RELEASE batch");
     }
   }

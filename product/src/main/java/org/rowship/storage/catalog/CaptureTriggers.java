@@ -143,7 +143,9 @@ public final class CaptureTriggers {
             .collect(Collectors.joining(", ", "VARIADIC ARRAY[", "]")));
     variables.put("tombstones", tombstones.getName());
     variables.put("new_compact_key", tombstones.getCompactKey("NEW"));
-    variables.put("value_guard", IntervalGuard.getTriggerCheck(connection, table));
+    variables.put(
+        "value_guard",
+        IntervalGuard.getTriggerCheck(connection, table) + XmlGuard.getTriggerCheck(table));
     variables.put("position_guard", hasColumnAfterStamp(connection, table) ? POSITION_GUARD : "");
     variables.put(
         "stamp_settings",

@@ -114,6 +114,7 @@ public final class TableInstaller {
     InternalWrite.STAMP.runMarked(connection, () -> TokenSql.protectSeededRows(connection, table));
     checkRowSizes(connection, table);
     IntervalGuard.checkExistingRows(connection, table);
+    XmlGuard.checkExistingRows(connection, table);
     StampColumns.checkRoom(connection, name);
     checkValidated(connection, name);
     try (var unused = DefaultPrivileges.suspend(connection)) {

@@ -17,7 +17,13 @@ public final class RowJson {
   private final List<String> jsonValues = new ArrayList<>();
   private final List<String> exactValues = new ArrayList<>();
 
+  private final boolean isKeyInTimeZone;
+
   public RowJson(SchemaVersion schemaVersion) {
+    isKeyInTimeZone =
+        schemaVersion.keyColumns().stream()
+            .map(Column::baseType)
+            .anyMatch(type -> type.contains("timestamptz") || type.contains("tstz"));
     int keyCount = schemaVersion.keyColumns().size();
     for (Column column : schemaVersion.getColumns()) {
       int index = jsonValues.size();
@@ -34,7 +40,10 @@ public final class RowJson {
   }
 
   public String toKey() {
-    return "(SELECT to_jsonb(k.*) FROM (SELECT %s) k)".formatted(String.join(", ", keys));
+    return "(SELECT %s(k.*) FROM (SELECT %s) k)"
+        .formatted(
+            isKeyInTimeZone ? "rowship.convert_to_jsonb_in_utc" : "to_jsonb",
+            String.join(", ", keys));
   }
 
   /** The relation also needs the column {@code row_values}. */

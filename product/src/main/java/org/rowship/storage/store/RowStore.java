@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.version.ChangeId;
@@ -37,22 +38,30 @@ public final class RowStore {
   private final UniqueColumns uniqueColumns;
   private final RowSql rowSql;
   private final String keyMatch;
+  private final @Nullable String arbiterName;
 
   /** Creates a store whose updates assign all columns. */
   public RowStore(Connection connection, SchemaVersion schemaVersion) {
-    this(() -> connection, schemaVersion, UniqueColumns.NONE, false);
+    this(() -> connection, schemaVersion, UniqueColumns.NONE, false, null);
   }
 
   /** Asks for the connection only when a statement's parameters are ready. */
   public RowStore(Supplier<Connection> connection, Table table) {
-    this(connection, table.schemaVersion(), UniqueColumns.of(table), false);
+    this(
+        connection,
+        table.schemaVersion(),
+        UniqueColumns.of(table),
+        false,
+        table.writeTraits().arbiterName());
   }
 
   private RowStore(
       Supplier<Connection> connection,
       SchemaVersion schemaVersion,
       UniqueColumns uniqueColumns,
-      boolean keepsEpoch) {
+      boolean keepsEpoch,
+      @Nullable String arbiterName) {
+    this.arbiterName = arbiterName;
     this.connection = connection;
     this.schemaVersion = schemaVersion;
     this.uniqueColumns = uniqueColumns;
@@ -65,7 +74,8 @@ public final class RowStore {
    * replaces.
    */
   public RowStore forSuccessors(List<Change> changes) {
-    return new RowStore(connection, schemaVersion, uniqueColumns, RowSql.keepsEpoch(changes));
+    return new RowStore(
+        connection, schemaVersion, uniqueColumns, RowSql.keepsEpoch(changes), arbiterName);
   }
 
   /**
@@ -187,10 +197,13 @@ public final class RowStore {
       return List.of();
     }
     ChangeRelation relation = createRowRelation(changes, arrivals);
-    String keyNames = schemaVersion.joinKeyColumns("%s", ", ");
+    String arbiter =
+        arbiterName == null
+            ? "(" + schemaVersion.joinKeyColumns("%s", ", ") + ")"
+            : "ON CONSTRAINT " + Sql.quoteIdentifier(arbiterName);
     String sql =
-        "WITH written AS (%s ON CONFLICT (%s) DO NOTHING RETURNING 1) SELECT count(*) FROM written"
-            .formatted(rowSql.getInsert(relation), keyNames);
+        "WITH written AS (%s ON CONFLICT %s DO NOTHING RETURNING 1) SELECT count(*) FROM written"
+            .formatted(rowSql.getInsert(relation), arbiter);
     if (Sql.queryInt(connection.get(), sql, relation.getParameters()) == changes.size()) {
       return List.of();
     }

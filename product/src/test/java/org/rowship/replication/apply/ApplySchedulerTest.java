@@ -149,6 +149,24 @@ class ApplySchedulerTest {
     return entries;
   }
 
+  @Test
+  void largeRejectedBatchIsRetriedRarelyUntilItsDelayIsCancelled() throws SQLException {
+    appendEntries(1, 1, 12 << 20);
+    ApplyFailure rejection =
+        new ApplyFailure(ApplyFailure.Kind.OTHER, new SQLException("rejected", "23514"));
+    int attemptCount = 0;
+    for (int second = 0; second < 300; second++) {
+      for (ScheduledBatch batch : scheduleBatches()) {
+        attemptCount++;
+        scheduler.recordResult(batch, rejection, nowNanos);
+      }
+    }
+    assertThat(attemptCount).isBetween(6, 12);
+    assertThat(scheduleBatches()).isEmpty();
+    scheduler.cancelRetryDelays(nowNanos);
+    assertThat(scheduleBatches()).hasSize(1);
+  }
+
   private List<ScheduledBatch> scheduleBatches() throws SQLException {
     nowNanos += Duration.ofSeconds(1).toNanos();
     return scheduler.scheduleBatches(VersionVector.EMPTY, nowNanos);

@@ -1,0 +1,215 @@
+package org.rowship.replication.constraint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
+import static org.rowship.operations.conflict.ConcurrentEdits.assertRefused;
+import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.operations.conflict.ConcurrentEdits;
+import org.rowship.testing.TestCluster;
+
+/** Unusual rows and constraints block no channel, and many collisions cost linear work. */
+class CollisionRecoveryIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              ConcurrentEdits.OFFICES,
+              "parcel: {}\nroster: {}\nstop: {}\nlabel: {}\nrate: {}\nbooking: {}\nslot: {}\nline: {}\nscan: {}\nstock: {}",
+              """
+          CREATE TABLE parcel (id int PRIMARY KEY, code text UNIQUE, weight int);
+          CREATE TYPE shift AS ENUM ('early', 'late');
+          CREATE DOMAIN required_shift AS shift NOT NULL;
+          CREATE TABLE roster (id int PRIMARY KEY, shift required_shift UNIQUE);
+          CREATE TABLE stop (route int, position int, PRIMARY KEY (route, position), UNIQUE (position, route) DEFERRABLE);
+          CREATE TABLE label (id int PRIMARY KEY, document xml, parts xml[]);
+          CREATE TABLE rate (id int PRIMARY KEY, zone int, lane int, UNIQUE NULLS NOT DISTINCT (zone, lane));
+          CREATE TABLE booking (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), during int4range, EXCLUDE USING gist (during WITH &&));
+          CREATE TABLE slot (id int PRIMARY KEY, position int UNIQUE);
+          CREATE TABLE line (parcel_id int REFERENCES parcel, number int, PRIMARY KEY (parcel_id, number));
+          CREATE TABLE scan (scanned_at timestamptz PRIMARY KEY, note text);
+          CREATE TABLE stock (id int PRIMARY KEY, code text UNIQUE, level int);
+          CREATE FUNCTION rowship_merge(winner stock, loser stock) RETURNS TABLE (code text, level int) LANGUAGE sql STABLE
+            AS 'SELECT winner.code, greatest(winner.level, loser.level)';
+          CREATE FUNCTION observe_scan() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+          CREATE TRIGGER observe_scan AFTER UPDATE ON scan FOR EACH ROW EXECUTE FUNCTION observe_scan();
+          ALTER TABLE scan ENABLE REPLICA TRIGGER observe_scan
+          """)
+          .withPostgresSetting("timezone", "Europe/Ljubljana");
+
+  /** A backend publishes its counters at the latest when it ends. */
+  private static long readHeadCounter(String query) throws Exception {
+    cluster.waitUntilConverged();
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.waitUntilValue(
+        "head",
+        "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()",
+        0);
+    long count = cluster.queryLong("head", query);
+    cluster.start("head", ProcessKind.AGENT);
+    return count;
+  }
+
+  private static void assertParcels(int minId, String... expectedIds) throws SQLException {
+    assertEverywhere(
+        cluster,
+        "SELECT id FROM parcel WHERE id - " + minId + " BETWEEN 0 AND 9 ORDER BY id",
+        expectedIds);
+  }
+
+  @Test
+  void rowThatItsTableRefusesDelaysNoOtherReturn() throws Exception {
+    editConcurrently(
+        cluster,
+        "INSERT INTO parcel VALUES (1, 'a', -1), (2, 'b', 1)",
+        "INSERT INTO parcel VALUES (3, 'a', 1), (4, 'b', 1)");
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(office, "ALTER TABLE parcel ADD CONSTRAINT positive CHECK (weight > 0)");
+    }
+    cluster.execute("head", "UPDATE parcel SET code = NULL WHERE id IN (3, 4)");
+    cluster.waitUntilConverged();
+    assertParcels(0, "2", "3", "4");
+    assertEverywhere(
+        cluster,
+        "SELECT row_key ->> 'id' FROM rowship.conflict WHERE state = 'open' AND return_error LIKE '%positive%'",
+        "1");
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(office, "ALTER TABLE parcel DROP CONSTRAINT positive");
+      cluster.waitUntilValue(office, "SELECT weight FROM parcel WHERE id = 1", -1);
+    }
+  }
+
+  @Test
+  void evictsByADomainOverAnEnum() throws Exception {
+    editConcurrently(
+        cluster, "INSERT INTO roster VALUES (1, 'late')", "INSERT INTO roster VALUES (2, 'late')");
+    assertEverywhere(cluster, "SELECT id FROM roster", "2");
+  }
+
+  @Test
+  void insertsBesideADeferrableConstraintOnTheKey() throws Exception {
+    editConcurrently(
+        cluster, "INSERT INTO stop VALUES (1, 1)", "INSERT INTO stop VALUES (1, 1), (1, 2)");
+    assertEverywhere(cluster, "SELECT count(*) FROM stop", "2");
+  }
+
+  @Test
+  void refusesXmlThatNoOtherOfficeCouldStore() throws Exception {
+    String element = "xmlelement(name barcode, chr(29))";
+    assertRefused(
+        cluster,
+        "head",
+        "INSERT INTO label VALUES (1, " + element + ")",
+        "2200N",
+        "not well-formed");
+    assertRefused(
+        cluster,
+        "head",
+        "INSERT INTO label VALUES (1, NULL, ARRAY[" + element + "])",
+        "2200N",
+        "not well-formed");
+    cluster.execute(
+        "head",
+        "INSERT INTO label VALUES (1, 'text <a/>', '{<b/>,NULL}'), (2, '<!DOCTYPE a><a/>', NULL)");
+    cluster.waitUntilValue("depot", "SELECT count(*) FROM label", 2);
+  }
+
+  @Test
+  void appliesChangesOnAServerThatQuotesAllIdentifiers() throws Exception {
+    cluster.executeAsAdmin("depot", "ALTER ROLE ALL SET quote_all_identifiers = on");
+    try {
+      cluster.kill("depot", ProcessKind.AGENT);
+      cluster.start("depot", ProcessKind.AGENT);
+      cluster.execute("head", "INSERT INTO parcel VALUES (21, 'quoted')");
+      cluster.waitUntilValue("depot", "SELECT code FROM parcel WHERE id = 21", "quoted");
+    } finally {
+      cluster.executeAsAdmin("depot", "ALTER ROLE ALL RESET quote_all_identifiers");
+    }
+  }
+
+  @Test
+  void reportsAnOrphanWhoseKeyWasChanged() throws Exception {
+    cluster.execute("head", "INSERT INTO parcel VALUES (11)");
+    editConcurrently(
+        cluster, "INSERT INTO line VALUES (11, 1)", "DELETE FROM parcel WHERE id = 11");
+    cluster.execute("head", "UPDATE line SET number = 2");
+    for (String office : cluster.getOfficeNames()) {
+      cluster.waitUntilValue(
+          office, "SELECT row_key ->> 'number' FROM rowship.conflict WHERE table_name = 'line'", 2);
+    }
+  }
+
+  @Test
+  void logsAKeyInUtc() throws Exception {
+    cluster.execute("head", "INSERT INTO scan VALUES ('2026-01-01 12:00+00')");
+    editConcurrently(cluster, "UPDATE scan SET note = 'a'", "UPDATE scan SET note = 'b'");
+    assertEverywhere(
+        cluster,
+        "SELECT row_key ->> 'scanned_at' FROM rowship.conflict WHERE table_name = 'scan'",
+        "2026-01-01T12:00:00+00:00");
+  }
+
+  @Test
+  void mergesALoserOnceItsEvictedWinnerHasReturned() throws Exception {
+    cluster.execute("head", "INSERT INTO stock VALUES (1, NULL, 0), (2, NULL, 0)");
+    editConcurrently(
+        cluster,
+        "UPDATE stock SET level = 9; UPDATE stock SET code = 'a' WHERE id = 2",
+        "UPDATE stock SET code = 'a' WHERE id = 1");
+    assertEverywhere(cluster, "SELECT id FROM stock", "2");
+    cluster.execute("depot", "DELETE FROM stock");
+    cluster.waitUntilValue("depot", "SELECT code || level FROM stock", "a9");
+  }
+
+  @Test
+  void evictsAndReturnsManyRowsWithLinearWork() throws Exception {
+    String insert = "INSERT INTO rate SELECT n + %s, NULL, n FROM generate_series(1, 3000) n";
+    editConcurrently(cluster, insert.formatted(0), insert.formatted(10_000));
+    cluster.execute("depot", "DELETE FROM rate");
+    assertThat(
+            readHeadCounter(
+                "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_user_tables WHERE relname = 'rate'"))
+        .isLessThan(3000 * 300);
+    assertEverywhere(cluster, "SELECT count(*) || ' ' || max(id) FROM rate", "3000 3000");
+  }
+
+  @Test
+  void settlesAChainOfCollisionsInFewPasses() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.cutLink("depot");
+    for (int index = 0; index < 200; index++) {
+      cluster.execute(
+          index % 2 == 0 ? "depot" : "head",
+          "INSERT INTO booking (during) VALUES (int4range(%s, %s))".formatted(index, index + 2));
+    }
+    cluster.healLink("depot");
+    cluster.waitUntilConverged();
+    cluster.execute("depot", "DELETE FROM booking WHERE lower(during) = 199");
+    String countWrites = "SELECT count(DISTINCT xmin::text || ' ' || cmin::text) FROM booking";
+    cluster.waitUntilConverged();
+    assertEverywhere(
+        cluster, "SELECT count(*) || ' ' || max(lower(during) % 2) FROM booking", "100 0");
+    assertThat(cluster.queryLong("head", countWrites)).isLessThan(10);
+  }
+
+  @Test
+  void appliesABacklogOfSwapsWithFewRollbacks() throws Exception {
+    cluster.execute("head", "INSERT INTO slot SELECT n, n FROM generate_series(1, 600) n");
+    cluster.waitUntilConverged();
+    cluster.execute(
+        "depot",
+        """
+        DO $$ BEGIN FOR n IN 1..300 LOOP
+          UPDATE slot SET position = 0 WHERE id = n; UPDATE slot SET position = n WHERE id = n + 300; UPDATE slot SET position = n + 300 WHERE id = n;
+        END LOOP; END $$
+        """);
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT count(*) FROM slot WHERE abs(id - position) = 300", "600");
+    assertThat(cluster.queryLong("head", "SELECT count(DISTINCT xmin::text) FROM slot"))
+        .as("subtransactions")
+        .isLessThan(10);
+  }
+}

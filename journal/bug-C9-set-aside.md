@@ -1,0 +1,22 @@
+# C9: `conflict set-aside` failed or removed valid rows
+
+**Found by** the testers of conflicts and of stress.
+
+**Cause.** The trial differed from apply: it ran deferred triggers after each part of its bisection, never evicted, and ignored each unique
+violation. The job wrote its replacement like any update.
+
+**Fix.**
+
+- The trial and the job run with evictions, so a remaining collision is a trigger's, and is a rejection.
+- Deferred triggers run once for each segment. Only if they fail is it bisected with them. A segment does not mark its transactions, so the
+  last 64 refused changes are tried together, which restores a transaction that the bisection has split.
+- A replacement that repeats the stored values is an internal write, which replica triggers do not see.
+- The merger leaves a loser alone whose winner is exactly 2 µs later, which is how `SetAsideRule` stamps a replacement. A flag would have
+  needed a new format at every office; a chance match only leaves a conflict open.
+- The retry delay of a rejected batch grows with its size, up to a minute. A set-aside cancels it.
+
+**Limit.** Another office whose trigger refuses every update of the row refuses the replacement too.
+
+**Tests.** `SetAsideTriggerIT`, `ApplySchedulerTest.largeRejectedBatchIsRetriedRarelyUntilItsDelayIsCancelled`.
+
+**Cost.** After its cause is removed, a large transaction can wait up to a minute for its next attempt.

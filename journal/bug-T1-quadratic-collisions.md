@@ -1,0 +1,19 @@
+# T1: collisions took quadratic time
+
+**Found by** the testers of conflicts, clients, stress, snapshots and histories.
+
+| Cause | Fix |
+|---|---|
+| Statements on `rowship.violation` scanned a table's entries for each key | `ANY` forces the index probe |
+| Each evicted row returned by itself, with about 8 statements | `Reinstater` plans a page in memory and writes it in sets, which it splits on a collision |
+| Each pass over the evictions unblocked one link of a chain | Pages come in descending rank, and the plan sees its own evictions |
+| Each evicting transaction examined all unreported evictions | It examines its own |
+| `a = x OR a IS NULL AND x IS NULL` used no index and no hash | One branch for each combination of nulls in the first four columns; a shadow uses a window |
+| A batch of swaps was bisected down to single swaps | If its net effect collides and a key repeats, its changes are written in order, by the loop that replica triggers use |
+
+**Open.** `secondary_index_probe`: with stale statistics, the planner probes a smaller non-unique index instead of the primary key. A row
+comparison would exclude that index, but before PostgreSQL 18 it scans all entries that share the first key column. It was not built.
+
+**Tests.** The last three of `CollisionRecoveryIT`, which count rows read, statements and subtransactions.
+
+**Cost.** Not measured. A batch with a real collision and a repeated key makes one more attempt.
