@@ -26,6 +26,9 @@ BEGIN
     EXCEPTION WHEN SQLSTATE 'RS999' THEN
       counter := nextval('rowship.key_counter');
     END;
+  ELSIF counter > clock_micros + 100000 AND to_regproc('rowship.skip_earlier_keys') IS NOT NULL THEN
+    PERFORM rowship.skip_earlier_keys(clock_micros);
+    counter := nextval('rowship.key_counter');
   END IF;
   RETURN (${office_id}::bigint << 51) | counter;
 END $$;

@@ -16,13 +16,15 @@ CREATE OR REPLACE FUNCTION rowship.draws_from(p pg_proc, sequence_name name) RET
 $$;
 
 -- Returns the sequences that may feed a unique column of the tables. A sequence that no column names is matched
--- with the columns that have no default. is_assignable means that it gets this office's range.
+-- with the columns that have no default. is_assignable means that it gets this office's range. is_bound means that
+-- a dependency, a trigger or a conventional name shows its use.
 CREATE OR REPLACE FUNCTION rowship.get_key_sequences(tables regclass[])
-RETURNS TABLE (sequence regclass, relation regclass, column_name name, is_assignable boolean)
+RETURNS TABLE (sequence regclass, relation regclass, column_name name, is_assignable boolean, is_bound boolean)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   WITH unique_column AS MATERIALIZED (
     SELECT attrelid, attnum, attname, relname, base_oid::regtype AS type,
-      NOT atthasdef AND attidentity = '' AND bool_or(indnkeyatts = 1) AS is_supplied
+      NOT atthasdef AND attidentity = '' AS lacks_default,
+      bool_or(indnkeyatts = 1 OR attname IN ('id', relname || '_id')) AS is_identifier
     FROM pg_index JOIN pg_class c ON c.oid = indrelid JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey),
       rowship.get_base_type(atttypid, atttypmod)
     WHERE indrelid = ANY (tables) AND indisunique
@@ -30,7 +32,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     GROUP BY 1, 2, 3, 4, 5, atthasdef, attidentity
     UNION
     -- The application's own key, in a table that has no primary key but the added one.
-    SELECT attrelid, attnum, attname, relname, atttypid::regtype, false FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+    SELECT attrelid, attnum, attname, relname, atttypid::regtype, false, true FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
     WHERE attrelid = ANY (tables) AND atthasdef AND attname IN ('id', relname || '_id') AND NOT EXISTS (
       SELECT FROM pg_index JOIN pg_attribute k ON k.attrelid = indrelid AND k.attnum = indkey[0]
       WHERE indrelid = c.oid AND indisprimary AND k.attname <> 'row_id')),
@@ -51,27 +53,34 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
       JOIN candidate s ON rowship.draws_from(p, s.relname)
     UNION
     -- next_key() has replaced the default that named the sequence.
-    SELECT to_regclass(substring(value FROM '''(.*)''::regclass')), attrelid, attnum
+    SELECT s.oid, attrelid, attnum
     FROM rowship.replicated_table t CROSS JOIN jsonb_each_text(restore_actions) JOIN pg_attribute ON attrelid = t.relation AND attname = key
+      JOIN candidate s ON s.oid = to_regclass(substring(value FROM '''(.*)''::regclass'))
     UNION
     -- A default that names its sequence as text has no dependency.
     SELECT s.oid, adrelid, adnum FROM pg_attrdef JOIN candidate s
       ON relname = substring(pg_get_expr(adbin, adrelid) FROM '([^''".]+)"?''::text\)::regclass')
     WHERE adbin::text ~ (':funcid ' || 'nextval'::regproc::oid || ' ')),
   unlinked AS (
-    SELECT s.oid, attrelid, attname, type, is_unbounded, starts_with(s.relname, u.relname || '_') OR EXISTS (
-      SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-      WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND strpos(prosrc, s.relname) > 0 AND strpos(lower(prosrc), 'new.' || attname) > 0) AS is_named
-    FROM candidate s, unique_column u WHERE is_supplied AND (SELECT typcategory IN ('N', 'S') FROM pg_type t WHERE t.oid = type)
-      AND s.oid NOT IN (SELECT oid FROM link))
+    SELECT s.oid, attrelid, attname, type, is_unbounded, is_bound, is_bound OR starts_with(s.relname, u.relname || '_') AS is_named
+    FROM candidate s, unique_column u, LATERAL (
+      SELECT lower(s.relname) = lower(u.relname || '_' || attname || '_seq')
+        -- Of a composite key, only a number that is its identifier or its only one.
+        OR lower(s.relname) = lower(u.relname || '_seq') AND (is_identifier OR type = ANY ('{int2,int4,int8}'::regtype[]) AND NOT EXISTS (
+          SELECT FROM unique_column o WHERE o.attrelid = u.attrelid AND o.attnum <> u.attnum AND o.type = ANY ('{int2,int4,int8}'::regtype[])))
+        OR EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+          WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND strpos(prosrc, s.relname) > 0 AND strpos(lower(prosrc), 'new.' || attname) > 0
+            AND (is_identifier OR lower(prosrc) ~ ('new[.]' || regexp_replace(attname, '[^a-z0-9_]', '.', 'g') || '[ :]*=[^;]*nextval')))) b (is_bound)
+    WHERE lacks_default AND (SELECT typcategory IN ('N', 'S') FROM pg_type t WHERE t.oid = type)
+      AND s.oid NOT IN (SELECT oid FROM link) AND (is_identifier OR is_bound))
   SELECT oid, attrelid, attname, is_unbounded AND (type = ANY ('{int2,int4,int8}'::regtype[]) OR type = 'text'::regtype AND EXISTS (
     -- A cast or a prefix keeps all digits, unlike lpad or to_char.
     SELECT FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
-      AND pg_get_expr(adbin, adrelid) ~ '^\((''[^'']*''::text \|\| \(?)?nextval\([^()]*\)\)(::text\)?)?$'))
+      AND pg_get_expr(adbin, adrelid) ~ '^\((''[^'']*''::text \|\| \(?)?nextval\([^()]*\)\)(::text\)?)?$')), true
   FROM candidate JOIN link USING (oid) JOIN unique_column USING (attrelid, attnum)
   UNION ALL
   SELECT oid, attrelid, attname, is_unbounded AND CASE WHEN is_named THEN type = ANY ('{int2,int4,int8}'::regtype[])
-    ELSE type = 'int8'::regtype AND NOT bool_or(type = ANY ('{int2,int4}'::regtype[])) OVER (PARTITION BY oid) END
+    ELSE type = 'int8'::regtype AND NOT bool_or(type = ANY ('{int2,int4}'::regtype[])) OVER (PARTITION BY oid) END, is_bound
   FROM unlinked WHERE is_named OR oid NOT IN (SELECT oid FROM unlinked WHERE is_named
     -- An AFTER trigger that names none of the tables numbers local rows.
     UNION SELECT s.oid FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid AND pronamespace <> 'rowship'::regnamespace
@@ -79,27 +88,6 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     WHERE NOT tgisinternal AND tgtype & 2 = 0
       AND NOT EXISTS (SELECT FROM unique_column u WHERE lower(u.relname) = ANY (regexp_split_to_array(lower(prosrc), '\W+'))));
 $$;
-
--- Gives this office's range to the key sequences of the tables and to those that have any office's range. They are
--- advanced to a clock of 10,000 values a second, so a rebuilt or restored office continues above its earlier keys.
-CREATE OR REPLACE FUNCTION rowship.assign_sequence_ranges(tables regclass[]) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  range_start bigint := rowship.get_office_id()::int8 << 51;
-  clock_value bigint := range_start + greatest(0, (date_part('epoch', clock_timestamp()) - 1735689600) * 1e4)::int8;
-  s pg_sequence;
-BEGIN
-  FOR s IN SELECT q.* FROM pg_sequence q JOIN pg_class c ON c.oid = seqrelid WHERE pg_has_role(relowner, 'USAGE')
-    AND (rowship.has_office_range(q) OR seqrelid IN (SELECT sequence FROM rowship.get_key_sequences(tables) WHERE is_assignable))
-  LOOP
-    IF s.seqmin <> range_start THEN
-      EXECUTE format('ALTER SEQUENCE %s AS bigint MINVALUE %s MAXVALUE %s START %s RESTART',
-        s.seqrelid::regclass, range_start, range_start + (1::int8 << 44) - 1, clock_value);
-    ELSIF coalesce(pg_sequence_last_value(s.seqrelid), s.seqstart) + s.seqincrement < clock_value THEN
-      PERFORM setval(s.seqrelid, clock_value);
-    END IF;
-  END LOOP;
-END $$;
 
 -- Returns the table that an inherited column comes from, once the fixes for the tables have ended their inheritance.
 -- Only there can its type be changed.

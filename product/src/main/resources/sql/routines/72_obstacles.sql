@@ -86,14 +86,14 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
 $$;
 
 -- Returns the sequences that would give the same unique value at two offices.
-CREATE OR REPLACE FUNCTION rowship.find_sequence_obstacles(tables regclass[]) RETURNS TABLE (message text, fix text)
+CREATE OR REPLACE FUNCTION rowship.find_sequence_obstacles(tables regclass[], is_bound_only boolean) RETURNS TABLE (message text, fix text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT format('the sequence %1$s may feed %2$s, and gives the same values at each office; use rowship.next_key(), '
       'or an unbounded sequence that is OWNED BY a bigint column; if equal values are harmless, run COMMENT ON SEQUENCE %1$s IS ''rowship: local''',
     sequence, string_agg(format('%s.%I', relation, column_name), ', ' ORDER BY relation::text, column_name)), NULL
   FROM rowship.get_key_sequences(tables) JOIN pg_sequence s ON seqrelid = sequence
     JOIN pg_attribute ON attrelid = relation AND attname = column_name LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-  WHERE NOT rowship.has_office_range(s) AND (pg_get_expr(adbin, adrelid) ~ '\mnextval\(') IS NOT TRUE
+  WHERE (is_bound OR NOT is_bound_only) AND NOT rowship.has_office_range(s) AND (pg_get_expr(adbin, adrelid) ~ '\mnextval\(') IS NOT TRUE
   GROUP BY sequence HAVING NOT bool_or(is_assignable AND relation NOT IN (SELECT relation FROM rowship.replicated_table))
   UNION ALL
   SELECT DISTINCT format('table %s computes the unique column %I from a sequence, so offices would use the same values; use rowship.next_key() in its default',

@@ -19,7 +19,11 @@ final class SetupWiring {
   static void startEnrolment(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin)
       throws Exception {
     // The database may have been restored, and its sequences with it.
-    office.pool.run(connection -> SerialColumns.assignRanges(connection, List.of()));
+    office.pool.run(
+        connection -> {
+          SerialColumns.assignRanges(connection, List.of());
+          SerialColumns.advanceRanges(connection);
+        });
     engine.setEnrolmentHandler(
         EnrolmentService.startService(office.directory, engine, rpc, admin, office.tasks));
   }

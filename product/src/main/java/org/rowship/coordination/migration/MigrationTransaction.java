@@ -208,6 +208,7 @@ final class MigrationTransaction {
       DdlGuard.recordDefinition(connection, table);
       tables.add(table);
     }
+    SerialColumns.assignAttachedRanges(connection, tables);
     if (!LocalState.hasRows(connection)) {
       FirstCopyGuard.installPolicies(connection, tables);
     }

@@ -15,6 +15,7 @@ import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.CopyReader;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
+import org.rowship.storage.catalog.SerialColumns;
 import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.store.StoredChanges;
 import org.slf4j.Logger;
@@ -47,6 +48,8 @@ final class OutboxRecovery {
       throws SQLException, InterruptedException, ExecutionException {
     LOG.warn(
         "the replication slot is missing or invalid; capturing from the outbox tables until a new slot has waited for the open transactions");
+    // Until then, the missing slot makes inserts check for keys of a restored sequence.
+    pool.run(SerialColumns::advanceRanges);
     pool.run(ReplicationSlot::invalidate);
     CompletableFuture<String> slotName = new CompletableFuture<>();
     tasks.start("slot-creation", () -> slotName.complete(ReplicationSlot.create(replication)));

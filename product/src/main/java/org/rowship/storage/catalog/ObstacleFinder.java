@@ -56,8 +56,9 @@ public final class ObstacleFinder {
   }
 
   /**
-   * Describes each column that is too narrow for its keys, or that names large objects. It checks
-   * {@code tableIds} and the tables from which their keys come, or all tables if that is null.
+   * Describes each column that is too narrow for its keys, draws them from a sequence without a
+   * range, or names large objects. It checks {@code tableIds} and the tables from which their keys
+   * come, or all tables if that is null.
    */
   public static List<String> findColumnObstacles(
       Connection connection, @Nullable List<Integer> tableIds) throws SQLException {
@@ -67,8 +68,10 @@ public final class ObstacleFinder {
         WITH RECURSIVE source (relation) AS (
           SELECT relation FROM rowship.replicated_table WHERE (table_id = ANY (?::int[])) IS NOT FALSE
           UNION SELECT confrelid::regclass FROM source JOIN pg_constraint ON conrelid = relation AND contype = 'f')
-        SELECT message FROM rowship.find_column_obstacles(ARRAY(
-          SELECT relation FROM source JOIN rowship.replicated_table USING (relation) WHERE definition IS NOT NULL))
+        SELECT message FROM (SELECT ARRAY(
+          SELECT relation FROM source JOIN rowship.replicated_table USING (relation) WHERE definition IS NOT NULL)) t (tables), LATERAL (
+          SELECT message FROM rowship.find_column_obstacles(tables)
+          UNION ALL SELECT message FROM rowship.find_sequence_obstacles(tables, is_bound_only => true)) obstacle
         """,
         tableIds == null ? null : (Object) Ints.toArray(tableIds));
   }
@@ -114,7 +117,8 @@ public final class ObstacleFinder {
     dependents.forEach(dependent -> scriptParts.add("\n" + dependent.createScript()));
     if (areTablesNew) {
       addObstacles(
-          "SELECT * FROM rowship.find_sequence_obstacles(?::regclass[]) ORDER BY 1", tables);
+          "SELECT * FROM rowship.find_sequence_obstacles(?::regclass[], is_bound_only => false) ORDER BY 1",
+          tables);
     }
     // Renames come last, because the other fixes use the old names.
     addObstacles(

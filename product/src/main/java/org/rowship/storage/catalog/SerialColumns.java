@@ -19,6 +19,29 @@ public final class SerialColumns {
       FROM rowship.get_unique_serial_columns(?::regclass) a LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
       WHERE a.atttypid = 'int8'::regtype
       """;
+
+  /** A default names its sequence as text, so after a rename only the ownership finds it. */
+  private static final String RESTORE_ACTIONS =
+      """
+      SELECT key, CASE WHEN name IS NULL OR to_regclass(name) IS NOT NULL THEN value
+        ELSE coalesce('SET DEFAULT nextval(' || quote_literal(pg_get_serial_sequence(relation::text, key)) || ')', 'DROP DEFAULT') END
+      FROM rowship.replicated_table, jsonb_each_text(restore_actions), replace(substring(value FROM '''(.*)''::regclass'), $$''$$, $$'$$) name
+      WHERE relation = ?::regclass
+      """;
+
+  private static final String IS_SEQUENCE_SHARED =
+      """
+      SELECT EXISTS (SELECT FROM pg_get_serial_sequence(?, ?) name,
+        rowship.get_key_sequences(ARRAY(SELECT relation FROM rowship.replicated_table WHERE relation <> ?::regclass))
+        WHERE sequence = name::regclass)
+      """;
+
+  private static final String SHARED_DEFAULT =
+      """
+      SELECT format('ALTER TABLE %s ALTER %I SET DEFAULT nextval(%L)', table_name, column_name, pg_get_serial_sequence(table_name, column_name))
+      FROM (VALUES (?::text, ?::text)) target (table_name, column_name)
+      """;
+
   private static final String RANGE_REMOVAL =
       """
       SELECT format('ALTER SEQUENCE %s NO MINVALUE NO MAXVALUE START 1 RESTART', seqrelid::regclass)
@@ -27,12 +50,15 @@ public final class SerialColumns {
 
   /**
    * Without a sequence, {@code currval(pg_get_serial_sequence(...))} would be null, not an error.
+   * An application that reserves blocks of keys relies on the increment.
    */
   private static final String IDENTITY_REPLACEMENT =
       """
-      SELECT format('ALTER TABLE %1$s ALTER %2$I DROP IDENTITY; CREATE SEQUENCE %3$s; ALTER SEQUENCE %3$s OWNER TO %4$s;'
-        ' ALTER SEQUENCE %3$s OWNED BY %1$s.%2$I', table_name, column_name, pg_get_serial_sequence(table_name, column_name), relowner::regrole)
-      FROM (VALUES (?::text, ?::text)) target (table_name, column_name) JOIN pg_class ON oid = table_name::regclass
+      SELECT format('ALTER TABLE %1$s ALTER %2$I DROP IDENTITY; CREATE SEQUENCE %3$s INCREMENT %5$s; ALTER SEQUENCE %3$s OWNER TO %4$s;'
+        ' ALTER SEQUENCE %3$s OWNED BY %1$s.%2$I; %6$s SELECT rowship.assign_sequence_range(%3$L)', table_name, column_name, name, relowner::regrole, abs(seqincrement),
+        (SELECT string_agg(format('GRANT %s ON %s TO %s;', privilege_type, name, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')), '') FROM aclexplode(relacl)))
+      FROM (VALUES (?::text, ?::text)) target (table_name, column_name), pg_get_serial_sequence(table_name, column_name) name,
+        pg_class JOIN pg_sequence ON seqrelid = oid WHERE oid = name::regclass
       """;
 
   private static final String SEQUENCE_REMOVAL =
@@ -42,8 +68,8 @@ public final class SerialColumns {
   private SerialColumns() {}
 
   /**
-   * Gives this office its own range of each sequence that feeds a key of {@code tables}, and
-   * advances those that have one. It must precede {@link #adaptColumns}.
+   * Gives this office its own range of each sequence that feeds a key of {@code tables}. It must
+   * precede {@link #adaptColumns}.
    */
   public static void assignRanges(Connection connection, List<TableConfig> tables)
       throws SQLException {
@@ -52,6 +78,28 @@ public final class SerialColumns {
         connection,
         "SELECT rowship.assign_sequence_ranges(?::regclass[])",
         (Object) names.toArray(String[]::new));
+  }
+
+  /** Keeps the sequences with a range above the values that they gave before a restore. */
+  public static void advanceRanges(Connection connection) throws SQLException {
+    Sql.call(connection, "SELECT rowship.advance_sequence_ranges()");
+  }
+
+  /**
+   * Gives this office's range to each sequence that the running migration has attached to a key of
+   * {@code alteredTables}, or of any table if it has changed a sequence.
+   */
+  public static void assignAttachedRanges(Connection connection, List<Table> alteredTables)
+      throws SQLException {
+    Sql.call(
+        connection,
+        """
+        SELECT rowship.assign_bound_ranges(array_agg(relation)) FROM rowship.replicated_table
+        WHERE definition IS NOT NULL AND (table_id = ANY (?::int[])
+          OR EXISTS (SELECT FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE least(age(s.xmin), age(c.xmin)) <= 0))
+        HAVING count(*) > 0
+        """,
+        (Object) alteredTables.stream().mapToInt(Table::id).toArray());
   }
 
   /** Switches unique bigint columns to global keys, and lets the agent write identity columns. */
@@ -73,15 +121,19 @@ public final class SerialColumns {
     }
   }
 
-  /** Each restored sequence continues above the values that did not come from next_key(). */
+  /**
+   * Each restored sequence continues above the values that did not come from next_key(). One that
+   * feeds another replicated table keeps its range.
+   */
   static void restoreColumns(Connection connection, String table) throws SQLException {
-    for (Map.Entry<String, String> column :
-        readActions(
-            connection,
-            "SELECT key, value FROM rowship.replicated_table, jsonb_each_text(restore_actions) WHERE relation = ?::regclass",
-            table)) {
+    for (Map.Entry<String, String> column : readActions(connection, RESTORE_ACTIONS, table)) {
       if (!column.getValue().equals(SET_ALWAYS)) {
         alterColumn(connection, table, column.getKey(), "DROP DEFAULT");
+      }
+      if (!column.getValue().equals(SET_ALWAYS)
+          && Sql.queryBoolean(connection, IS_SEQUENCE_SHARED, table, column.getKey(), table)) {
+        Sql.executeGenerated(connection, SHARED_DEFAULT, table, column.getKey());
+        continue;
       }
       if (column.getValue().startsWith("ADD")) {
         Sql.executeGenerated(connection, SEQUENCE_REMOVAL, table, column.getKey());

@@ -1,0 +1,36 @@
+# L8: keys repeated after a restore
+
+Found by the testers of the network and of operator tools.
+
+## A counter that is ahead of the clock
+
+Only the clock kept a restored counter above its earlier keys. A 16-digit natural key in another table, or one call under a wrong
+clock, put the counter ahead of it. It then counted by 1, and a restore repeated it exactly.
+
+Now the first call of each incarnation in that state jumps by the time since the last jump. A later restore of the same backup
+jumps further than an earlier one can have counted. If the recorded time is in the future, the jump is the clock modulo 19 hours,
+and two runs of n keys overlap with a probability of n in 2^36. Sequences with an office range jump in the same way.
+
+A stored offset to the clock fails if the backup precedes the first call after the clock's correction. A random jump at each start
+would use up the keys in a crash loop.
+
+## `nextval` before the agent has started
+
+Only the agent advanced the sequences with a range. `nextval` cannot be intercepted, so the stamp trigger checks the inserted key.
+If the database lacks its replication slot, as a base backup, a dump and a promoted standby do, a key below the clock advances
+the sequences and fails with `40001`. Otherwise the check is a constant in the plan.
+
+Refusing after every database start would also cover file copies. It would fail valid inserts after each plain restart, because
+applications keep reserved blocks of keys across it.
+
+## Still open
+
+- A restored file copy has its slot, so it cannot be told from a restart. Its sequences repeat until the agent starts. So do keys
+  that are not `bigint`, and those that were drawn before the agent's start and are inserted after it.
+- If the clock is set back with the disk, nothing in the office differs from its earlier run.
+
+In both, the rows meet as a logged conflict.
+
+**Tests.** `SequenceRangeIT.restoredSequenceGivesNoSavedKeyBeforeTheAgentStarts` and `countersAheadOfTheClockGiveNewKeysAfterEachRestore`.
+
+**Cost.** One constant condition in the stamp trigger of a table with a `bigint` key.

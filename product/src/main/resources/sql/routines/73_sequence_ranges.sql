@@ -1,0 +1,104 @@
+-- Gives this office its range of a sequence, and keeps the sequence above the values that it gave before a restore.
+
+-- The position in each range at 10,000 values a second.
+CREATE OR REPLACE FUNCTION rowship.get_range_clock() RETURNS bigint LANGUAGE sql
+RETURN greatest(0, (date_part('epoch', clock_timestamp()) - 1735689600) * 1e4)::int8;
+
+-- Returns how far a counter that is ahead of its clock must jump in a new incarnation. Each restore of one backup then
+-- starts above what the earlier ones drew. If the earlier clock was ahead too, the low bits of the clock separate them.
+CREATE OR REPLACE FUNCTION rowship.compute_counter_jump(clock bigint, earlier_clock bigint, period bigint) RETURNS bigint LANGUAGE sql IMMUTABLE
+RETURN CASE WHEN earlier_clock <= clock THEN clock - earlier_clock ELSE clock % period END;
+
+CREATE OR REPLACE FUNCTION rowship.assign_sequence_range(sequence regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  range_start bigint := rowship.get_office_id()::int8 << 51;
+BEGIN
+  EXECUTE format('ALTER SEQUENCE %s AS bigint MINVALUE %s MAXVALUE %s START %s RESTART',
+    sequence, range_start, range_start + (1::int8 << 44) - 1, range_start + rowship.get_range_clock());
+END $$;
+
+-- Advances the sequences that have this office's range to the clock, once in each incarnation.
+CREATE OR REPLACE FUNCTION rowship.advance_sequence_ranges() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  -- A minute of the clock, which exceeds what concurrent callers draw between the read and setval.
+  margin constant bigint := 600000;
+  clock bigint := rowship.get_range_clock();
+  s pg_sequence;
+  next_value bigint;
+BEGIN
+  -- The lock excludes a second caller. The exception releases it at once.
+  LOCK TABLE rowship.range_lock IN EXCLUSIVE MODE;
+  IF pg_sequence_last_value('rowship.range_origin') IS DISTINCT FROM rowship.get_origin() THEN
+    FOR s IN SELECT q.* FROM pg_sequence q JOIN pg_class c ON c.oid = seqrelid
+      WHERE pg_has_role(relowner, 'USAGE') AND rowship.has_office_range(q) AND seqmin >> 51 = rowship.get_office_id()
+    LOOP
+      next_value := coalesce(pg_sequence_last_value(s.seqrelid), s.seqstart) + s.seqincrement;
+      IF next_value < s.seqmin + clock THEN
+        PERFORM setval(s.seqrelid, s.seqmin + clock);
+      ELSIF next_value > s.seqmin + clock + margin THEN
+        PERFORM setval(s.seqrelid, least(s.seqmax,
+          next_value + margin + rowship.compute_counter_jump(clock, pg_sequence_last_value('rowship.range_clock'), 1::int8 << 30)));
+      END IF;
+    END LOOP;
+    PERFORM setval('rowship.range_clock', clock), setval('rowship.range_origin', rowship.get_origin());
+  END IF;
+  RAISE SQLSTATE 'RS999';
+EXCEPTION WHEN SQLSTATE 'RS999' THEN
+END $$;
+
+-- Gives this office's range to the key sequences of the tables, and to those that have another office's range.
+CREATE OR REPLACE FUNCTION rowship.assign_sequence_ranges(tables regclass[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM rowship.assign_sequence_range(seqrelid) FROM pg_sequence q JOIN pg_class c ON c.oid = seqrelid
+  WHERE pg_has_role(relowner, 'USAGE') AND seqmin <> rowship.get_office_id()::int8 << 51
+    AND (rowship.has_office_range(q) OR seqrelid IN (
+      -- A head office of format 1 adds a table whose key is too narrow for the range.
+      SELECT sequence FROM rowship.get_key_sequences(tables) JOIN pg_attribute ON attrelid = relation AND attname = column_name
+      WHERE is_assignable GROUP BY sequence
+      HAVING NOT bool_or((rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype))));
+END $$;
+
+-- For tables that already replicate. A sequence stays as it is if its use is a guess, or a column is too narrow for the range.
+CREATE OR REPLACE FUNCTION rowship.assign_bound_ranges(tables regclass[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  missing record;
+BEGIN
+  FOR missing IN
+    SELECT sequence, array_agg(relation) AS relations FROM rowship.get_key_sequences(tables) JOIN pg_sequence s ON seqrelid = sequence
+    WHERE is_bound AND NOT rowship.has_office_range(s) GROUP BY sequence HAVING bool_and(is_assignable)
+  LOOP
+    IF NOT EXISTS (SELECT FROM rowship.get_global_key_columns(missing.relations) JOIN pg_attribute ON attrelid = relation AND attname = column_name
+        WHERE (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype)) THEN
+      PERFORM rowship.assign_sequence_range(missing.sequence);
+    END IF;
+  END LOOP;
+END $$;
+
+-- A base backup, a dump and a standby lack the slot, until the agent has started.
+CREATE OR REPLACE FUNCTION rowship.is_slot_missing() RETURNS boolean LANGUAGE sql
+RETURN NOT EXISTS (SELECT FROM rowship.local_state JOIN pg_replication_slots s ON s.slot_name::text = local_state.slot_name WHERE database = current_database());
+
+-- IMMUTABLE lets each plan compute it once, so it costs nothing for a row.
+CREATE OR REPLACE FUNCTION rowship.may_be_restored() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN rowship.is_slot_missing();
+END $$;
+
+-- Returns whether a restored sequence has given key before it was advanced, which this function does.
+CREATE OR REPLACE FUNCTION rowship.is_stale_key(key bigint) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF key >> 44 <> rowship.get_office_id() << 7 OR NOT rowship.is_slot_missing()
+      OR NOT EXISTS (SELECT FROM pg_sequence s WHERE rowship.has_office_range(s)) THEN
+    RETURN false;
+  END IF;
+  PERFORM rowship.advance_sequence_ranges();
+  RETURN key & ((1::int8 << 44) - 1) < pg_sequence_last_value('rowship.range_clock');
+END $$;
+
+REVOKE ALL ON FUNCTION rowship.assign_sequence_range, rowship.advance_sequence_ranges, rowship.assign_bound_ranges,
+  rowship.is_slot_missing, rowship.may_be_restored, rowship.is_stale_key FROM PUBLIC;
