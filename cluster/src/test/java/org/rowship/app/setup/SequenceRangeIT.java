@@ -1,7 +1,10 @@
 package org.rowship.app.setup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.rowship.cluster.ProcessKind.AGENT;
 import static org.rowship.cluster.ProcessKind.BOTH;
+import static org.rowship.cluster.ProcessKind.DATABASE;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.coordination.membership.Backups;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 
@@ -123,6 +127,32 @@ final class SequenceRangeIT {
                 "depot",
                 "SELECT gate || ' ' || count(*) FROM public.gate_event GROUP BY gate ORDER BY 1"))
         .containsExactly("common 10", "depot 50", "head 50");
+  }
+
+  @Test
+  void restoredSequenceGivesNoSavedKeyBeforeTheAgentStarts() throws Exception {
+    String insert = "INSERT INTO parcel VALUES (nextval('parcel_id_seq'), '%s')";
+    cluster.execute("depot", insert.formatted("before backup"));
+    Backups backups = new Backups(cluster, "depot");
+    Path backup = backups.createBaseBackup();
+    cluster.kill("depot", BOTH);
+    cluster.start("depot", DATABASE);
+    cluster.execute("depot", insert.formatted("after restart"));
+    cluster.start("depot", AGENT);
+    cluster.waitUntilConverged();
+
+    backups.restoreBaseBackup(backup);
+    cluster.start("depot", DATABASE);
+    assertThatThrownBy(() -> cluster.execute("depot", insert.formatted("stale")))
+        .extracting("SQLState")
+        .isEqualTo("40001");
+    cluster.execute("depot", insert.formatted("after restore"));
+    cluster.execute(
+        "depot", "INSERT INTO parcel SELECT id, note FROM parcel ON CONFLICT DO NOTHING");
+    cluster.start("depot", AGENT);
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryStrings("head", "SELECT note FROM public.parcel ORDER BY id"))
+        .containsExactly("before backup", "after restart", "after restore");
   }
 
   @Test

@@ -145,7 +145,9 @@ public final class CaptureTriggers {
     variables.put("new_compact_key", tombstones.getCompactKey("NEW"));
     variables.put(
         "value_guard",
-        IntervalGuard.getTriggerCheck(connection, table) + XmlGuard.getTriggerCheck(table));
+        IntervalGuard.getTriggerCheck(connection, table)
+            + StaleKeyGuard.getTriggerCheck(table)
+            + XmlGuard.getTriggerCheck(table));
     variables.put("position_guard", hasColumnAfterStamp(connection, table) ? POSITION_GUARD : "");
     variables.put(
         "stamp_settings",
