@@ -64,6 +64,8 @@ final class MigrationRecipesIT {
 
   @Test
   void flywayKeepsItsHistory() throws Exception {
+    String function = "CREATE OR REPLACE FUNCTION get_surcharge() RETURNS int RETURN ";
+    writeFile("R__surcharge.sql", function + 5);
     writeFile("V1__create.sql", "CREATE TABLE truck (id int PRIMARY KEY)");
     for (String office : cluster.getOfficeNames()) {
       configureFlyway(office).baselineOnMigrate(true).baselineVersion("0").load().migrate();
@@ -72,8 +74,10 @@ final class MigrationRecipesIT {
     Path schemaChange =
         writeFile("V2__add_axles.sql", "ALTER TABLE truck ADD axles int NOT NULL DEFAULT 2;");
     writeFile("V3__insert.sql", "INSERT INTO truck (id, axles) VALUES (1, 5);");
+    Path repeatableChange = writeFile("R__surcharge.sql", function + 7);
 
     cluster.runCommand("schema", "apply", schemaChange.toString()).assertSuccess();
+    cluster.runCommand("schema", "apply", repeatableChange.toString()).assertSuccess();
     configureFlyway("head").target("2").skipExecutingMigrations(true).load().migrate();
     configureFlyway("head").target("3").load().migrate();
 
@@ -84,6 +88,7 @@ final class MigrationRecipesIT {
       assertThat(flyway.info().current().getVersion()).hasToString("3");
       assertThat(flyway.migrate().migrationsExecuted).isZero();
       assertThat(cluster.queryLong(office, "SELECT axles FROM truck")).isEqualTo(5);
+      assertThat(cluster.queryLong(office, "SELECT get_surcharge()")).isEqualTo(7);
     }
   }
 

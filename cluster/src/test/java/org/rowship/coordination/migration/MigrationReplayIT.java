@@ -143,6 +143,22 @@ final class MigrationReplayIT {
         .containsExactlyInAnyOrder("pickup", "pickup_0", "pickup_1");
   }
 
+  /** The hub's PostgreSQL builds both without the search path, if it is version 17 or later. */
+  @Test
+  void buildsAnIndexAndAViewWhoseFunctionsHaveUnqualifiedNames() throws Exception {
+    issueScript(
+        """
+        CREATE FUNCTION get_factor() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1000';
+        CREATE FUNCTION to_grams(bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT $1 * get_factor()';
+        CREATE INDEX ON item (to_grams(weight));
+        CREATE FUNCTION get_weight() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT weight FROM item WHERE id = 1); END';
+        CREATE VIEW first_weight AS SELECT get_weight();
+        CREATE MATERIALIZED VIEW stored_weight AS TABLE first_weight
+        """);
+    waitUntilEqual("item");
+    assertThat(cluster.queryLong("hub-1", "TABLE stored_weight")).isEqualTo(5);
+  }
+
   @Test
   void addsATableOnceItEqualsThatOfTheHeadOffice() throws Exception {
     cluster.execute(

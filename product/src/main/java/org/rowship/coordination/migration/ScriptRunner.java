@@ -12,6 +12,9 @@ import org.rowship.platform.database.SqlStates;
 
 /** Runs a migration's script as the tables' owner, inside the caller's transaction. */
 final class ScriptRunner {
+  /** The SQLSTATEs of an undefined function, table, column, object or schema. */
+  static final String UNDEFINED_NAME = "42883|42P01|42703|42704|3F000";
+
   private static final String WRITES_ROWS =
       "a migration runs at every office, so it must not write rows of a replicated table; run INSERT, UPDATE and DELETE afterwards as ordinary SQL at one office";
 
@@ -38,7 +41,8 @@ final class ScriptRunner {
   /** Runs a script that the head office has accepted. */
   static void runScript(Connection connection, SchemaChange change) throws SQLException {
     RangedSequences sequences = new RangedSequences(connection, change.script());
-    runAsOwner(connection, change, () -> executeSql(connection, change.script()));
+    runAsOwner(
+        connection, change, () -> RestrictedSearchPath.runScript(connection, change.script()));
     sequences.restoreRanges();
   }
 

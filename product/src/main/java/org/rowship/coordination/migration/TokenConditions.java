@@ -12,9 +12,6 @@ import org.rowship.platform.database.SqlStates;
  * the catalog, so the script need not have altered its table.
  */
 final class TokenConditions {
-  /** An undefined function, table, column, object or schema. */
-  private static final String UNDEFINED_NAME = "42883|42P01|42703|42704|3F000";
-
   private record Condition(String tableName, String expression) {}
 
   private TokenConditions() {}
@@ -56,7 +53,7 @@ final class TokenConditions {
           "SELECT (\n%s\n) FROM (SELECT) one LEFT JOIN (TABLE %s LIMIT 1) t ON true"
               .formatted(condition.expression(), condition.tableName()));
     } catch (SQLException e) {
-      if (SqlStates.hasState(e, UNDEFINED_NAME)) {
+      if (SqlStates.hasState(e, ScriptRunner.UNDEFINED_NAME)) {
         throw e;
       }
     }

@@ -1,0 +1,69 @@
+package org.rowship.coordination.migration;
+
+import com.google.common.base.Throwables;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.List;
+import org.postgresql.util.ServerErrorMessage;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+
+/**
+ * Runs a script that an older PostgreSQL may have accepted. From version 17, an index or a
+ * materialized view is built without the session's search path, so a function with unqualified
+ * names in its body needs a path of its own.
+ */
+final class RestrictedSearchPath {
+  private static final int FIRST_MAJOR_VERSION = 17;
+
+  private RestrictedSearchPath() {}
+
+  static void runScript(Connection connection, String script) throws SQLException {
+    if (connection.getMetaData().getDatabaseMajorVersion() < FIRST_MAJOR_VERSION) {
+      ScriptRunner.executeSql(connection, script);
+      return;
+    }
+    Savepoint start = connection.setSavepoint();
+    try {
+      ScriptRunner.executeSql(connection, script);
+    } catch (SQLException e) {
+      if (!SqlStates.hasState(e, ScriptRunner.UNDEFINED_NAME)) {
+        throw e;
+      }
+      connection.rollback(start);
+      // An earlier statement may create the function.
+      for (ScriptText.Statement statement : new ScriptText(script).getStatements()) {
+        runStatement(connection, statement.text());
+      }
+    }
+    connection.releaseSavepoint(start);
+  }
+
+  /** Each retry gives the script's search path to the functions in the error's context. */
+  private static void runStatement(Connection connection, String statement) throws SQLException {
+    for (boolean isDone = false; !isDone; ) {
+      Savepoint start = connection.setSavepoint();
+      try {
+        ScriptRunner.executeSql(connection, statement);
+        isDone = true;
+      } catch (SQLException e) {
+        ServerErrorMessage error = SqlStates.getServerError(Throwables.getRootCause(e));
+        if (error == null || !SqlStates.hasState(e, ScriptRunner.UNDEFINED_NAME)) {
+          throw e;
+        }
+        connection.rollback(start);
+        List<String> alterations =
+            Sql.queryStrings(
+                connection,
+                "SELECT rowship.list_search_path_fixes(?::pg_catalog.text, pg_catalog.current_setting('search_path'))",
+                error.getWhere());
+        if (alterations.isEmpty()) {
+          throw e;
+        }
+        Sql.execute(connection, String.join(";", alterations));
+      }
+      connection.releaseSavepoint(start);
+    }
+  }
+}
