@@ -61,7 +61,7 @@ BEGIN
       PERFORM rowship.check_first_copy(TG_RELID);
     END IF;
     ${position_guard}
-    IF rowship.has_replica_triggers(${relations}) AND OLD._version IS NOT NULL THEN
+    IF OLD._version IS NOT NULL THEN
       PERFORM rowship.check_key_update(TG_RELID);
     END IF;
     IF ${is_partitioned} AND OLD._version IS NOT NULL THEN

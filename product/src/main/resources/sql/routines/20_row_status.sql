@@ -39,7 +39,7 @@ LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
   converted_value jsonb;
 BEGIN
-  EXECUTE format('SELECT pg_catalog.to_jsonb($1::%s)', type_name::regtype) INTO converted_value USING literal;
+  EXECUTE format('SELECT pg_catalog.to_jsonb(%s)', rowship.get_literal_sql('$1', type_name::regtype::text)) INTO converted_value USING literal;
   RETURN converted_value;
 EXCEPTION WHEN OTHERS THEN
   RETURN to_jsonb(literal);

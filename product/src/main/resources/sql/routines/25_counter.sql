@@ -5,7 +5,7 @@
 -- The stamp triggers call these functions with the application's search_path.
 
 -- The session's pending statistics show what its transaction may have done, and an application cannot reset them.
-CREATE OR REPLACE FUNCTION rowship.has_statistics() RETURNS boolean LANGUAGE sql IMMUTABLE
+CREATE OR REPLACE FUNCTION rowship.has_statistics() RETURNS boolean LANGUAGE sql STABLE
 RETURN current_setting('track_counts')::boolean;
 
 -- Draws from change_counter in a window of its own, for a change whose counter must show when it was made.
@@ -81,6 +81,14 @@ RETURN CASE WHEN pg_advisory_xact_lock_shared(${counter_lock_prefix} + window_st
 CREATE OR REPLACE FUNCTION rowship.has_counter_block() RETURNS boolean LANGUAGE sql
 RETURN current_setting('rowship.counter_window', true) = 'block';
 
+-- For any other role, lastval() raises an error after a draw.
+CREATE OR REPLACE FUNCTION rowship.can_read_lastval() RETURNS boolean LANGUAGE sql
+RETURN has_sequence_privilege(session_user, 'rowship.change_counter'::regclass, 'SELECT');
+
+-- Returns whether rowship.draw_block_counter() suffices.
+CREATE OR REPLACE FUNCTION rowship.draws_unobserved_block() RETURNS boolean LANGUAGE sql
+RETURN rowship.has_counter_block() AND NOT rowship.can_read_lastval();
+
 -- In one expression, no cancellation can come between the end of a block and the reservation of the next.
 CREATE OR REPLACE FUNCTION rowship.draw_block_counter() RETURNS bigint LANGUAGE sql
 RETURN CASE WHEN nextval('rowship.block_offset') = ${min_block_offset} OR currval('rowship.counter_owner') <> txid_current()
@@ -96,6 +104,7 @@ END $$;
 
 REVOKE ALL ON FUNCTION rowship.has_statistics, rowship.draw_ordered_counter, rowship.reserve_block, rowship.reserve_first_block,
   rowship.may_own_counters, rowship.get_window_start, rowship.accept_window_counter,
+  rowship.can_read_lastval, rowship.draws_unobserved_block,
   rowship.read_lastval, rowship.draw_window_counter, rowship.has_counter_block, rowship.draw_block_counter, rowship.draw_counter FROM PUBLIC;
 
 -- The counters that open transactions may own. prepared_id is null unless the transaction is prepared.

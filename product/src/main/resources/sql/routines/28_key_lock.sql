@@ -14,10 +14,8 @@ RETURN (SELECT CASE
     WHEN typname = 'uuid' THEN repeat('0', 32) END
   FROM pg_type WHERE oid = type_oid);
 
--- The next functions are IMMUTABLE so that a trigger's plan evaluates them once.
--- A change of any table that the plan names as a constant invalidates it.
-CREATE OR REPLACE FUNCTION rowship.has_replica_triggers(VARIADIC relations regclass[]) RETURNS boolean
-LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION rowship.query_replica_triggers(relations regclass[]) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid JOIN pg_namespace s ON s.oid = p.pronamespace
     WHERE g.tgrelid = ANY (relations) AND g.tgenabled IN ('A', 'R') AND s.nspname NOT IN ('rowship', 'rowship_shadow'));
@@ -25,10 +23,10 @@ END $$;
 
 -- Returns whether a filler row could be refused or observed. A concurrent index build waits for all writers before its
 -- index is ready. So inserts, which count such an index, write placeholders before the agent relies on them.
-CREATE OR REPLACE FUNCTION rowship.needs_placeholders(root regclass, counts_unready_indexes boolean)
-RETURNS boolean LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+CREATE OR REPLACE FUNCTION rowship.query_placeholder_need(root regclass, counts_unready_indexes boolean)
+RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-  RETURN rowship.has_replica_triggers(root)
+  RETURN rowship.query_replica_triggers(ARRAY[root])
     OR EXISTS (SELECT FROM pg_class c WHERE c.oid = root AND (c.relkind = 'p'
       OR c.relnamespace IN (SELECT pnnspid FROM pg_publication_namespace)))
     OR EXISTS (SELECT FROM pg_publication WHERE puballtables)
@@ -42,4 +40,14 @@ BEGIN
     OR EXISTS (SELECT FROM rowship.replicated_table WHERE relation = root AND token);
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.find_filler_value, rowship.has_replica_triggers, rowship.needs_placeholders FROM PUBLIC;
+-- The next functions are IMMUTABLE so that a trigger's plan evaluates them once. A change of any table that the plan
+-- names as a constant invalidates it. Each calls a VOLATILE function, which takes a new snapshot at READ COMMITTED,
+-- because that of a COPY precedes the DDL for whose lock it has waited.
+CREATE OR REPLACE FUNCTION rowship.has_replica_triggers(VARIADIC relations regclass[]) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN rowship.query_replica_triggers(relations);
+
+CREATE OR REPLACE FUNCTION rowship.needs_placeholders(root regclass, counts_unready_indexes boolean) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN rowship.query_placeholder_need(root, counts_unready_indexes);
+
+REVOKE ALL ON FUNCTION rowship.find_filler_value, rowship.query_replica_triggers, rowship.query_placeholder_need,
+  rowship.has_replica_triggers, rowship.needs_placeholders FROM PUBLIC;

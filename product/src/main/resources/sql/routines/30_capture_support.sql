@@ -108,9 +108,7 @@ BEGIN
 END $$;
 
 -- Returns whether the stamp trigger is enabled, and is the last BEFORE trigger of each row's insert or update.
--- A trigger's plan evaluates it once, like rowship.has_replica_triggers.
-CREATE OR REPLACE FUNCTION rowship.is_stamp_final(VARIADIC relations regclass[]) RETURNS boolean
-LANGUAGE plpgsql IMMUTABLE AS $$
+CREATE OR REPLACE FUNCTION rowship.query_stamp_final(relations regclass[]) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   -- An answer from a snapshot that precedes the triggers would stay in the session's plan.
   IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') AND EXISTS (SELECT FROM unnest(relations) relation
@@ -122,6 +120,10 @@ BEGIN
     SELECT tgname FROM pg_trigger WHERE tgrelid = relation AND tgtype & 3 = 3 AND tgtype & 20 <> 0 AND tgenabled IN ('O', 'A')
     ORDER BY tgname DESC LIMIT 1));
 END $$;
+
+-- A trigger's plan evaluates it once, like rowship.has_replica_triggers.
+CREATE OR REPLACE FUNCTION rowship.is_stamp_final(VARIADIC relations regclass[]) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN rowship.query_stamp_final(relations);
 
 -- Returns whether an insert with this counter is likely to find a tombstone, or must not be restamped.
 -- The stored row is the same with either answer.
@@ -144,5 +146,5 @@ CREATE OR REPLACE FUNCTION rowship.get_next_epoch(base_epoch int, base_holder in
 RETURN base_epoch + (base_holder = 0 AND holder <> 0)::int;
 
 REVOKE ALL ON FUNCTION rowship.redefine_has_rows, rowship.check_first_copy, rowship.capture_evicted_delete,
-  rowship.check_image, rowship.append_chunks, rowship.is_marker_due, rowship.replace_tombstone, rowship.is_stamp_final,
+  rowship.check_image, rowship.append_chunks, rowship.is_marker_due, rowship.replace_tombstone, rowship.query_stamp_final, rowship.is_stamp_final,
   rowship.is_lookup_useful, rowship.extend_lookup_limit, rowship.may_have_written, rowship.get_next_epoch FROM PUBLIC;

@@ -17,14 +17,37 @@ BEGIN
   FROM resolved WHERE (SELECT typtype <> 'd' FROM pg_type WHERE oid = type_oid) ORDER BY attnum;
 END $$;
 
+-- Returns whether a cast from text to the type would run a user's function instead of the type's input function.
+-- IMMUTABLE lets a plan evaluate it once, together with its choice of the cast.
+CREATE OR REPLACE FUNCTION rowship.has_text_cast(target regtype) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_cast WHERE castsource = 'text'::regtype AND castmethod = 'f' AND casttarget >= 16384
+    AND casttarget = (rowship.get_base_type(target, -1)).base_oid);
+END $$;
+
+-- Calls the input function of the type of sample, which no cast can be made to do.
+CREATE OR REPLACE FUNCTION rowship.parse_literal(literal text, sample anyelement) RETURNS anyelement LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  parsed record := pg_catalog.jsonb_populate_record(ROW(sample), pg_catalog.jsonb_build_object('f1', literal));
+BEGIN
+  RETURN parsed.f1;
+END $$;
+
+-- Returns SQL for the value whose text form is text_sql. The CASE keeps a domain from checking the sample.
+CREATE OR REPLACE FUNCTION rowship.get_literal_sql(text_sql text, type_name text) RETURNS text LANGUAGE sql STABLE
+RETURN format(CASE WHEN rowship.has_text_cast(type_name::regtype)
+  THEN 'rowship.parse_literal(%1$s, CASE WHEN false THEN NULL::%2$s END)::%2$s' ELSE '(%s)::%s' END, text_sql, type_name);
+
 -- Returns the condition that the row t has the key in the JSON expression key_sql.
 CREATE OR REPLACE FUNCTION rowship.get_key_match(relation regclass, key_sql text) RETURNS text LANGUAGE sql STABLE
-RETURN (SELECT string_agg(format('t.%1$I = (%2$s ->> %1$L)::%3$s', name, key_sql, base_type), ' AND ')
+RETURN (SELECT string_agg(format('t.%I = %s', name, rowship.get_literal_sql(format('%s ->> %L', key_sql, name), base_type)), ' AND ')
   FROM rowship.get_columns(relation) WHERE is_key);
 
 -- Returns SQL for the text form of a value, without a cast that a user has defined. Only xml's cast keeps its declaration.
 CREATE OR REPLACE FUNCTION rowship.get_text_sql(value_sql text, base_type text) RETURNS text LANGUAGE sql STABLE
 RETURN format(CASE base_type WHEN 'xml' THEN '(%s)::text'
+  WHEN 'xml[]' THEN '(%s)::text[]::text'
   ELSE 'CASE WHEN pg_catalog.num_nulls(%1$s) = 0 THEN pg_catalog.concat(%1$s) END' END, value_sql);
 
 -- Returns SQL for the names of the columns in which the row t differs from the exact values in values_sql.
@@ -33,7 +56,7 @@ CREATE OR REPLACE FUNCTION rowship.get_difference_sql(relation regclass, column_
 LANGUAGE sql STABLE
 RETURN (SELECT format('pg_catalog.array_remove(ARRAY[%s]::text[], NULL)', string_agg(
     format('CASE WHEN %s COLLATE "C" IS DISTINCT FROM %s THEN %L END', rowship.get_text_sql(format('t.%I', name), base_type),
-      rowship.get_text_sql(format('(%s ->> %L)::%s', values_sql, name, base_type), base_type), name), ', '))
+      rowship.get_text_sql(rowship.get_literal_sql(format('%s ->> %L', values_sql, name), base_type), base_type), name), ', '))
   FROM rowship.get_columns(relation) WHERE column_names IS NULL OR name = ANY (column_names));
 
 -- Returns null if either row is deleted, or if this office's types reject the values.

@@ -87,7 +87,7 @@ BEGIN
   LOOP
     PERFORM rowship.set_resolving_conflict(step.conflict_id);
     EXECUTE format('UPDATE %s t SET %s FROM unnest($1, $2) c (row_key, row_values) WHERE %s', relation,
-      (SELECT string_agg(format('%1$I = (c.row_values ->> %1$L)::%2$s', name, base_type), ', ')
+      (SELECT string_agg(format('%I = %s', name, rowship.get_literal_sql(format('c.row_values ->> %L', name), base_type)), ', ')
         FROM rowship.get_columns(relation) WHERE name = ANY (assigned_columns)), key_match)
     USING step.keys, step.row_values;
     GET DIAGNOSTICS row_count = ROW_COUNT;

@@ -101,7 +101,9 @@ class InternalWriteIT {
     cluster.execute("depot", "CALL rowship.acquire_token('rate', '{\"id\": 1}', '100s')");
     cluster.execute("depot", "UPDATE rate SET price = 1");
     cluster.waitUntilConverged();
-    assertThat(cluster.queryString("head", AUDIT)).isEqualTo("UPDATE");
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryString(office, AUDIT)).as(office).isEqualTo("UPDATE");
+    }
   }
 
   @Test

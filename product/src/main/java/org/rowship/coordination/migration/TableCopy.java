@@ -26,14 +26,16 @@ final class TableCopy {
   /** A user-defined type is stored as text, because the script may alter it. */
   private static final String COPIED_COLUMNS =
       """
-      SELECT string_agg(format('t.%I::%s AS c%s', attname, CASE WHEN base_oid < 16384 THEN format_type(base_oid, -1) ELSE 'text' END, attnum), ', ')
+      SELECT string_agg(format('%s AS c%s', CASE WHEN base_oid < 16384 THEN format('t.%I::%s', attname, format_type(base_oid, -1))
+        ELSE rowship.get_text_sql(format('t.%I', attname), format_type(base_oid, -1)) END, attnum), ', ')
       FROM pg_attribute, rowship.get_base_type(atttypid, -1) WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped
       """;
 
   private static final String INSERT =
       """
       SELECT format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM ', t.relation, string_agg(quote_ident(a.attname), ', '),
-        string_agg(format('(%s)::%s', coalesce(c.attname::text, m.first_default, 'NULL'), format_type(a.atttypid, a.atttypmod)), ', '))
+        string_agg(CASE WHEN c.atttypid = 'text'::regtype THEN rowship.get_literal_sql(c.attname, format_type(a.atttypid, a.atttypmod))
+          ELSE format('(%s)::%s', coalesce(c.attname::text, m.first_default, 'NULL'), format_type(a.atttypid, a.atttypmod)) END, ', '))
       FROM rowship.replicated_table t JOIN pg_attribute a ON a.attrelid = t.relation
         LEFT JOIN pg_attribute c ON c.attrelid = ?::regclass AND c.attname = 'c' || a.attnum
         LEFT JOIN rowship.migration_column m ON m.relation = a.attrelid AND m.column_number = a.attnum

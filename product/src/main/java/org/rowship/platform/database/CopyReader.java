@@ -8,13 +8,15 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /** Streams a query with a binary COPY, which holds one row in memory at a time. */
-public final class CopyReader {
+public final class CopyReader implements AutoCloseable {
   private static final int FILE_HEADER_BYTES = 19;
 
+  private final Connection connection;
   private final CopyOut copy;
   private boolean isFirstRow = true;
 
   public CopyReader(Connection connection, String query) throws SQLException {
+    this.connection = connection;
     copy =
         connection
             .unwrap(PGConnection.class)
@@ -47,5 +49,15 @@ public final class CopyReader {
       }
     }
     return null;
+  }
+
+  /**
+   * Aborts the connection if rows remain, because its next statement would wait for them forever.
+   */
+  @Override
+  public void close() throws SQLException {
+    if (copy.isActive()) {
+      connection.abort(Runnable::run);
+    }
   }
 }

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowEdit;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
 import org.rowship.core.version.ChangeId;
+import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.store.CommitLock;
@@ -46,6 +48,9 @@ final class ObservedWriter {
 
   /** The unique columns of each such key that has a row after the changes so far. */
   private final Map<RowKey, ByteBuffer> uniqueImages = new HashMap<>();
+
+  /** The stamp of each such row. Stored ones are read only for tables that may get a transfer. */
+  private final Map<RowKey, Stamp> stamps = new HashMap<>();
 
   private final Map<Integer, UniqueColumns> uniqueColumnsByTableId = new HashMap<>();
 
@@ -82,7 +87,7 @@ final class ObservedWriter {
    */
   void writeAhead(CommitLock lock) throws SQLException {
     RowRun run = new RowRun();
-    while (isNextKeyMatched()
+    while (hasNextMatch(false)
         && !getTable(changes.get(nextIndex)).writeTraits().hasEarlyTrigger()
         && tryExtendRun(run, changes.get(nextIndex))) {
       nextIndex++;
@@ -95,8 +100,10 @@ final class ObservedWriter {
   void writeRemaining() throws SQLException {
     while (nextIndex < changes.size()) {
       Change change = changes.get(nextIndex);
-      if (isNextKeyMatched()) {
-        writeMatchedChanges();
+      if (hasNextMatch(false)) {
+        writeMatchedChanges(false);
+      } else if (hasNextMatch(true)) {
+        InternalWrite.STAMP.runMarked(transaction.getConnection(), () -> writeMatchedChanges(true));
       } else {
         transaction.setSequencePosition(change);
         SlowPath.applyChanges(transaction, List.of(change), key -> List.of(change));
@@ -121,6 +128,14 @@ final class ObservedWriter {
     tombstones.lockKeys(absent);
     // A local insert can commit just before the key lock is granted.
     locked.putAll(rows.lockRows(absent));
+    if (changes.stream()
+        .anyMatch(
+            change ->
+                change.key().tableId() == schemaVersion.tableId()
+                    && change.stamp().mayBeTransfer())) {
+      rows.readStamps(netChanges, false)
+          .forEach(stored -> stamps.put(stored.key(), stored.stamp()));
+    }
     Map<RowKey, ChangeId> tombstoneIds = new HashMap<>();
     tombstones.readStamps(absent).forEach(stored -> tombstoneIds.put(stored.key(), stored.id()));
     List<Change> matches = new ArrayList<>();
@@ -143,12 +158,12 @@ final class ObservedWriter {
     tombstones.writeTombstones(matches.stream().filter(Change::isDelete).toList());
   }
 
-  /** Writes the changes up to the next one whose key has not matched. */
-  private void writeMatchedChanges() throws SQLException {
+  /** Writes the changes up to the next one whose key has not matched, or of the other kind. */
+  private void writeMatchedChanges(boolean areTransfers) throws SQLException {
     List<RowRun> runs = new ArrayList<>();
     List<RowWrite> writes = new ArrayList<>();
-    while (isNextKeyMatched()) {
-      RowRun run = takeRun();
+    while (hasNextMatch(areTransfers)) {
+      RowRun run = takeRun(areTransfers);
       runs.add(run);
       writes.addAll(run.getWrites());
     }
@@ -162,13 +177,25 @@ final class ObservedWriter {
     }
   }
 
-  private boolean isNextKeyMatched() {
-    return nextIndex < changes.size() && matchedKeys.contains(changes.get(nextIndex).key());
+  private boolean hasNextMatch(boolean isTransfer) {
+    return nextIndex < changes.size()
+        && matchedKeys.contains(changes.get(nextIndex).key())
+        && isTransfer(changes.get(nextIndex)) == isTransfer;
   }
 
-  private RowRun takeRun() throws SQLException {
+  /** A token transfer repeats the row's values and edit time, and raises its epoch. */
+  private boolean isTransfer(Change change) {
+    Stamp replaced = stamps.get(change.key());
+    return replaced != null
+        && !change.isDelete()
+        && change.stamp().mayBeTransfer()
+        && change.stamp().tokenEpoch() > replaced.tokenEpoch()
+        && change.stamp().editedAtMicros() == replaced.editedAtMicros();
+  }
+
+  private RowRun takeRun(boolean areTransfers) throws SQLException {
     RowRun run = new RowRun();
-    while (isNextKeyMatched() && tryExtendRun(run, changes.get(nextIndex))) {
+    while (hasNextMatch(areTransfers) && tryExtendRun(run, changes.get(nextIndex))) {
       nextIndex++;
     }
     return run;
@@ -189,6 +216,7 @@ final class ObservedWriter {
       return false;
     }
     uniqueImages.compute(key, (unusedKey, unusedImage) -> image);
+    stamps.compute(key, (unusedKey, unusedStamp) -> image == null ? null : change.stamp());
     return true;
   }
 

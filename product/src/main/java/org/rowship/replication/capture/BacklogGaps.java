@@ -49,12 +49,13 @@ final class BacklogGaps {
               backlog.firstCounter,
               GapRule.getLastClosableCounter(backlog.lastCounter, backlog.isCurrent));
       unused.removeAll(CounterOwners.readOpenCounters(connection));
-      CopyReader reader =
+      try (CopyReader reader =
           new CopyReader(
               connection,
-              "SELECT int8send(counter) FROM rowship.outbox WHERE origin = " + backlog.origin);
-      for (byte[] counter = reader.read(); counter != null; counter = reader.read()) {
-        unused.removeRange(Longs.fromByteArray(counter), Longs.fromByteArray(counter));
+              "SELECT int8send(counter) FROM rowship.outbox WHERE origin = " + backlog.origin)) {
+        for (byte[] counter = reader.read(); counter != null; counter = reader.read()) {
+          unused.removeRange(Longs.fromByteArray(counter), Longs.fromByteArray(counter));
+        }
       }
       unused.removeAll(logged.getCounters(backlog.origin));
       if (unused.isFragmented()) {

@@ -102,6 +102,9 @@ public final class SegmentWriter {
       SlotAdvancer advancer = new SlotAdvancer(stream);
       tasks.startPeriodic("slot-heartbeat", SLOT_INTERVAL, stream::sendHeartbeat);
       tasks.startPeriodic("slot-advancer", SLOT_INTERVAL, () -> pool.run(advancer::run));
+      SpillWatchdog watchdog = new SpillWatchdog();
+      tasks.startPeriodic(
+          "slot-watchdog", SpillWatchdog.INTERVAL, () -> pool.run(watchdog::checkProgress));
       captureStream(stream, advancer, new StreamedTransactions(pool, log.getStore(), assembler));
     } catch (PSQLException e) {
       if (isSlotFailure(e)) {

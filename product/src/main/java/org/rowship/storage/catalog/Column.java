@@ -76,6 +76,9 @@ public record Column(
           .formatted(value);
     }
     // The output function of xml rewrites the XML declaration, and its cast does not.
+    if (baseType.equals("_xml")) {
+      return value + "::text[]::text";
+    }
     return STRING_TYPES.contains(baseType) || baseType.equals("xml")
         ? value + "::text"
         : "CASE WHEN num_nulls(" + value + ") = 0 THEN concat(" + value + ") END";
@@ -106,7 +109,11 @@ public record Column(
         : value + "::pg_catalog." + Sql.quoteIdentifier(baseType);
   }
 
+  /** Reads a wire value like {@code rowship.get_literal_sql}, without a user's cast from text. */
   public String fromWire(String value) {
-    return value + "::" + castType;
+    return baseType.equals("enum") || baseType.equals("other")
+        ? "CASE WHEN rowship.has_text_cast(%3$s) THEN rowship.parse_literal(%1$s, CASE WHEN false THEN NULL::%2$s END)::%2$s ELSE %1$s::%2$s END"
+            .formatted(value, castType, Sql.quoteLiteral(castType))
+        : value + "::" + castType;
   }
 }

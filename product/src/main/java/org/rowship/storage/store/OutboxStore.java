@@ -37,12 +37,13 @@ public final class OutboxStore {
   public static VersionVector readChangeIds(Connection connection, long first, long last)
       throws SQLException {
     Map<Long, CounterSet.Builder> counters = new HashMap<>();
-    CopyReader reader = new CopyReader(connection, COUNTER_RANGES.formatted(first, last));
-    for (byte[] bytes = reader.read(); bytes != null; bytes = reader.read()) {
-      ByteBuffer range = ByteBuffer.wrap(bytes);
-      counters
-          .computeIfAbsent(range.getLong(), origin -> new CounterSet.Builder())
-          .addRange(range.getLong(), range.getLong());
+    try (CopyReader reader = new CopyReader(connection, COUNTER_RANGES.formatted(first, last))) {
+      for (byte[] bytes = reader.read(); bytes != null; bytes = reader.read()) {
+        ByteBuffer range = ByteBuffer.wrap(bytes);
+        counters
+            .computeIfAbsent(range.getLong(), origin -> new CounterSet.Builder())
+            .addRange(range.getLong(), range.getLong());
+      }
     }
     VersionVector.Builder ids = new VersionVector.Builder();
     counters.forEach((origin, builder) -> ids.add(origin, builder.build()));

@@ -1,0 +1,50 @@
+package org.rowship.replication.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.platform.database.CopyReader;
+import org.rowship.testing.TestCluster;
+
+/** Capture survives what stalls its slot, and faults while it replaces the slot. */
+class SlotReplacementIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+          "head: {id: 1}\ndepot: {id: 2, parent: head}",
+          "item: {}",
+          """
+          CREATE TABLE item (id int PRIMARY KEY);
+          CREATE TABLE staging (body text); ALTER TABLE staging ALTER body SET STORAGE EXTERNAL
+          """);
+
+  @Test
+  void importWithASavepointForEachRowDoesNotStopCapture() throws Exception {
+    assumeThat(cluster.queryLong("depot", "SELECT current_setting('server_version_num')::int"))
+        .isLessThan(170000);
+    cluster.execute(
+        "depot",
+        """
+        DO $$ BEGIN FOR n IN 1..150000 LOOP
+          BEGIN INSERT INTO staging VALUES (repeat('x', 2400)); EXCEPTION WHEN unique_violation THEN END;
+        END LOOP; INSERT INTO item VALUES (1); END $$
+        """);
+    cluster.execute("depot", "INSERT INTO item VALUES (2); TRUNCATE staging");
+    cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id <= 2", 2);
+    assertThat(cluster.readAgentLog("depot")).contains("capturing from the outbox tables");
+  }
+
+  @Test
+  void abandonedCopyClosesItsConnectionInsteadOfBlockingIt() throws Exception {
+    try (Connection connection = cluster.connect("depot")) {
+      try (CopyReader reader =
+          new CopyReader(connection, "SELECT int4send(generate_series(1, 100000))")) {
+        assertThat(reader.read()).hasSize(Integer.BYTES);
+      }
+      assertThat(connection.isClosed()).isTrue();
+    }
+  }
+}

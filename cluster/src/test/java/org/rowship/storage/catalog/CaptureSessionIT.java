@@ -1,0 +1,128 @@
+package org.rowship.storage.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.StringReader;
+import java.sql.Connection;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.postgresql.PGConnection;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.TestCluster;
+
+/** Capture does not depend on a session's history or role, or on a user's casts. */
+class CaptureSessionIT {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE item (id bigserial PRIMARY KEY, name text);
+      CREATE TABLE scan (id int PRIMARY KEY, name text);
+      CREATE TYPE address AS (street text, city text);
+      CREATE TYPE stage AS ENUM ('booked', 'loaded');
+      CREATE DOMAIN known_address AS address NOT NULL;
+      CREATE FUNCTION parse_address(line text) RETURNS address LANGUAGE sql RETURN ROW(line, 'cast')::address;
+      CREATE FUNCTION parse_stage(line text) RETURNS stage LANGUAGE sql RETURN 'booked'::stage;
+      CREATE CAST (text AS address) WITH FUNCTION parse_address AS ASSIGNMENT;
+      CREATE CAST (text AS stage) WITH FUNCTION parse_stage;
+      CREATE TABLE parcel (stage stage PRIMARY KEY, sender address, receiver known_address, documents xml[])
+      """;
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+          "head: {id: 1}\ndepot: {id: 2, parent: head}", "item: {}\nscan: {}\nparcel: {}", SCHEMA);
+
+  @Test
+  void copyThatWaitedForAnIndexLeavesInsertsLockingTheirKeys() throws Exception {
+    try (Connection writer = cluster.connectAsAdmin("depot");
+        Connection migrator = cluster.connect("depot")) {
+      Sql.execute(migrator, "BEGIN; CREATE INDEX ON scan (lower(name))");
+      FutureTask<Long> copy =
+          new FutureTask<>(
+              () ->
+                  writer
+                      .unwrap(PGConnection.class)
+                      .getCopyAPI()
+                      .copyIn("COPY scan (id) FROM STDIN", new StringReader("1\n")));
+      new Thread(copy).start();
+      cluster.waitUntilValue(
+          "depot",
+          "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'scan'::regclass AND NOT granted",
+          "t");
+      Sql.execute(migrator, "COMMIT");
+      assertThat(copy.get()).isEqualTo(1);
+
+      Sql.execute(writer, "BEGIN; INSERT INTO scan VALUES (7)");
+      assertThat(
+              Sql.queryLong(
+                  writer,
+                  """
+                  SELECT count(*) FROM pg_locks JOIN rowship.replicated_table t ON t.relation = 'scan'::regclass
+                  WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND pg_locks.relation = ('rowship.tombstone_' || table_id)::regclass
+                  """))
+          .as("the lock of the placeholder's insert")
+          .isEqualTo(1);
+      Sql.execute(writer, "COMMIT");
+    }
+  }
+
+  @Test
+  void triggerCannotWriteInTheReplicaRoleOfASubscription() throws Exception {
+    cluster.execute(
+        "head",
+        """
+        CREATE TABLE feed (name text);
+        CREATE FUNCTION copy_feed() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO public.item (name) VALUES (NEW.name); RETURN NULL; END';
+        CREATE TRIGGER copy_feed AFTER INSERT ON feed FOR EACH ROW EXECUTE FUNCTION copy_feed();
+        ALTER TABLE feed ENABLE ALWAYS TRIGGER copy_feed
+        """);
+    assertThatThrownBy(
+            () ->
+                cluster.executeAsAdmin(
+                    "head",
+                    "SET session_replication_role = replica; INSERT INTO feed VALUES ('a')"))
+        .hasMessageContaining("INSERT on the replicated table public.item is refused");
+  }
+
+  @Test
+  void valuesBypassUsersCastsInApplyResolutionsAndMigrations() throws Exception {
+    String row = "SELECT concat_ws('|', stage, sender, receiver, documents[1]::text) FROM parcel";
+    String expected = "loaded|(Main,Koper)|<?xml version=\"1.0\"?>\n<a/>";
+    cluster.execute(
+        "depot",
+        "INSERT INTO parcel VALUES ('loaded', NULL, '(Main,Koper)', ARRAY[E'<?xml version=\"1.0\"?>\\n<a/>'::xml])");
+    cluster.waitUntilValue("head", row, expected);
+
+    cluster.cutLink("depot");
+    cluster.execute("depot", "UPDATE parcel SET sender = '(Dock,Split)'");
+    cluster.execute(
+        "head", "UPDATE parcel SET sender = '(a,b)'; UPDATE parcel SET sender = '(c,d)'");
+    cluster.healLink("depot");
+    cluster.waitUntilValue(
+        "head", "SELECT losing_row -> 'sender' ->> 'city' FROM rowship.conflict", "Split");
+    cluster.execute(
+        "head", "SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict");
+    cluster.waitUntilConverged();
+    cluster
+        .applyMigration("ALTER TABLE parcel ADD UNIQUE (sender)", "--allow-constraints")
+        .assertSuccess();
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryString(office, row))
+          .isEqualTo(expected.replace("loaded", "loaded|(Dock,Split)"));
+    }
+  }
+
+  @Test
+  void superusersLastvalIsTheLastKeyOfALargeTransaction() throws Exception {
+    try (Connection admin = cluster.connectAsAdmin("head")) {
+      Sql.execute(admin, "INSERT INTO item (name) SELECT 'bulk' FROM generate_series(1, 3000)");
+      long lastKey = Sql.queryLong(admin, "SELECT max(id) FROM item");
+      assertThat(Sql.queryLong(admin, "SELECT lastval()")).isEqualTo(lastKey);
+      Sql.execute(admin, "DELETE FROM item");
+      assertThat(Sql.queryLong(admin, "SELECT lastval()")).isEqualTo(lastKey);
+    }
+  }
+}
