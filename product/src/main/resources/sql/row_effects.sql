@@ -1,4 +1,5 @@
--- Compares each row that keeping a loser has replaced, and the loser's own key, with the table. Returns JSON.
+-- Compares each row that keeping a loser has replaced, and the loser's own key, with the table. Returns for each a hash
+-- of what it replaces, and JSON for the first rows. A row's values share 40,000 characters, which bounds the agent's memory.
 WITH conflict AS MATERIALIZED (
   SELECT table_name, row_key, replaced_row, other_replaced_rows FROM rowship.conflict
   WHERE conflict_id = ? AND kept = 'loser' AND kind <> 'foreign_key_violation'),
@@ -16,9 +17,13 @@ compared AS MATERIALIZED (
     UNION ALL
     SELECT NULL, table_name, NULL, row_key FROM conflict c
     WHERE NOT EXISTS (SELECT FROM replaced r WHERE (r.table_name, r.row_key) = (c.table_name, c.row_key))) r)
-SELECT jsonb_build_object('table', table_name, 'row_key', row_key::text, 'columns', d.columns,
-  'action', CASE WHEN old_row IS NULL THEN 'insert' WHEN new_row IS NULL THEN 'delete' ELSE 'update' END)::text
-FROM compared, LATERAL (
-  SELECT jsonb_agg(jsonb_build_object('name', name, 'before', old_row ->> name, 'after', new_row ->> name)) AS columns
-  FROM rowship.get_columns(table_name::regclass) WHERE (old_row -> name)::text IS DISTINCT FROM (new_row -> name)::text) d
+SELECT sha256(convert_to(jsonb_build_array(table_name, row_key, action, d.old_values)::text, 'UTF8')),
+  CASE WHEN row_number() OVER (ORDER BY row_index) <= ? THEN
+    jsonb_build_object('table', table_name, 'row_key', row_key::text, 'columns', d.columns, 'action', action)::text END
+FROM compared, LATERAL (SELECT CASE WHEN old_row IS NULL THEN 'insert' WHEN new_row IS NULL THEN 'delete' ELSE 'update' END) a (action), LATERAL (
+  SELECT jsonb_object_agg(name, old_value) AS old_values, jsonb_agg(jsonb_build_object('name', name,
+    'before', rowship.truncate_text(old_value, share),
+    'after', rowship.truncate_text(new_value, share))) AS columns
+  FROM (SELECT name, old_row ->> name, new_row ->> name, (20000 / count(*) OVER ())::int FROM rowship.get_columns(table_name::regclass)
+    WHERE (old_row -> name)::text IS DISTINCT FROM (new_row -> name)::text) changed (name, old_value, new_value, share)) d
 WHERE d.columns IS NOT NULL ORDER BY row_index

@@ -14,6 +14,8 @@ import org.rowship.cluster.ProcessKind;
 import org.rowship.core.change.Change;
 import org.rowship.operations.conflict.Conflict;
 import org.rowship.operations.conflict.ConflictReader;
+import org.rowship.operations.conflict.ConflictResolver;
+import org.rowship.operations.conflict.RowEffect;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.SchemaVersion;
@@ -141,19 +143,26 @@ class BoundedMemoryIT {
   }
 
   @Test
-  void truncatesValuesOfComparison() throws Exception {
-    String insert = "INSERT INTO item VALUES (0, repeat('x', 5000) || '%s')";
+  void truncatesValuesOfComparisonAndPreview() throws Exception {
+    String insert = "INSERT INTO item VALUES (0, repeat('x', 50000) || '%s')";
     executeConcurrently(insert.formatted("a"), insert.formatted("b"));
     long conflictId =
         cluster.queryLong(
             "head",
             "SELECT conflict_id FROM rowship.conflict WHERE table_name::regclass = 'item'::regclass");
     try (Connection connection = cluster.connectAsAdmin("head")) {
-      String expected = "xxx... (5001 characters)";
+      String expected = "xxx... (50001 characters)";
       assertThat(new ConflictReader(connection).readComparison(conflictId, 12).columns())
           .containsExactly(
               new Conflict.Column("id", "0", "0", false),
               new Conflict.Column("body", expected, expected, true));
+      String previewed = "x".repeat(20000) + "... (50001 characters)";
+      assertThat(
+              new ConflictResolver(connection)
+                  .previewResolution(conflictId, ConflictResolver.Keep.LOSER)
+                  .effects())
+          .flatExtracting(RowEffect::columns)
+          .containsExactly(new RowEffect.Column("body", previewed, previewed));
     }
   }
 

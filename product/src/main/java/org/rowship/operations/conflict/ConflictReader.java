@@ -17,8 +17,8 @@ public final class ConflictReader {
   private static final String COMPARISON =
       """
       SELECT winner IS NOT NULL, losing_row IS NOT NULL, resolved_winning_row IS NOT NULL, key, is_different,
-        CASE WHEN length(winning) > share THEN left(winning, share) || '... (' || length(winning) || ' characters)' ELSE winning END,
-        CASE WHEN length(losing) > share THEN left(losing, share) || '... (' || length(losing) || ' characters)' ELSE losing END, %s
+        rowship.truncate_text(winning, share),
+        rowship.truncate_text(losing, share), %s
       FROM (SELECT *, nullif(coalesce(resolved_winning_row, winning_row), 'null') AS winner FROM %s WHERE conflict_id = ? LIMIT 1) c
       LEFT JOIN LATERAL (SELECT key, a.attnum, w.value #>> '{}', l.value #>> '{}',
           coalesce(CASE WHEN resolved_winning_row IS NULL THEN key = ANY (differing_columns::text[]) END, w.value::text IS DISTINCT FROM l.value::text),
@@ -83,11 +83,19 @@ public final class ConflictReader {
 
   /**
    * Returns the further colliders and cascades of a resolution, and what concurrent ones replaced.
+   * The first 1,000 share 2 million characters, and a last entry counts the others.
    */
   public List<Conflict.ReplacedRow> readOtherReplacedRows(long conflictId) throws SQLException {
     return Sql.query(
         connection,
-        "SELECT r ->> 'table', r -> 'row' FROM rowship.conflict, jsonb_array_elements(other_replaced_rows) r WHERE conflict_id = ? AND r -> 'row' <> 'null'",
+        """
+        SELECT CASE WHEN n > 1000 THEN '...' ELSE table_name END,
+          CASE WHEN n > 1000 THEN (row_count - 1000) || ' more rows in rowship.conflict.other_replaced_rows'
+            ELSE rowship.truncate_text(row_text, share) END
+        FROM (SELECT r ->> 'table', (r -> 'row')::text, row_number() OVER (), count(*) OVER (), (2000000 / least(count(*) OVER (), 1000))::int
+          FROM rowship.conflict, jsonb_array_elements(other_replaced_rows) r WHERE conflict_id = ? AND r -> 'row' <> 'null') replaced (table_name, row_text, n, row_count, share)
+        LIMIT 1001
+        """,
         row -> new Conflict.ReplacedRow(row.getString(1), row.getString(2)),
         conflictId);
   }

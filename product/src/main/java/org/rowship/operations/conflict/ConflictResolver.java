@@ -124,7 +124,7 @@ public final class ConflictResolver {
     Sql.execute(
         connection,
         "SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL ROLE NONE");
-    return ResolutionPreview.ofEffects(RowEffect.readEffects(connection, conflictId));
+    return ResolutionPreview.readPreview(connection, conflictId);
   }
 
   /**
