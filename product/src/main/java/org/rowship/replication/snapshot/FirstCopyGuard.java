@@ -30,6 +30,19 @@ public final class FirstCopyGuard {
       ALTER TABLE %1$s %2$s ROW LEVEL SECURITY, %3$s ROW LEVEL SECURITY;
       """;
 
+  /**
+   * A query evaluates only the checks of the relations that it scans, so each partition has one.
+   */
+  private static final String CREATE_CHECKS =
+      """
+      SELECT format('CREATE STATISTICS IF NOT EXISTS rowship.%1$I ON (rowship.%2$I()) FROM %3$s; ALTER STATISTICS rowship.%1$I OWNER TO %4$s',
+        'first_copy_check_' || member::oid, ?::text, member::regclass, relowner::regrole)
+      FROM rowship.get_table_tree(?::regclass) member, pg_class WHERE oid = 'rowship.local_state'::regclass
+      """;
+
+  private static final String DROP_CHECKS =
+      "SELECT format('DROP STATISTICS IF EXISTS rowship.%I', stxname) FROM pg_statistic_ext WHERE stxnamespace = 'rowship'::regnamespace";
+
   private FirstCopyGuard() {}
 
   public static void installPolicies(Connection connection) throws SQLException {
@@ -50,7 +63,15 @@ public final class FirstCopyGuard {
               > 0) {
         Sql.execute(connection, INSTALL.formatted(table.name()));
       }
+      if (!table.isInternal()) {
+        installQueryCheck(connection, table);
+      }
     }
+  }
+
+  /** Refuses the queries to which the policies do not apply. */
+  private static void installQueryCheck(Connection connection, Table table) throws SQLException {
+    Sql.executeGenerated(connection, CREATE_CHECKS, "refuse_query_before_first_copy", table.name());
   }
 
   /**
@@ -72,17 +93,12 @@ public final class FirstCopyGuard {
    * planner evaluates the expression of a statistics object for each query of its table.
    */
   static void installPlannerCheck(Connection connection, Table table) throws SQLException {
-    Sql.execute(
-        connection,
-        "CREATE STATISTICS rowship.first_copy_%s ON (rowship.refuse_before_first_copy()) FROM %s"
-            .formatted(table.id(), table.name()));
+    Sql.executeGenerated(connection, CREATE_CHECKS, "refuse_before_first_copy", table.name());
   }
 
   /** Returns the statements that undo {@link #installPlannerCheck}. */
   static List<String> readPlannerCheckRemovals(Connection connection) throws SQLException {
-    return Sql.queryStrings(
-        connection,
-        "SELECT format('DROP STATISTICS IF EXISTS rowship.%I', stxname) FROM pg_statistic_ext WHERE stxnamespace = 'rowship'::regnamespace");
+    return Sql.queryStrings(connection, DROP_CHECKS);
   }
 
   static List<Table> findGuardedTables(Connection connection) throws SQLException {
@@ -102,6 +118,12 @@ public final class FirstCopyGuard {
 
   public static void removePolicies(Connection connection, Collection<Table> tables)
       throws SQLException {
+    String[] names = tables.stream().map(Table::name).toArray(String[]::new);
+    Sql.executeGenerated(
+        connection,
+        DROP_CHECKS
+            + " AND stxrelid IN (SELECT rowship.get_table_tree(relation) FROM rowship.guarded_table WHERE relation = ANY (?::regclass[]))",
+        (Object) names);
     for (String script :
         Sql.query(
             connection,
@@ -111,7 +133,7 @@ public final class FirstCopyGuard {
                     row.getString(1),
                     row.getBoolean(2) ? "ENABLE" : "DISABLE",
                     row.getBoolean(3) ? "FORCE" : "NO FORCE"),
-            (Object) tables.stream().map(Table::name).toArray(String[]::new))) {
+            (Object) names)) {
       Sql.execute(connection, script);
     }
   }

@@ -1,0 +1,57 @@
+package org.rowship.replication.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.testing.TestCluster;
+
+/** Before the first copy, a query fails also where row security does not apply to it. */
+class FirstCopyQueryIT {
+  private static final List<String> QUERIES =
+      List.of(
+          "SET ROLE reader; TABLE item_low",
+          "SET ROLE reader; TABLE item_report",
+          "SET ROLE reporter; TABLE item",
+          "SET ROLE reporter; SELECT count(*) FROM item WHERE id = 1");
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              TestCluster.CHAIN,
+              "item: {}",
+              """
+              CREATE TABLE item (id int PRIMARY KEY, name text) PARTITION BY RANGE (id);
+              CREATE TABLE item_low PARTITION OF item FOR VALUES FROM (0) TO (100)
+              """)
+          .withSeed("INSERT INTO item VALUES (1, 'seed')");
+
+  @Test
+  void refusesPartitionsViewsAndRolesThatBypassRowSecurity() throws Exception {
+    cluster.deleteDisk("depot-1");
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    cluster.start("depot-1", ProcessKind.BOTH);
+    cluster.executeAsAdmin(
+        "depot-1",
+        """
+        CREATE ROLE reader IN ROLE pg_read_all_data; CREATE ROLE reporter BYPASSRLS IN ROLE pg_read_all_data;
+        CREATE VIEW public.item_report AS SELECT id FROM public.item
+        """);
+
+    for (String query : QUERIES) {
+      assertThatThrownBy(() -> cluster.executeAsAdmin("depot-1", query))
+          .as(query)
+          .hasMessageContaining("first copy");
+    }
+    cluster.execute("depot-1", "CREATE INDEX ON item (name); ANALYZE item");
+
+    cluster.start("hub-1", ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    for (String query : QUERIES) {
+      cluster.executeAsAdmin("depot-1", query);
+    }
+    cluster.waitUntilValue("depot-1", "SELECT count(*) FROM pg_statistic_ext", 0);
+  }
+}
