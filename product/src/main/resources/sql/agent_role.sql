@@ -15,6 +15,8 @@ BEGIN
     UNION ALL
     SELECT format('ALTER TYPE %s OWNER TO %I', reltype::regtype, ${agent_name}) FROM pg_class WHERE relnamespace = 'rowship'::regnamespace AND relkind = 'c'
     UNION ALL
+    SELECT format('ALTER STATISTICS rowship.%I OWNER TO %I', stxname, ${agent_name}) FROM pg_statistic_ext WHERE stxnamespace = 'rowship'::regnamespace
+    UNION ALL
     SELECT format('ALTER ROUTINE %s OWNER TO %I', oid::regprocedure,
       CASE WHEN prorettype = 'event_trigger'::regtype THEN ${guard_name} ELSE ${agent_name} END)
     FROM pg_proc WHERE pronamespace = 'rowship'::regnamespace
