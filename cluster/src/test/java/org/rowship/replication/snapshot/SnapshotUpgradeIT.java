@@ -1,15 +1,20 @@
 package org.rowship.replication.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.rowship.cluster.ProcessKind;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
-/** The upgrade from release 0.2.0 ends a crash loop, and restores a dropped column's layout. */
+/**
+ * The upgrade from release 0.2.0 ends a crash loop, restores a dropped column's layout, and guards
+ * partitions before a first copy.
+ */
 class SnapshotUpgradeIT {
   private static final String SCHEMA =
       """
@@ -47,6 +52,28 @@ class SnapshotUpgradeIT {
       cluster.waitUntilValue("depot", "SELECT count(body) FROM document", 250);
       assertThat(cluster.queryLong("depot", "SELECT (old_row).weight_kg FROM shipment_history"))
           .isEqualTo(120);
+    }
+  }
+
+  @Test
+  void guardsPartitionOfOfficeThatAwaitsFirstCopy() throws Exception {
+    String schema =
+        "CREATE TABLE item (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE item_all PARTITION OF item DEFAULT";
+    try (TestCluster cluster =
+        new TestCluster(TestCluster.CHAIN, "item: {}", schema)
+            .withSeed("INSERT INTO item VALUES (1)")
+            .startReleased(ReleasedVersion.FORMAT_2)) {
+      cluster.deleteDisk("depot-1");
+      cluster.kill("hub-1", ProcessKind.AGENT);
+      cluster.runReleasedCommand("cluster", "start", "depot-1").assertSuccess();
+
+      cluster.upgradeOffice("depot-1");
+
+      assertThatThrownBy(() -> cluster.execute("depot-1", "TABLE item_all"))
+          .hasMessageContaining("first copy");
+      cluster.start("hub-1", ProcessKind.AGENT);
+      cluster.waitUntilValue("depot-1", "SELECT count(*) FROM pg_statistic_ext", 0);
+      cluster.execute("depot-1", "TABLE item_all");
     }
   }
 }
