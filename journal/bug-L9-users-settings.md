@@ -16,6 +16,7 @@
   only if it has a trusted object's name, so the schema is in the path unless `list_name_collisions` finds one, and the event
   trigger `rowship_guard_names` refuses new ones. Without that trigger, before `rowship upgrade`, the schema stays out.
 - **The agent could not pin an extension's function.** A superuser's function does that now, to the extension's schemas only.
+  `join` repeats that before it creates the indexes.
 - **Key lookups cast to the key's domain**, and so ran its constraint under the fixed path in `verify`, snapshots and token
   reads. They cast to the base type. A `token_condition` that calls a function gets the path, as it did at set-up.
 

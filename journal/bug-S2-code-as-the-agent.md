@@ -29,7 +29,8 @@ or a race with a concurrent delete, still restamps and can be refused.
 
 The check is exact for temporary objects, which only their session can change. A role that owns a permanent type can race
 it from a second session, and the manual promises nothing for such a role. A role with `TRIGGER` runs code as each writer of
-that table, as in plain PostgreSQL; the manual now says so.
+that table, as in plain PostgreSQL; the manual now says so. By reading, PostgreSQL 18 runs a deferred trigger as the role that queued
+it, so the recheck of a deferred exclusion constraint on a function still runs as the agent after a restamp.
 
 - **Tests.** `RoleIsolationIT`, `TableSettingsIT`, `PrivilegeUpgradeIT.triggerWithAReservedNameIsRenamed`.
 - **Cost.** Not measured: catalog queries in each restamp, in each mirrored statement, and for each insert under a

@@ -1,7 +1,8 @@
 -- The token functions of one table with "token: true". TokenSql substitutes the variables.
 
 -- Evaluates the table's token_condition on an inserted row.
-CREATE OR REPLACE FUNCTION rowship.is_protected_${suffix}(record) RETURNS boolean LANGUAGE plpgsql AS $rowship$
+CREATE OR REPLACE FUNCTION rowship.is_protected_${suffix}(record) RETURNS boolean
+LANGUAGE plpgsql SET standard_conforming_strings = on AS $rowship$
 #variable_conflict use_column
 BEGIN
   -- The stamp trigger restores its search path on return.

@@ -17,7 +17,7 @@ DECLARE
   call_stack text;
 BEGIN
   GET DIAGNOSTICS call_stack = PG_CONTEXT;
-  IF guarded IS NOT NULL AND (current_query() || ' ' || call_stack) COLLATE "C" ~* '\mlevel\M.*\msecurity\M|\mSQL function' THEN
+  IF guarded IS NOT NULL AND (current_query() || ' ' || call_stack) COLLATE "C" ~* $r$\mlevel\M.*\msecurity\M|\mSQL function$r$ THEN
     RAISE object_not_in_prerequisite_state USING
       MESSAGE = format('the row security of %s cannot change until this office has its first copy of the rows', guarded),
       HINT = 'Repeat the statement after "rowship wait", or change the table before "rowship join". Policies can be created now.';

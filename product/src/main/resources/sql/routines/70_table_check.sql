@@ -42,7 +42,7 @@ AS $$
     AND EXISTS (SELECT FROM pg_index i WHERE i.indrelid = relation AND i.indisunique AND a.attnum = ANY (i.indkey))
     AND (a.attidentity <> '' OR a.atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) AND EXISTS (
       SELECT FROM pg_attrdef d WHERE d.adrelid = relation AND d.adnum = a.attnum
-        AND pg_get_expr(d.adbin, relation) ~ '^nextval\([^()]*\)$'));
+        AND pg_get_expr(d.adbin, relation) ~ '^nextval[(][^()]*[)]$'));
 $$;
 
 -- Tombstones and conflicts find a row by the bytes of its key, so equal keys must have equal bytes.

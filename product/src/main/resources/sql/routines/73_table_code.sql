@@ -11,10 +11,11 @@ RETURN rowship.add_partitions(ARRAY(SELECT t.relation FROM rowship.replicated_ta
   WHERE c.relnamespace <> 'rowship'::regnamespace));
 
 -- The tables' owners already run code as the agent's role, and the administrators can become them.
-CREATE OR REPLACE FUNCTION rowship.list_trusted_roles() RETURNS oid[]
+CREATE OR REPLACE FUNCTION rowship.list_trusted_roles(added_tables regclass[] DEFAULT '{}') RETURNS oid[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   owners oid[] := ARRAY(SELECT c.relowner FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation
+    UNION SELECT relowner FROM pg_class WHERE oid = ANY (added_tables::oid[])
     UNION SELECT datdba FROM pg_database WHERE datname = current_database());
 BEGIN
   RETURN ARRAY(SELECT r.oid FROM pg_roles r WHERE r.rolsuper OR r.rolname = 'pg_database_owner'
@@ -69,10 +70,10 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.has_condition_code(table_name regclass) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM rowship.replicated_table t, regexp_replace(t.token_condition, '["\s]', '', 'g') condition
+  RETURN EXISTS (SELECT FROM rowship.replicated_table t, regexp_replace(t.token_condition, '["[:space:]]', '', 'g') condition
     WHERE t.relation = table_name AND (
       EXISTS (SELECT FROM pg_namespace WHERE nspname NOT IN ('pg_catalog', 'rowship')
-        AND strpos(lower(condition), lower(regexp_replace(nspname, '["\s]', '', 'g')) || '.') > 0)
+        AND strpos(lower(condition), lower(regexp_replace(nspname, '["[:space:]]', '', 'g')) || '.') > 0)
       OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_name AND attgenerated <> '' AND strpos(lower(condition), lower(attname)) > 0)
         AND rowship.has_table_functions(table_name)));
 END $$;

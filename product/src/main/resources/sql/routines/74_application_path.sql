@@ -29,13 +29,14 @@ RETURN EXISTS (SELECT FROM aclexplode(coalesce(n.nspacl, '{}') || acldefault('n'
   WHERE a.privilege_type = 'CREATE' AND a.grantee <> ALL (trusted_roles));
 
 -- Returns the schemas of the owners' search paths and of the tables.
-CREATE OR REPLACE FUNCTION rowship.list_path_schemas() RETURNS TABLE (schema_id oid, schema_rank bigint, is_shared boolean)
+CREATE OR REPLACE FUNCTION rowship.list_path_schemas(added_tables regclass[] DEFAULT '{}')
+RETURNS TABLE (schema_id oid, schema_rank bigint, is_shared boolean)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
-  trusted_roles oid[] := rowship.list_trusted_roles();
+  trusted_roles oid[] := rowship.list_trusted_roles(added_tables);
 BEGIN
   RETURN QUERY WITH user_table AS MATERIALIZED (
-    SELECT relnamespace, relowner FROM pg_class WHERE oid = ANY (rowship.list_user_tables()::oid[])
+    SELECT relnamespace, relowner FROM pg_class WHERE oid = ANY ((rowship.list_user_tables() || added_tables)::oid[])
   ), candidate (name, rank) AS (
     SELECT coalesce(replace(part[1], '""', '"'), lower(part[2])), s.rank * 1000 + position
     FROM rowship.list_default_settings('search_path') s, regexp_matches(s.value, '"((?:[^"]|"")*)"|([^", ]+)', 'g') WITH ORDINALITY m (part, position)
@@ -52,11 +53,12 @@ RETURN EXISTS (SELECT FROM rowship.list_table_functions(rowship.list_user_tables
   OR EXISTS (SELECT FROM pg_proc WHERE proname = 'rowship_merge' AND proowner = ANY (rowship.list_trusted_roles()));
 
 -- Returns the untrusted objects in the shared schemas of the path that a trusted object's name could resolve to.
--- is_new means that one of the two was written since this transaction began.
-CREATE OR REPLACE FUNCTION rowship.list_name_collisions() RETURNS TABLE (schema_id oid, description text, is_new boolean)
+-- is_new means that one of the two, or the schema, was written since this transaction began.
+CREATE OR REPLACE FUNCTION rowship.list_name_collisions(added_tables regclass[] DEFAULT '{}')
+RETURNS TABLE (schema_id oid, description text, is_new boolean)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
-  trusted_roles oid[] := rowship.list_trusted_roles();
+  trusted_roles oid[] := rowship.list_trusted_roles(added_tables);
   path_schemas oid[];
   shared_schemas oid[];
 BEGIN
@@ -65,7 +67,7 @@ BEGIN
     RETURN;
   END IF;
   SELECT array_agg(s.schema_id) || 'pg_catalog'::regnamespace::oid, array_agg(s.schema_id) FILTER (WHERE s.is_shared)
-  INTO path_schemas, shared_schemas FROM rowship.list_path_schemas() s;
+  INTO path_schemas, shared_schemas FROM rowship.list_path_schemas(added_tables) s;
   IF shared_schemas IS NULL THEN
     RETURN;
   END IF;
@@ -78,12 +80,24 @@ BEGIN
     UNION ALL SELECT tableoid, oid, relname, relnamespace, relowner, xmin, '{type}' FROM pg_class
     WHERE relnamespace = ANY (path_schemas) AND relnamespace <> 'pg_catalog'::regnamespace AND relkind NOT IN ('i', 'I'))
   SELECT u.namespace, format('%s of the role %s has the name of %s', pg_describe_object(u.class_id, u.object_id, 0), u.owner::regrole,
-    min(pg_describe_object(t.class_id, t.object_id, 0))), bool_or(age(u.row_xmin) <= 0 OR t.object_id >= 16384 AND age(t.row_xmin) <= 0)
+    min(pg_describe_object(t.class_id, t.object_id, 0))), bool_or(age(u.row_xmin) <= 0 OR t.object_id >= 16384 AND age(t.row_xmin) <= 0
+      OR (SELECT age(xmin) <= 0 FROM pg_namespace WHERE oid = u.namespace))
   FROM object u JOIN object t ON t.name = u.name AND t.kinds && u.kinds AND t.owner = ANY (trusted_roles)
     -- pg_catalog is first in the path, so a relation cannot hide its types.
     AND (u.kinds <> '{type}' OR t.namespace <> 'pg_catalog'::regnamespace)
   WHERE u.namespace = ANY (shared_schemas) AND u.owner <> ALL (trusted_roles) GROUP BY u.class_id, u.object_id, u.namespace, u.owner;
 END $$;
+
+-- Describes the collisions that would keep the functions of tables that are not yet replicated from finding their names.
+CREATE OR REPLACE FUNCTION rowship.find_path_obstacles(tables regclass[]) RETURNS TABLE (message text, fix text)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT format('the function %s would run without the schema %s in its search path, because %s; rename or drop that object, or give it to the table''s owner',
+    f.name, c.schema_id::regnamespace, c.description), NULL
+  FROM (SELECT min(oid::regprocedure::text) FROM rowship.list_table_functions(rowship.add_partitions(
+      ARRAY(SELECT unnest(tables) EXCEPT SELECT relation FROM rowship.replicated_table)), false)
+    WHERE coalesce(proconfig::text, '') !~ 'search_path=') f (name), rowship.list_name_collisions(tables) c
+  WHERE f.name IS NOT NULL;
+$$;
 
 CREATE OR REPLACE FUNCTION rowship.refuse_name_collisions() RETURNS void
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$

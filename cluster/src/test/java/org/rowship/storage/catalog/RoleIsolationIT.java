@@ -11,6 +11,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.LoginRoles;
@@ -163,6 +164,19 @@ final class RoleIsolationIT {
     try (Connection writer = LoginRoles.connect(cluster, HEAD, "writer")) {
       Sql.execute(writer, "SET rowship.is_merging = on; SET rowship.merged_conflict = 1");
       assertThat(Sql.queryBoolean(writer, "SELECT rowship.is_merging()")).isFalse();
+    }
+  }
+
+  @Test
+  void agentStartsAndExcludesOthersWhileAnotherRoleHasItsAdvisoryLock() throws Exception {
+    cluster.kill(HEAD, ProcessKind.AGENT);
+    try (Connection writer = LoginRoles.connect(cluster, HEAD, "writer")) {
+      Sql.execute(writer, "SELECT pg_advisory_lock('rowship.local_state'::regclass::int, 0)");
+      cluster.start(HEAD, ProcessKind.AGENT);
+      cluster.runCommand("wait").assertSuccess();
+    }
+    try (Connection secondAgent = LoginRoles.connectAsAgent(cluster, HEAD)) {
+      assertThat(AgentLock.tryAcquire(secondAgent)).isFalse();
     }
   }
 

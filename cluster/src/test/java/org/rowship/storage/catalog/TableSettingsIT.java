@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +18,7 @@ import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
 /** Users' expressions get the servers' settings, and a schema public that any role can write. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class TableSettingsIT {
   private static final String HEAD = "head";
   private static final String HUB = "hub";
@@ -122,6 +126,8 @@ final class TableSettingsIT {
           .containsExactly("pg_catalog, pg_temp");
       assertThat(cluster.runCommand("doctor").stdout())
           .contains("public.round(double precision,integer) of the role analyst");
+      cluster.execute(HEAD, "CREATE TABLE pallet (id int PRIMARY KEY, code code)");
+      cluster.runCommand("table", "add", "pallet").assertFailure("without the schema public");
     } finally {
       cluster.executeAsAdmin(HEAD, "DROP FUNCTION public.round(float8, int)");
       cluster.kill(HEAD, ProcessKind.AGENT);
@@ -152,6 +158,28 @@ final class TableSettingsIT {
         .runCommand("conflict", "resolve", "--keep=loser", String.valueOf(conflictId))
         .assertSuccess();
     assertEverywhere("SELECT trigger_due FROM booking WHERE id = 3", "2027-04-03");
+  }
+
+  @Test
+  void migrationGetsTheFieldOrderOfDates() throws Exception {
+    cluster.execute(HEAD, "INSERT INTO site VALUES (3)");
+    cluster
+        .applyMigration(
+            "ALTER TABLE site ADD opened_on date DEFAULT '01.04.2027', ADD closed_on date DEFAULT parse_date('02.04.2027')",
+            "--assume-current")
+        .assertSuccess();
+    assertEverywhere(
+        "SELECT opened_on || ' ' || closed_on FROM site WHERE id = 3", "2027-04-01 2027-04-02");
+  }
+
+  @Test
+  void guardWorksWithoutStandardConformingStrings() {
+    assertThatThrownBy(
+            () ->
+                cluster.execute(
+                    HUB,
+                    "SET standard_conforming_strings = off; CREATE SEQUENCE site_number; ALTER TABLE site ALTER id SET DEFAULT nextval('site_number')"))
+        .hasMessageContaining("from a sequence");
   }
 
   @Test
@@ -208,13 +236,19 @@ final class TableSettingsIT {
     cluster.runCommand("verify").assertSuccess();
   }
 
+  /** It rebuilds the hub, whose roles then have no passwords. */
   @Test
+  @Order(Integer.MAX_VALUE)
   void indexedFunctionOfAnExtensionGetsItsSearchPath() throws Exception {
-    cluster.executeAsAdmin(HUB, "CREATE EXTENSION earthdistance CASCADE");
-    cluster.execute(HUB, "CREATE INDEX ON site USING gist (ll_to_earth(latitude, longitude))");
-    cluster.execute(HEAD, "INSERT INTO site VALUES (1, 45, 16)");
+    cluster.executeAsAdmin(HEAD, "CREATE EXTENSION earthdistance CASCADE");
+    cluster.execute(HEAD, "CREATE INDEX ON site USING gist (ll_to_earth(latitude, longitude))");
+    cluster.execute(HUB, "INSERT INTO site VALUES (1, 45, 16)");
     Waits.waitUntilAsserted(
-        () -> cluster.executeAsAdmin(HUB, "SET search_path = pg_catalog; TABLE public.site"));
+        () -> cluster.executeAsAdmin(HEAD, "SET search_path = pg_catalog; TABLE public.site"));
+    cluster.waitUntilConverged();
+    cluster.deleteDisk(HUB);
+    cluster.start(HUB, ProcessKind.BOTH);
+    cluster.waitUntilValue(HUB, "SELECT has_rows::text FROM rowship.local_state", true);
     assertEverywhere("SELECT id FROM site WHERE longitude = 16", "1");
   }
 }

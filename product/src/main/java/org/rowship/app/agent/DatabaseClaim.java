@@ -10,11 +10,22 @@ import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.FatalAgentException;
+import org.rowship.storage.catalog.AgentLock;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.StoredFormat;
 
 /** Makes this agent the only one on its database. */
 final class DatabaseClaim {
+  /** Any statement can end with a lock timeout, so its SQLSTATE does not identify a refusal. */
+  private static final class RefusalException extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    RefusalException() {
+      super(
+          "another agent is already running on this database; stop it first",
+          SqlStates.LOCK_NOT_AVAILABLE);
+    }
+  }
 
   private DatabaseClaim() {}
 
@@ -29,17 +40,8 @@ final class DatabaseClaim {
   static void acquireForUpgrade(Connection connection, int officeId) throws SQLException {
     requireSafeSettings(connection);
     checkOfficeId(connection, officeId);
-    try {
-      Sql.execute(
-          connection,
-          "SET lock_timeout = '3s'; SELECT pg_advisory_lock('rowship.local_state'::regclass::int, 0); SET lock_timeout = 0");
-    } catch (SQLException e) {
-      throw SqlStates.isLockNotAvailable(e)
-          ? new SQLException(
-              "another agent is already running on this database; stop it first",
-              e.getSQLState(),
-              e)
-          : e;
+    if (!AgentLock.tryAcquire(connection)) {
+      throw new RefusalException();
     }
     // A backend of a killed agent could otherwise commit after this agent has read its progress.
     while (!Sql.query(
@@ -53,7 +55,7 @@ final class DatabaseClaim {
   }
 
   static boolean isRefusal(Throwable failure) {
-    return SqlStates.isLockNotAvailable(failure);
+    return failure instanceof RefusalException;
   }
 
   private static void requireSafeSettings(Connection connection) throws SQLException {

@@ -14,6 +14,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.Deadline;
 import org.rowship.replication.capture.ReplicationSlot;
 import org.rowship.replication.snapshot.FirstCopyGuard;
+import org.rowship.storage.catalog.AgentLock;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.LocalState;
@@ -163,8 +164,7 @@ public final class Uninstaller {
   private void excludeAgent() throws SQLException {
     do {
       Sql.execute(connection, "SELECT pg_terminate_backend(pid)" + AGENT_BACKENDS);
-    } while (!Sql.queryBoolean(
-        connection, "SELECT pg_try_advisory_lock('rowship.local_state'::regclass::int, 0)"));
+    } while (!AgentLock.tryAcquire(connection));
     Sql.execute(connection, "SELECT pg_terminate_backend(pid, 10000)" + AGENT_BACKENDS);
   }
 }

@@ -64,6 +64,21 @@ public final class DumpScript {
     return editor.finishScript();
   }
 
+  /** Inserts {@code statements} after the last {@code CREATE EXTENSION}, if there is one. */
+  static String insertAfterExtensions(String script, String statements) {
+    int offset = -1;
+    for (List<Token> statement : splitStatements(script)) {
+      if (statement.size() > 2
+          && statement.get(0).toLowerCase().equals("create")
+          && statement.get(1).toLowerCase().equals("extension")) {
+        offset = statement.get(statement.size() - 1).getEndOffset();
+      }
+    }
+    return offset < 0
+        ? script
+        : script.substring(0, offset) + statements + script.substring(offset);
+  }
+
   /**
    * Replaces {@link SchemaDump#DATABASE_PLACEHOLDER}, and each role that {@code renameRole}
    * changes.

@@ -57,6 +57,20 @@ final class PgDump {
       ORDER BY 1
       """;
 
+  /**
+   * A dump creates its indexes without a search path, and omits the one that an extension's indexed
+   * function got from Rowship.
+   */
+  private static final String EXTENSION_FUNCTION_PATHS =
+      """
+      SELECT concat(string_agg(format(' ALTER FUNCTION %s SET search_path = %s;', p.oid::regprocedure, (
+        SELECT string_agg(quote_literal(coalesce(replace(part[1], '""', '"'), part[2])), ', ')
+        FROM regexp_matches(substr(setting, 13), '"((?:[^"]|"")*)"|([^", ]+)', 'g') part)), ''))
+      FROM pg_proc p JOIN pg_depend e ON (e.classid, e.objid, e.deptype) = (p.tableoid, p.oid, 'e'), unnest(p.proconfig) setting
+      WHERE setting LIKE 'search_path=%pg_temp' AND EXISTS (
+        SELECT FROM pg_depend d WHERE (d.classid, d.refclassid, d.refobjid) = ('pg_class'::regclass, p.tableoid, p.oid))
+      """;
+
   private static final Pattern LIST_ENTRY = Pattern.compile("^\\d+; (\\d+ \\d+) (?!USER MAPPING)");
 
   /** {@code notice} tells the joining office's operator about {@code statement}. */
@@ -96,7 +110,9 @@ final class PgDump {
           createBuilder(
               "pg_restore",
               List.of("--use-list=" + list, "--no-tablespaces", "--file=" + script, archive)));
-      return DumpScript.removeClientCommands(Files.readString(script));
+      return DumpScript.insertAfterExtensions(
+          DumpScript.removeClientCommands(Files.readString(script)),
+          Sql.queryString(connection, EXTENSION_FUNCTION_PATHS));
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }

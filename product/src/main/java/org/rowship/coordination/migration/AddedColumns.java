@@ -70,7 +70,7 @@ final class AddedColumns {
     String definition = column.getQuotedName() + " " + column.declaredType();
     try {
       // PostgreSQL accepts only an immutable expression for a generated column.
-      Sql.execute(
+      ApplicationSettings.executeScript(
           connection,
           "CREATE TEMP TABLE probe (%s GENERATED ALWAYS AS (%s) STORED); INSERT INTO pg_temp.probe DEFAULT VALUES"
               .formatted(definition, expression));
@@ -81,7 +81,7 @@ final class AddedColumns {
       throw e;
     }
     byte[] value = readValue(readFirstImage(connection, column, "pg_temp.probe").get(0));
-    Sql.execute(
+    ApplicationSettings.executeScript(
         connection,
         "DROP TABLE pg_temp.probe; CREATE TEMP TABLE probe (); ALTER TABLE pg_temp.probe ADD %s DEFAULT %s"
             .formatted(definition, expression));

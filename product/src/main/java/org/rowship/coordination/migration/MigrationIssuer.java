@@ -53,8 +53,9 @@ public final class MigrationIssuer {
       StoredFormat.requireCurrent(connection);
       checkHeadOffice(connection);
       waitUntilCurrent(connection);
+      ApplicationSettings settings = ApplicationSettings.readDefaults(connection);
       return retryMigration(
-          connection, change.withTimeZone(ApplicationSettings.readDefaultTimeZone(connection)));
+          connection, change.withTimeZone(settings.timeZone()).withDateStyle(settings.dateStyle()));
     }
   }
 

@@ -93,11 +93,6 @@ public record ApplicationSettings(String searchPath, String timeZone, String dat
     return result;
   }
 
-  /** Returns the time zone of an application that sets none. */
-  public static String readDefaultTimeZone(Connection connection) throws SQLException {
-    return readDefaults(connection).timeZone;
-  }
-
   public static ApplicationSettings read(Connection connection) throws SQLException {
     return Sql.queryOne(
         connection,

@@ -116,6 +116,7 @@ public final class ObstacleFinder {
         tables);
     dependents.forEach(dependent -> scriptParts.add("\n" + dependent.createScript()));
     if (areTablesNew) {
+      addObstacles("SELECT * FROM rowship.find_path_obstacles(?::regclass[]) ORDER BY 1", tables);
       addObstacles(
           "SELECT * FROM rowship.find_sequence_obstacles(?::regclass[], is_bound_only => false) ORDER BY 1",
           tables);
