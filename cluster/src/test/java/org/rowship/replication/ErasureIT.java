@@ -2,14 +2,19 @@ package org.rowship.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.cluster.proxy.LinkConditions;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.segment.Segment;
 import org.rowship.platform.database.Sql;
@@ -46,6 +51,10 @@ class ErasureIT {
     cluster.start("depot-1", ProcessKind.AGENT);
     cluster.waitUntilConverged();
     assertThat(findTables("depot-1")).contains("rowship.segment", "rowship.conflict_entry");
+    addSupersededLoser();
+    // As if the clock had been ahead while the hub logged them.
+    cluster.executeAsAdmin(
+        "hub-1", "UPDATE rowship.segment SET logged_at = logged_at + interval '30 days'");
 
     cluster.executeAsAdmin(
         "head",
@@ -53,8 +62,7 @@ class ErasureIT {
     cluster.execute("head", "DELETE FROM customer WHERE id = 1");
     cluster.waitUntilConverged();
     for (String office : cluster.getOfficeNames()) {
-      cluster.executeAsAdmin(
-          office, "UPDATE rowship.retention SET recent_log_age = '0', resolved_conflict_age = '0'");
+      cluster.executeAsAdmin(office, readRunbookStatements());
     }
     for (String office : cluster.getOfficeNames()) {
       Waits.waitUntilAsserted(
@@ -80,6 +88,37 @@ class ErasureIT {
     cluster.waitUntilConverged();
     assertThat(cluster.queryStrings("depot-1", "SELECT address FROM customer ORDER BY id"))
         .containsExactly("other", "new");
+  }
+
+  /** The head office sees two edits of the depot that both lose. */
+  private static void addSupersededLoser() throws Exception {
+    cluster.getCluster().cutLink("depot-1", LinkConditions.Direction.DOWN);
+    for (int index = 0; index < 3; index++) {
+      cluster.execute(
+          "head", "UPDATE customer SET address = 'Trubarjeva %s' WHERE id = 1".formatted(index));
+    }
+    for (String address : List.of("Trubarjeva first", "Trubarjeva second")) {
+      cluster.execute(
+          "depot-1", "UPDATE customer SET address = '%s' WHERE id = 1".formatted(address));
+      cluster.waitUntilValue(
+          "head",
+          "SELECT count(*) FROM rowship.conflict WHERE losing_row ->> 'address' = '%s'"
+              .formatted(address),
+          1);
+    }
+    cluster.healLink("depot-1");
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryStrings("head", "SELECT state FROM rowship.conflict"))
+        .contains("superseded");
+  }
+
+  /** Returns the block that the runbook has for each office. */
+  private static String readRunbookStatements() throws IOException {
+    Matcher block =
+        Pattern.compile("```sql\n([^`]*UPDATE rowship.retention[^`]*)```")
+            .matcher(Files.readString(Path.of("docs/runbooks.md")));
+    assertThat(block.find()).isTrue();
+    return block.group(1);
   }
 
   private static List<String> findTables(String office) throws SQLException {

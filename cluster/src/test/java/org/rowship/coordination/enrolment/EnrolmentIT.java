@@ -168,6 +168,23 @@ class EnrolmentIT {
   }
 
   @Test
+  void headOfficeRenewsACertificateThatItIssuedUnderAWrongClock() throws Exception {
+    cluster.kill("head", ProcessKind.AGENT);
+    OfficeCredentials original = OfficeCredentials.read(getTlsDirectory("head"));
+    var early =
+        CertificateAuthority.open(
+                EnrolmentService.getAuthorityDirectory(cluster.getOffice("head").getDirectory()))
+            .certifyKey(
+                1, original.certificate().getPublicKey(), Instant.now().plus(Duration.ofDays(400)));
+    new OfficeCredentials(original.privateKey(), early, original.authorityCertificate())
+        .write(getTlsDirectory("head"));
+    cluster.start("head", ProcessKind.AGENT);
+
+    cluster.execute("depot-1", "INSERT INTO item VALUES (400)");
+    cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id = 400", 1);
+  }
+
+  @Test
   void replacesALostAuthorityWithoutLosingEdits() throws Exception {
     Path head = cluster.getOffice("head").getDirectory();
     byte[] oldKey = Files.readAllBytes(head.resolve("ca/ca.key"));

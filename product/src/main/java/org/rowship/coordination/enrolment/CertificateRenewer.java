@@ -44,7 +44,7 @@ final class CertificateRenewer {
       OfficeCredentials current = OfficeCredentials.read(tlsDirectory);
       Instant issuedAt =
           current.certificate().getNotAfter().toInstant().minus(Certificates.OFFICE_LIFETIME);
-      if (Instant.now().isAfter(issuedAt.plus(RENEWAL_AGE))) {
+      if (Instant.now().isAfter(issuedAt.plus(RENEWAL_AGE)) || isNotYetValid(current)) {
         byte[] response =
             rpc.call(headId, ENDPOINT, current.certificate().getEncoded(), CALL_TIMEOUT);
         installCertificate(current, Certificates.parseCertificate(response));
@@ -58,13 +58,19 @@ final class CertificateRenewer {
     nextCheck = Deadline.after(IDLE_INTERVAL);
   }
 
+  /** The head office renews its own certificate by its own clock, which may have been ahead. */
+  private static boolean isNotYetValid(OfficeCredentials credentials) {
+    return credentials.certificate().getNotBefore().toInstant().isAfter(Instant.now());
+  }
+
   private void installCertificate(OfficeCredentials current, X509Certificate renewed)
       throws IOException, GeneralSecurityException {
     renewed.verify(current.authorityCertificate().getPublicKey());
     renewed.checkValidity();
     Instant expiresAt = renewed.getNotAfter().toInstant();
     // `rowship join` may have replaced the key during the call.
-    if (expiresAt.isAfter(current.certificate().getNotAfter().toInstant())
+    if ((expiresAt.isAfter(current.certificate().getNotAfter().toInstant())
+            || isNotYetValid(current))
         && OfficeCredentials.read(tlsDirectory)
             .certificate()
             .getPublicKey()

@@ -11,6 +11,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.link.CloneHandler;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.routing.RpcException;
 import org.rowship.platform.task.TaskGroup;
 
 /**
@@ -46,14 +47,21 @@ public record CloneGuard(int officeId, long priority, Rpc rpc, ConnectionPool po
     return new CloneGuard(officeId, priority, rpc, pool, tasks);
   }
 
-  /** An agent of format 1 answers only the ping, and keeps its link. */
+  /**
+   * An agent of format 1 answers only the ping, and keeps its link. After any other failure, the
+   * caller asks again.
+   */
   @Override
   public CompletableFuture<Long> requestPriority(int peerId) {
     return rpc.callAsync(peerId, ParentFinder.PING, true, PING_TIMEOUT)
         .thenCompose(
             answer ->
                 rpc.callAsync(peerId, PRIORITY, true, PING_TIMEOUT)
-                    .exceptionally(failure -> Long.MAX_VALUE));
+                    .exceptionallyCompose(
+                        failure ->
+                            RpcException.isUnknownToFormat1(failure)
+                                ? CompletableFuture.completedFuture(Long.MAX_VALUE)
+                                : CompletableFuture.failedFuture(failure)));
   }
 
   @Override

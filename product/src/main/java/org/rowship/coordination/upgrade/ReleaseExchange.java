@@ -13,6 +13,7 @@ import org.rowship.core.topology.OfficeRelease;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.routing.RpcException;
 import org.rowship.replication.progress.Replication;
 import org.rowship.storage.catalog.OfficeReleases;
 import org.rowship.storage.catalog.SchemaScripts;
@@ -28,7 +29,6 @@ public final class ReleaseExchange {
       new Endpoint<>("release/exchange", Releases.class, Releases.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final String FORMAT_1_RELEASE = "0.1.0";
-  private static final String FORMAT_1_ERROR = "the endpoint has no handler";
 
   private final Replication replication;
   private final Rpc rpc;
@@ -124,7 +124,7 @@ public final class ReleaseExchange {
       @Nullable Throwable failure) {
     if (reply != null) {
       mergeReleases(reply.offices());
-    } else if (String.valueOf(failure).endsWith(FORMAT_1_ERROR)) {
+    } else if (RpcException.isUnknownToFormat1(failure)) {
       correctEntry(
           sent,
           new OfficeRelease(

@@ -15,10 +15,11 @@ public final class AppliedVersionVector {
 
   /**
    * Another catalog version makes the value null, so that the server skips the COMMIT. Deferred
-   * triggers run first, because a failed COMMIT restarts the agent.
+   * triggers run first, because a failed COMMIT restarts the agent. After a NOTIFY, COMMIT waits
+   * for a lock that only other commits hold.
    */
   private static final String INSERT_AND_COMMIT =
-      "SET CONSTRAINTS ALL IMMEDIATE; INSERT INTO rowship.knowledge SELECT 'applied', CASE count(*) WHEN ? THEN ? END FROM rowship.catalog_change; COMMIT";
+      "SET CONSTRAINTS ALL IMMEDIATE; INSERT INTO rowship.knowledge SELECT 'applied', CASE count(*) WHEN ? THEN ? END FROM rowship.catalog_change; SET LOCAL lock_timeout = 0; COMMIT";
 
   private final Object commitLock = new Object();
   private volatile VersionVector versionVector;

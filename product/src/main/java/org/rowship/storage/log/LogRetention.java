@@ -44,10 +44,11 @@ public final class LogRetention {
       SELECT encoded FROM old
       """;
 
+  /** A time in the future comes from a wrong clock, and must not keep the later segments. */
   private static final String LAST_EXPIRED_POSITION =
       """
       SELECT coalesce((SELECT position - 1 FROM rowship.segment WHERE lane = ? AND position > ?
-        AND now() - logged_at < (SELECT recent_log_age FROM rowship.retention) ORDER BY position LIMIT 1), ?)
+        AND greatest(now() - logged_at, logged_at - now()) < (SELECT recent_log_age FROM rowship.retention) ORDER BY position LIMIT 1), ?)
       """;
 
   /** Runs in the transaction that deletes segments. */
