@@ -75,6 +75,10 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT format('table %s is typed, so it cannot get the stamp columns; run ALTER TABLE %1$s NOT OF', oid::regclass), format('ALTER TABLE %s NOT OF;', oid::regclass)
   FROM pg_class WHERE oid = ANY (tables) AND reloftype <> 0
   UNION ALL
+  SELECT format('table %s belongs to the extension %I, so a dump omits its stamp columns and cannot restore its rows; '
+    'replicate a table of your own instead', part, extname), NULL
+  FROM member JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = part AND deptype = 'e' JOIN pg_extension x ON x.oid = refobjid
+  UNION ALL
   SELECT format('table %s cannot get the stamp columns, because the column %s.%I stores its row type; give that column a type of its own',
     typrelid::regclass, attrelid::regclass, attname), NULL
   FROM pg_type t JOIN pg_attribute ON atttypid >= 16384 AND atttypid IN (t.oid, typarray) JOIN pg_class c ON c.oid = attrelid AND relkind IN ('r', 'p', 'm')

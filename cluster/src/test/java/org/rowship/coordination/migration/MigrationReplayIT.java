@@ -172,6 +172,15 @@ final class MigrationReplayIT {
         .containsExactlyInAnyOrder("a", "b");
   }
 
+  @Test
+  void refusesToAddATableOfAnExtension() throws Exception {
+    cluster.execute("head", "CREATE TABLE projection (id int PRIMARY KEY)");
+    cluster.executeAsAdmin("head", "ALTER EXTENSION plpgsql ADD TABLE projection");
+    cluster
+        .runCommand("table", "add", "projection")
+        .assertFailure("belongs to the extension plpgsql");
+  }
+
   private static void waitUntilFailure(String office, String cause) {
     Waits.waitUntilAsserted(
         () ->
