@@ -229,6 +229,8 @@ BEGIN
   FROM pg_catalog.jsonb_each(keys) t, pg_catalog.jsonb_array_elements(
     CASE pg_catalog.jsonb_typeof(t.value) WHEN 'array' THEN t.value ELSE pg_catalog.jsonb_build_array(t.value) END) k;
   CALL rowship.await_token_request(request_id, started_at, timeout);
+  -- In a pipeline or a procedure, the caller's next statements would share this READ COMMITTED transaction and its locks.
+  COMMIT;
 END $$;
 
 -- key is one key such as {"id": 7}, or an array of keys.

@@ -111,6 +111,7 @@ BEGIN
   CALL rowship.begin_token_call('rowship.acquire_table_tokens', timeout);
   hold_id := rowship.create_token_hold("table", condition IS NULL, started_at + timeout);
   IF hold_id IS NULL THEN
+    COMMIT;
     RETURN;
   END IF;
   -- The last holders' changes arrive with the tokens, and can make more rows match. The limit
@@ -122,6 +123,8 @@ BEGIN
     CALL rowship.await_token_request(request_id, started_at, timeout);
   END LOOP;
   PERFORM rowship.complete_token_hold(hold_id);
+  -- The caller's next statements need their own isolation level, and their rollback must not end the hold.
+  COMMIT;
 END $$;
 
 CREATE OR REPLACE FUNCTION rowship.release_table_tokens("table" regclass) RETURNS void LANGUAGE sql
