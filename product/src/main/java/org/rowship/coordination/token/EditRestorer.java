@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.RowKey;
 import org.rowship.platform.database.Sql;
@@ -26,6 +27,7 @@ final class EditRestorer {
   private Future<Void> job = CompletableFuture.completedFuture(null);
   private Deadline reportDeadline = Deadline.now();
   private boolean isUnreported;
+  private final AtomicBoolean hasFinishedJob = new AtomicBoolean();
 
   EditRestorer(TokenContext context) {
     this.context = context;
@@ -52,6 +54,10 @@ final class EditRestorer {
           restoreEdits(connection, table, null);
         }
       }
+      if (HiddenEdits.resolveEmptyTokens(connection) > 0) {
+        markPending();
+      }
+      connection.commit();
     } catch (SQLException e) {
       LOG.debug("the search for edits behind stale token transfers will be repeated", e);
     }
@@ -66,11 +72,20 @@ final class EditRestorer {
     return isPending;
   }
 
+  /** Returns whether a job has succeeded since the last call. It can have left entries. */
+  boolean takeFinishedState() {
+    return hasFinishedJob.getAndSet(false);
+  }
+
   /** A failed job is started again by the next search. */
   private synchronized void startJob(HiddenEdits edits) {
     if (job.isDone()) {
-      job = context.applier().runExclusively(edits);
+      job = context.applier().runExclusively(edits).thenRun(() -> hasFinishedJob.set(true));
     }
+    markPending();
+  }
+
+  private synchronized void markPending() {
     isUnreported = true;
     reportDeadline = Deadline.after(REPORT_DURATION);
   }

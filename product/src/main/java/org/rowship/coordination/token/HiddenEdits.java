@@ -16,8 +16,10 @@ import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.conflict.Loser;
+import org.rowship.core.token.EmptyToken;
 import org.rowship.core.token.StaleTransfer;
 import org.rowship.core.token.Token;
+import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.apply.ApplyTransaction;
 import org.rowship.replication.apply.LocalJob;
@@ -29,14 +31,27 @@ import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.TombstoneStore;
 
-/** Restores the edits that a {@link StaleTransfer} to this office has put in the conflict log. */
+/**
+ * Restores the edits that a {@link StaleTransfer} or an {@link EmptyToken} of this office has put
+ * in the conflict log.
+ */
 record HiddenEdits(List<Entry> entries) implements LocalJob {
   private static final int BATCH_KEY_COUNT = 100;
+  private static final int JOB_ENTRY_COUNT = 500;
 
   /** {@code edit} is without its values. */
-  record Entry(Stamp transfer, Change edit) {}
+  record Entry(Stamp transfer, Change edit, boolean isEmptyToken) {
+    Change createRestoration(Change editWithValues, ChangeId id) {
+      return isEmptyToken
+          ? EmptyToken.restoreRow(transfer, editWithValues, id)
+          : StaleTransfer.repeatTransfer(transfer, editWithValues, id);
+    }
+  }
 
-  /** Finds the entries of one table whose tokens are usable here, for {@code keys} or all keys. */
+  /**
+   * Finds the entries of one table whose tokens are usable here, for {@code keys}. For null, it
+   * searches all keys until one job is full.
+   */
   static List<Entry> findEntries(
       Connection connection, SchemaVersion table, @Nullable Collection<RowKey> keys)
       throws SQLException {
@@ -45,7 +60,8 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
             connection,
             """
             SELECT %s FROM rowship.conflict_entry t
-            WHERE t.table_id = ? AND t.is_head AND t.is_reported AND t.token_holder = t.origin >> 48 AND %s
+            WHERE t.table_id = ? AND t.is_head AND t.is_reported AND %s
+              AND (t.token_holder = t.origin >> 48 OR t.token_holder <> 0 AND t.token_epoch = 0)
               AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = t.conflict_id)
             """
                 .formatted(
@@ -57,8 +73,11 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
     List<Entry> entries = new ArrayList<>();
     Multimap<RowKey, Change> losersByKey = Multimaps.index(losers, Change::key);
     for (List<RowKey> batch : Iterables.partition(losersByKey.keySet(), BATCH_KEY_COUNT)) {
+      if (keys == null && entries.size() >= JOB_ENTRY_COUNT) {
+        break;
+      }
       Map<RowKey, Token> tokens = new TokenTable(connection, table).readTokens(batch);
-      tokens.values().removeIf(token -> !token.isUsable() || token.authorId() == token.holderId());
+      tokens.values().removeIf(token -> !token.isUsable());
       List<Change> candidates =
           tokens.keySet().stream().map(key -> Iterables.get(losersByKey.get(key), 0)).toList();
       for (Change winner :
@@ -66,23 +85,43 @@ record HiddenEdits(List<Entry> entries) implements LocalJob {
               new RowStore(connection, table).readStamps(candidates, false),
               new TombstoneStore(connection, table).readStamps(candidates))) {
         losersByKey.get(winner.key()).stream()
-            .filter(loser -> StaleTransfer.hidesEdit(winner.stamp(), loser.stamp()))
+            .filter(
+                loser ->
+                    StaleTransfer.hidesEdit(winner.stamp(), loser.stamp())
+                        || EmptyToken.hidesRow(winner, loser))
             .max(Comparator.comparing(Change::stamp))
-            .ifPresent(loser -> entries.add(new Entry(winner.stamp(), loser)));
+            .ifPresent(
+                loser ->
+                    entries.add(
+                        new Entry(winner.stamp(), loser, EmptyToken.hidesRow(winner, loser))));
       }
     }
     return entries;
   }
 
+  /**
+   * Resolves the conflicts whose loser is an empty token of this office, and returns their number.
+   */
+  static int resolveEmptyTokens(Connection connection) throws SQLException {
+    return Sql.update(
+        connection,
+        """
+        INSERT INTO rowship.resolution (conflict_id, keep, resolved_by)
+        SELECT e.conflict_id, 'winner', 'rowship' FROM rowship.conflict_entry e
+        WHERE e.table_id = ANY (ARRAY(SELECT table_id FROM rowship.replicated_table WHERE token)) AND e.is_head AND e.is_reported
+          AND e.row_values IS NULL AND e.edited_at = 'epoch' AND e.token_holder = rowship.get_office_id() AND NOT rowship.is_retired()
+          AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)
+        ON CONFLICT DO NOTHING
+        """);
+  }
+
   @Override
   public void apply(ApplyTransaction transaction) throws SQLException {
     Connection connection = transaction.getConnection();
-    for (Entry entry : Iterables.limit(entries, BATCH_KEY_COUNT)) {
+    for (Entry entry : Iterables.limit(entries, JOB_ENTRY_COUNT)) {
       for (Loser loser : new ConflictStore(connection).findHeads(List.of(entry.edit()))) {
         Change edit = transaction.getCatalog().upgradeChanges(List.of(loser.change())).get(0);
-        Change change =
-            StaleTransfer.repeatTransfer(
-                entry.transfer(), edit, OutboxStore.drawChangeId(connection));
+        Change change = entry.createRestoration(edit, OutboxStore.drawChangeId(connection));
         AtomicBoolean isApplied = new AtomicBoolean();
         SlowPath.Merger merger =
             (key, heads, isKnown) -> {

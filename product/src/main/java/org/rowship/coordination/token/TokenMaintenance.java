@@ -50,14 +50,19 @@ final class TokenMaintenance {
     return restorer;
   }
 
-  /** A protected table rarely has conflicts, so only a change of their number starts a scan. */
+  /**
+   * A protected table rarely has conflicts, so a change of their number or a finished job starts a
+   * scan.
+   */
   private void checkConflicts(Connection connection) throws SQLException {
     long count =
         Sql.queryLong(
             connection,
             "SELECT count(*) FROM rowship.conflict_entry WHERE is_head AND is_reported AND token_holder <> 0"
                 + " AND table_id = ANY (ARRAY(SELECT table_id FROM rowship.replicated_table WHERE token))");
-    if (count != conflictCount || (count > 0 && ++runCount % RESCAN_RUN_COUNT == 0)) {
+    if (restorer.takeFinishedState()
+        || count != conflictCount
+        || (count > 0 && ++runCount % RESCAN_RUN_COUNT == 0)) {
       conflictCount = count;
       restorer.restoreAllEdits(connection);
     }

@@ -98,8 +98,11 @@ final class TokenWorker {
   /** Returns the time until the next step, unless something arrives first. */
   private Duration runStep() throws SQLException {
     Actions actions = decideActions();
-    Format1Messages.replaceNewCauses(
-        connection, actions.getMessages().getOrDefault(context.getManagerId(), List.of()));
+    List<TokenMessage> managerMessages =
+        actions.getMessages().getOrDefault(context.getManagerId(), List.of());
+    Format1Messages.replaceNewCauses(connection, managerMessages);
+    Format2Messages.removeRowAuthors(
+        connection, context.replication().getTopology().getHead().name(), managerMessages);
     actions.getMessages().forEach(this::sendMessages);
     requests.writeAnswers(actions.getAnswers(), context::describeCause, context.getCatalog());
     if (writeTransfers(actions.getTransfers())) {

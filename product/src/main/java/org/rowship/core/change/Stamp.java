@@ -43,11 +43,16 @@ public record Stamp(
     if (tokenHolder == 0) {
       return this;
     }
-    long transferCount = tokenEpoch % REVOCATION_EPOCH_STEP + tokenEpoch / REVOCATION_EPOCH_STEP;
+    long transferCount = countTransfers(tokenEpoch);
     boolean isDemoted = version == 0 || version < transferCount;
     return isDemoted
         ? new Stamp(ChangeId.NONE, 0, editedAtMicros, 0, 0)
         : new Stamp(ChangeId.NONE, version - transferCount, editedAtMicros, 0, 1);
+  }
+
+  /** Returns the number of transfers that lead from epoch 0 to {@code tokenEpoch}. */
+  public static long countTransfers(long tokenEpoch) {
+    return tokenEpoch % REVOCATION_EPOCH_STEP + tokenEpoch / REVOCATION_EPOCH_STEP;
   }
 
   @Override

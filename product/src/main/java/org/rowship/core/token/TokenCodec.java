@@ -27,6 +27,9 @@ public final class TokenCodec {
   private static final int WATERMARK_REQUEST = 6;
   private static final int WATERMARK = 7;
 
+  /** Needs format 3 at the receiver. */
+  private static final int REQUEST_WITH_ROW = 8;
+
   private TokenCodec() {}
 
   public static byte[] encode(List<TokenMessage> messages) {
@@ -47,9 +50,12 @@ public final class TokenCodec {
 
   private static void writeMessage(Encoder output, TokenMessage message) {
     if (message instanceof Request request) {
-      writeHeader(output, REQUEST, request.key())
+      writeHeader(output, request.rowAuthorId() == 0 ? REQUEST : REQUEST_WITH_ROW, request.key())
           .writeUnsigned(request.epoch())
           .writeUnsigned(request.leaseMillis());
+      if (request.rowAuthorId() != 0) {
+        output.writeUnsigned(request.rowAuthorId());
+      }
     } else if (message instanceof CancelRequest cancel) {
       writeHeader(output, CANCEL_REQUEST, cancel.key());
     } else if (message instanceof Recall recall) {
@@ -76,8 +82,10 @@ public final class TokenCodec {
   }
 
   private static TokenMessage readMessage(Decoder input) {
-    return switch (input.readInt("a token message type", WATERMARK)) {
-      case REQUEST -> new Request(readKey(input), input.readUnsigned(), readLease(input));
+    return switch (input.readInt("a token message type", REQUEST_WITH_ROW)) {
+      case REQUEST -> new Request(readKey(input), input.readUnsigned(), readLease(input), 0);
+      case REQUEST_WITH_ROW ->
+          new Request(readKey(input), input.readUnsigned(), readLease(input), readOfficeId(input));
       case CANCEL_REQUEST -> new CancelRequest(readKey(input));
       case RECALL ->
           new Recall(

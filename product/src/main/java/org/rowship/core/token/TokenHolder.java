@@ -171,7 +171,12 @@ final class TokenHolder {
       state.cause = null;
     } else if (state.token != null && (!state.isRequested || nowMillis >= state.repeatAtMillis)) {
       actions.sendMessage(
-          managerId, new Request(state.key, state.epoch, Retries.getLeaseMillis(neededCount)));
+          managerId,
+          new Request(
+              state.key,
+              state.epoch,
+              Retries.getLeaseMillis(neededCount),
+              getRowAuthorId(state.token)));
       if (!state.isRequested) {
         state.cause = new WaitCause(Kind.PENDING, managerId);
         state.causeExpiresAtMillis = nowMillis + Retries.getAnswerTimeoutMillis(neededCount);
@@ -180,6 +185,16 @@ final class TokenHolder {
       state.repeatAtMillis = nowMillis + Retries.getIntervalMillis(neededCount);
       contactAuthor(state, actions);
     }
+  }
+
+  /**
+   * An added, adopted or demoted row has epoch 0 and names the head office as its holder, which may
+   * not have received it. Returns 0 for any other key.
+   */
+  private int getRowAuthorId(Token token) {
+    return token.isLive() && token.epoch() == 0 && token.authorId() != managerId
+        ? token.authorId()
+        : 0;
   }
 
   private void obeyRecall(KeyState state, long nowMillis, Actions actions) {

@@ -29,6 +29,7 @@ final class TokenManager {
 
   private static final class Waiter {
     long epoch;
+    int rowAuthorId;
     long expiresAtMillis;
     boolean awaitsStatus;
   }
@@ -72,6 +73,7 @@ final class TokenManager {
       boolean isRepeated = queue.waiters.containsKey(senderId);
       Waiter waiter = queue.waiters.computeIfAbsent(senderId, id -> new Waiter());
       waiter.epoch = request.epoch();
+      waiter.rowAuthorId = request.rowAuthorId();
       waiter.expiresAtMillis = nowMillis + request.leaseMillis();
       waiter.awaitsStatus = isRepeated;
     } else if (message instanceof CancelRequest cancel) {
@@ -121,7 +123,7 @@ final class TokenManager {
     }
     int holderId = token.holderId();
     Waiter waiter = queue.waiters.get(holderId);
-    if (waiter == null || waiter.epoch > token.epoch()) {
+    if (waiter == null || waiter.epoch > token.epoch() || findMissingRowAuthor(queue, token) != 0) {
       return;
     }
     if (getFirstId(queue) == holderId || (holderId != officeId && waiter.epoch < token.epoch())) {
@@ -144,12 +146,14 @@ final class TokenManager {
       Observation observation,
       Actions actions) {
     int holderId = token.holderId();
-    if (queue.waiters.isEmpty() || getFirstId(queue) == holderId) {
+    int missingRowAuthorId = findMissingRowAuthor(queue, token);
+    if (queue.waiters.isEmpty() || getFirstId(queue) == holderId || missingRowAuthorId != 0) {
       if (queue.recall != null && queue.recall.epoch() == token.epoch()) {
         actions.sendMessage(queue.recalledId, new CancelRecall(key));
       }
       queue.recall = null;
-      return new WaitCause(Kind.IN_TRANSIT, holderId);
+      return new WaitCause(
+          Kind.IN_TRANSIT, missingRowAuthorId != 0 ? missingRowAuthorId : holderId);
     }
     if (observation.retiredIds().contains(holderId)) {
       // An old disk could show the retired holder of a token that was since taken back.
@@ -187,6 +191,16 @@ final class TokenManager {
     return queue.cause != null && nowMillis < queue.causeExpiresAtMillis
         ? queue.cause
         : new WaitCause(Kind.HOLDER_SILENT, holderId);
+  }
+
+  /**
+   * Returns the author of a row that a waiter has and this office lacks, or 0. A first token for
+   * its key would be a tombstone that outranks that row.
+   */
+  private static int findMissingRowAuthor(KeyQueue queue, Token token) {
+    return token.authorId() != 0
+        ? 0
+        : queue.waiters.values().stream().mapToInt(waiter -> waiter.rowAuthorId).max().orElse(0);
   }
 
   private static boolean isSameTransfer(@Nullable Recall sent, Recall recall) {

@@ -7,8 +7,14 @@ import org.rowship.core.change.RowKey;
  * token. A request or recall lapses unless its sender repeats it within its lease.
  */
 public sealed interface TokenMessage {
-  /** To the manager. {@code epoch} is the one that the requester's database shows. */
-  record Request(RowKey key, long epoch, int leaseMillis) implements TokenMessage {}
+  /**
+   * To the manager.
+   *
+   * @param epoch the one that the requester's database shows
+   * @param rowAuthorId the author of the requester's row if the manager must wait for it, or 0
+   */
+  record Request(RowKey key, long epoch, int leaseMillis, int rowAuthorId)
+      implements TokenMessage {}
 
   record CancelRequest(RowKey key) implements TokenMessage {}
 

@@ -25,10 +25,10 @@ public record Table(
 
   /**
    * Returns whether this office may be creating a token for the key of a first {@code insert}. Only
-   * the key's tombstone entry orders the two. An adopted row has version 0.
+   * the key's tombstone entry orders the two. An added or adopted row has epoch 0.
    */
   public boolean canRaceWithFirstToken(Change insert) {
-    return token && (tokenCondition != null || insert.stamp().version() == 0);
+    return token && (tokenCondition != null || insert.stamp().tokenEpoch() == 0);
   }
 
   /** Returns the quoted, qualified name. */
