@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import java.sql.Connection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.CopyReader;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.FlushBlocker;
 import org.rowship.testing.TestCluster;
 
 /** Capture survives what stalls its slot, and faults while it replaces the slot. */
@@ -25,6 +28,10 @@ class SlotReplacementIT {
   void importWithASavepointForEachRowDoesNotStopCapture() throws Exception {
     assumeThat(cluster.queryLong("depot", "SELECT current_setting('server_version_num')::int"))
         .isLessThan(170000);
+    cluster.waitUntilValue(
+        "depot",
+        "SELECT count(slot_name) FROM pg_replication_slots WHERE confirmed_flush_lsn IS NOT NULL",
+        1);
     cluster.execute(
         "depot",
         """
@@ -34,7 +41,26 @@ class SlotReplacementIT {
         """);
     cluster.execute("depot", "INSERT INTO item VALUES (2); TRUNCATE staging");
     cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id <= 2", 2);
-    assertThat(cluster.readAgentLog("depot")).contains("capturing from the outbox tables");
+    assertThat(cluster.readAgentLog("depot")).contains("logical decoding is stalled");
+  }
+
+  @Test
+  void commitIsNotShippedFromTheOutboxTablesBeforeItIsFlushed() throws Exception {
+    try (Connection openTransaction = cluster.connect("depot")) {
+      Sql.execute(openTransaction, "BEGIN; SELECT pg_current_xact_id()");
+      cluster.kill("depot", ProcessKind.AGENT);
+      cluster.executeAsAdmin("depot", "UPDATE rowship.local_state SET slot_name = NULL");
+      cluster.start("depot", ProcessKind.AGENT);
+      cluster.execute("depot", "INSERT INTO item VALUES (10)");
+      cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id = 10", 1);
+      try (FlushBlocker unused = new FlushBlocker(cluster, "depot")) {
+        cluster.execute("depot", "SET synchronous_commit = off; INSERT INTO item VALUES (11)");
+        // The agent polls the outbox tables every 200 ms.
+        Thread.sleep(3000);
+        assertThat(cluster.queryStrings("head", "SELECT id FROM item WHERE id = 11")).isEmpty();
+      }
+      cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id = 11", 1);
+    }
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.rowship.platform.database.CopyReader;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.storage.catalog.SerialColumns;
+import org.rowship.storage.log.LogFlusher;
 import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.store.StoredChanges;
 import org.slf4j.Logger;
@@ -87,6 +88,7 @@ final class OutboxRecovery {
           "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET LOCAL enable_nestloop = off");
       snapshot = Sql.queryString(connection, "SELECT pg_current_snapshot()::text");
       captureRows(
+          pool,
           connection,
           previousSnapshot == null
               ? "true"
@@ -101,20 +103,27 @@ final class OutboxRecovery {
     return Long.parseLong(snapshot.substring(0, snapshot.indexOf(':')));
   }
 
-  private void captureRows(Connection connection, String condition)
+  private void captureRows(ConnectionPool pool, Connection connection, String condition)
       throws SQLException, InterruptedException {
     VersionVector captured = log.getLogged();
-    CopyReader reader = new CopyReader(connection, OutboxOrder.getRowQuery(condition));
     long previousCounter = 0;
-    for (byte[] image = reader.read(); image != null; image = reader.read()) {
-      long lastCounter = ByteBuffer.wrap(image).getLong(image.length - Long.BYTES);
-      if (lastCounter != previousCounter) {
-        assembler.commitTransaction();
-        previousCounter = lastCounter;
-      }
-      Change change = StoredChanges.decodeRecord(image);
-      if (!captured.contains(change.id())) {
-        assembler.addChange(change);
+    boolean isFlushed = false;
+    try (CopyReader reader = new CopyReader(connection, OutboxOrder.getRowQuery(condition))) {
+      for (byte[] image = reader.read(); image != null; image = reader.read()) {
+        if (!isFlushed) {
+          // An asynchronous commit is visible before it is durable.
+          pool.run(LogFlusher::flushWal);
+          isFlushed = true;
+        }
+        long lastCounter = ByteBuffer.wrap(image).getLong(image.length - Long.BYTES);
+        if (lastCounter != previousCounter) {
+          assembler.commitTransaction();
+          previousCounter = lastCounter;
+        }
+        Change change = StoredChanges.decodeRecord(image);
+        if (!captured.contains(change.id())) {
+          assembler.addChange(change);
+        }
       }
     }
     assembler.commitTransaction();
