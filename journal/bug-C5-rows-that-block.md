@@ -13,6 +13,6 @@
 
 **Limit.** XML inside a composite type is not checked.
 
-**Tests.** `CollisionRecoveryIT`, `LargeLateEditIT`.
+**Tests.** `CollisionRecoveryIT`, `LateEditIT`.
 
 **Cost.** The origin parses each written `xml` value once more.

@@ -4,7 +4,7 @@
 
 | Cause | Fix |
 |---|---|
-| Statements on `rowship.violation` scanned a table's entries for each key | `ANY` forces the index probe |
+| Statements on `rowship.violation` scanned a table's entries for each key | Each condition now depends on the key list. `ANY` alone failed: with constants for the table and the cause, the planner still put the entries outside |
 | Each evicted row returned by itself, with about 8 statements | `Reinstater` plans a page in memory and writes it in sets, which it splits on a collision |
 | Each pass over the evictions unblocked one link of a chain | Pages come in descending rank, and the plan sees its own evictions |
 | Each evicting transaction examined all unreported evictions | It examines its own |
@@ -14,6 +14,6 @@
 **Open.** `secondary_index_probe`: with stale statistics, the planner probes a smaller non-unique index instead of the primary key. A row
 comparison would exclude that index, but before PostgreSQL 18 it scans all entries that share the first key column. It was not built.
 
-**Tests.** The last three of `CollisionRecoveryIT`, which count rows read, statements and subtransactions.
+**Tests.** The last four of `CollisionRecoveryIT`. Three count rows read, statements or subtransactions; one imports 40,000 colliding rows.
 
 **Cost.** Not measured. A batch with a real collision and a repeated key makes one more attempt.

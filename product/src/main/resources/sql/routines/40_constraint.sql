@@ -1,10 +1,23 @@
 -- Rows that break a constraint only together with another office's rows, and rows that a repair replaced.
 
-CREATE OR REPLACE VIEW rowship.replaced_row_log AS
+-- Returns the row_index of one of up to 256 parts of a replaced row's JSON.
+CREATE OR REPLACE FUNCTION rowship.get_part_index(row_index int, part_index int) RETURNS bigint LANGUAGE sql IMMUTABLE
+RETURN -2 - (row_index + 1::bigint) * 256 - part_index;
+
+CREATE OR REPLACE VIEW rowship.stored_replaced_row AS
 SELECT conflict_id, resolver_origin, row_index, table_id, origin, counter, edited_at, result_epoch, result_version, result_edited_at,
   resolved_at, resolved_by, keep, row_values
 FROM rowship.replaced_row
 UNION ALL TABLE rowship.format1_replaced_row;
+
+-- Joins the parts of large rows.
+CREATE OR REPLACE VIEW rowship.replaced_row_log AS
+SELECT conflict_id, resolver_origin, row_index, table_id, origin, counter, edited_at, result_epoch, result_version, result_edited_at,
+  resolved_at, resolved_by, keep, coalesce(row_values, (
+    SELECT string_agg(p.row_values #>> '{}', '' ORDER BY p.row_index DESC)::jsonb FROM rowship.stored_replaced_row p
+    WHERE (p.conflict_id, p.resolver_origin) = (r.conflict_id, r.resolver_origin)
+      AND p.row_index BETWEEN rowship.get_part_index(r.row_index, 255) AND rowship.get_part_index(r.row_index, 0))) AS row_values
+FROM rowship.stored_replaced_row r WHERE row_index >= -1;
 
 -- The last branch has the entries that only other offices have derived. See rowship.publish_conflict.
 CREATE OR REPLACE VIEW rowship.conflict_log AS
@@ -19,7 +32,8 @@ UNION ALL
 SELECT conflict_id, table_id, decode(row_values ->> 'key', 'hex'), origin, edited_at, resolved_at, row_values ->> 'kind', false, true,
   (SELECT jsonb_object_agg(k.name, p.row_values -> 'key_values' -> (k.position::int - 1))
     FROM rowship.replicated_table t, unnest(rowship.get_key_columns(t.relation)) WITH ORDINALITY k (name, position) WHERE t.table_id = p.table_id),
-  nullif(row_values -> 'losing_row', 'null'), nullif(row_values -> 'exact_values', 'null'), NULL::jsonb
+  nullif(row_values -> 'losing_row', 'null'), nullif(row_values -> 'exact_values', 'null'),
+  CASE WHEN row_values ->> 'kind' IN ('unique_violation', 'exclusion_violation') THEN '[]'::jsonb END
 FROM rowship.replaced_row p
 WHERE row_index = -1 AND NOT EXISTS (
   SELECT FROM rowship.conflict_entry e WHERE e.conflict_id = p.conflict_id AND e.is_reported
@@ -36,7 +50,7 @@ SELECT e.conflict_id, rowship.get_origin() AS resolver_origin, -1 AS row_index, 
 FROM rowship.conflict_log e JOIN rowship.replicated_table t USING (table_id),
   jsonb_build_object('kind', e.kind, 'key', encode(e.key, 'hex'), 'losing_row', e.losing_row, 'exact_values', e.exact_values,
     'key_values', ARRAY(SELECT e.row_key -> name FROM unnest(rowship.get_key_columns(t.relation)) name)) p (row_values)
-WHERE e.kind <> 'foreign_key_violation' AND octet_length(p.row_values::text) < ${max_image_bytes} - 1000
+WHERE e.kind <> 'foreign_key_violation' AND octet_length(p.row_values::text) < ${max_image_bytes} - 2000
   AND NOT EXISTS (SELECT FROM rowship.replaced_row_log r WHERE r.conflict_id = e.conflict_id AND r.row_index = -1 OFFSET 0);
 
 -- Replicates the log entry on which an edit acts. Each office derives its own entries, and one that applies the edit
@@ -80,7 +94,9 @@ BEGIN
     WHERE NEW.keep = 'loser' AND e.conflict_id = NEW.conflict_id AND e.row_values IS NULL
       AND (v.origin, v.counter) = (SELECT d.origin, d.counter FROM rowship.find_tombstone(v.table_id, v.key) d)) v
     JOIN rowship.replicated_table r USING (table_id)
-  WHERE v.cause = 'eviction' AND v.is_head;
+  WHERE v.cause = 'eviction' AND v.is_head AND NOT EXISTS (
+    SELECT FROM rowship.violation n WHERE (n.table_id, n.cause, n.key, n.edited_at) = (v.table_id, v.cause, v.key, v.edited_at)
+      AND n.token_epoch > v.token_epoch);
   IF NOT FOUND THEN
     RETURN NULL;
   ELSIF NOT evicted.is_reported

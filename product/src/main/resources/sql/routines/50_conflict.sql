@@ -28,14 +28,22 @@ SELECT e.conflict_id, t.relation, e.row_key, e.losing_row, e.losing_row || coale
   e.kind, e.detected_at, e.origin AS losing_origin, e.edited_at AS losing_edited_at,
   CASE WHEN r.conflict_id IS NOT NULL THEN 'resolved' WHEN NOT e.is_reported THEN 'provisional'
     WHEN e.is_head THEN 'open' ELSE 'superseded' END AS state,
-  e.colliders, coalesce(e.colliders -> 0 -> 'key', e.row_key) AS winning_key, rowship.find_tombstone_stamp(e.conflict_id) AS tombstone_stamp,
+  -- Offices can have seen different colliders, so a resolved eviction shows the one that its resolution found.
+  e.colliders, coalesce(CASE WHEN e.colliders IS NULL OR p.row_values IS NULL THEN e.colliders -> 0 -> 'key' ELSE (
+    SELECT jsonb_object_agg(name, p.row_values -> name) FROM unnest(rowship.get_key_columns(t.relation)) name
+    HAVING bool_and(p.row_values ? name)) END, e.row_key) AS winning_key,
+  rowship.find_tombstone_stamp(e.conflict_id) AS tombstone_stamp,
   coalesce(p.keep, r.keep) AS kept, coalesce(p.resolved_at, r.resolved_at) AS resolved_at, coalesce(p.resolved_by, r.resolved_by) AS resolved_by,
   -- The merger resolves only equal rows by itself, and logs no second copy.
   coalesce(p.row_values, CASE WHEN (r.resolved_by, r.keep) = ('rowship', 'winner') THEN coalesce(e.losing_row, 'null') END) AS resolved_winning_row,
   p.resolver_origin, p.origin AS resolved_winning_origin, p.edited_at AS resolved_winning_edited_at,
   (SELECT v.losing_row::jsonb FROM rowship.violation v
     WHERE e.colliders IS NULL AND (v.cause, v.table_id, v.key) = ('eviction', e.table_id, e.key) AND v.is_head
-      AND concat(v.origin, ':', v.counter) = rowship.get_change_id(rowship.find_tombstone_stamp(e.conflict_id))) AS evicted_winning_row
+      AND concat(v.origin, ':', v.counter) = rowship.get_change_id(rowship.find_tombstone_stamp(e.conflict_id))) AS evicted_winning_row,
+  -- A token transfer gives an evicted row a new change ID, and so a new entry.
+  (SELECT v.conflict_id FROM rowship.violation v, rowship.violation old
+    WHERE e.colliders IS NOT NULL AND old.conflict_id = e.conflict_id AND (v.cause, v.table_id, v.key) = ('eviction', e.table_id, e.key)
+      AND v.is_head AND v.edited_at = e.edited_at AND v.token_epoch > old.token_epoch ORDER BY v.token_epoch DESC LIMIT 1) AS moved_conflict_id
 FROM rowship.conflict_log e
   JOIN rowship.readable_table t USING (table_id)
   LEFT JOIN rowship.resolution r USING (conflict_id)

@@ -48,8 +48,7 @@ END $$;
 -- Makes the capture triggers log the rows that this transaction replaces for a conflict. A null conflict_id ends that.
 CREATE OR REPLACE FUNCTION rowship.set_resolving_conflict(conflict_id bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM pg_catalog.set_config('rowship.resolving_time_zone', pg_catalog.current_setting('TimeZone'), true),
-    pg_catalog.set_config('rowship.resolving_conflict', pg_catalog.concat(conflict_id), true);
+  PERFORM pg_catalog.set_config('rowship.resolving_conflict', pg_catalog.concat(conflict_id), true);
 END $$;
 
 -- Returns the winner that this transaction has logged for that conflict, with the last row_index so far, or null.
@@ -149,6 +148,10 @@ BEGIN
   ELSIF conflict.state = 'provisional' THEN
     RAISE serialization_failure USING MESSAGE = format(
       'conflict %s is provisional: its row may return when this office has applied the earlier changes of the others', conflict_id);
+  ELSIF conflict.moved_conflict_id IS NOT NULL THEN
+    PERFORM rowship.resolve_conflict(conflict.moved_conflict_id, keep, winning_change);
+    PERFORM rowship.insert_resolutions(ARRAY[conflict_id], keep);
+    RETURN;
   END IF;
   winner := rowship.lock_stamped_row(conflict.relation, conflict.row_key, saves_loser);
   row_exists := winner IS NOT NULL;

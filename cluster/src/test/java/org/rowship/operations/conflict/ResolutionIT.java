@@ -215,6 +215,9 @@ class ResolutionIT {
     cluster.deleteDisk("depot");
     cluster.start("depot", ProcessKind.BOTH);
     cluster.waitUntilConverged();
+    cluster.execute("head", "INSERT INTO account VALUES (52, 'again')");
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, selectConflict("account", 51, "winning_row ->> 'email'"), "again");
     String columns = "concat_ws(' ', kind, state, losing_row ->> 'email', replaced_row -> 'id')";
     assertEverywhere(
         cluster, selectConflict("account", 51, columns), "unique_violation resolved e51 52");
@@ -282,6 +285,20 @@ class ResolutionIT {
     cluster.waitUntilConverged();
     assertEverywhere(cluster, "SELECT id || note FROM item WHERE id IN (5, 6)", "6loser");
     assertEverywhere(cluster, selectConflict("item", 5, "replaced_row ->> 'note'"), "winner");
+  }
+
+  @Test
+  void logsAReplacedRowWhoseJsonExceedsTheRowSizeLimit() throws Exception {
+    editConcurrently(
+        cluster,
+        "UPDATE item SET note = 'loser' WHERE id = 10",
+        "UPDATE item SET note = repeat('\"', 17000000) || 'end' WHERE id = 10");
+    cluster.execute("head", resolveConflict("item", 10, "loser"));
+    cluster.waitUntilConverged();
+    assertEverywhere(
+        cluster,
+        selectConflict("item", 10, "replaced_row ->> 'note' = repeat('\"', 17000000) || 'end'"),
+        "t");
   }
 
   @Test

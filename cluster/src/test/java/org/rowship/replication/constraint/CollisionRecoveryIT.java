@@ -177,6 +177,18 @@ class CollisionRecoveryIT {
   }
 
   @Test
+  void appliesAnImportOfWhichEveryRowCollides() throws Exception {
+    String insert = "INSERT INTO parcel SELECT n + %s, n FROM generate_series(1, 40000) n";
+    editConcurrently(cluster, insert.formatted(100_000), insert.formatted(200_000));
+    assertEverywhere(
+        cluster, "SELECT count(*) || ' ' || min(id) FROM parcel WHERE id > 100000", "40000 200001");
+    cluster.execute("head", "DELETE FROM parcel WHERE id > 100000");
+    cluster.waitUntilConverged();
+    assertEverywhere(
+        cluster, "SELECT count(*) || ' ' || min(id) FROM parcel WHERE id > 100000", "40000 100001");
+  }
+
+  @Test
   void settlesAChainOfCollisionsInFewPasses() throws Exception {
     cluster.waitUntilConverged();
     cluster.cutLink("depot");

@@ -199,7 +199,7 @@ final class Engine implements Replication {
   }
 
   private LinkListener startLateEditSession(Link link) {
-    LateEditSession session = new LateEditSession(local, link, office.topology);
+    LateEditSession session = new LateEditSession(local, office.pool, link, office.topology);
     office.tasks.start("late-edits-" + link.getPeerId(), session::run);
     return session;
   }

@@ -93,6 +93,9 @@ public final class AdoptionPublisher {
             row.change().demote(origin, row.change().stamp().tokenHolder() == 0 ? 0 : headId));
       }
     }
-    demoted.appendSegment(origin, Segment.collectCounters(page), changes);
+    demoted.appendSegment(
+        origin,
+        Segment.collectCounters(page),
+        DemotedRank.rankBelowStoredRows(connection, catalog, changes));
   }
 }

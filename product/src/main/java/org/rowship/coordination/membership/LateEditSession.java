@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.rowship.coordination.adoption.DemotedChanges;
+import org.rowship.coordination.adoption.DemotedRank;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.codec.MalformedDataException;
@@ -22,6 +23,7 @@ import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.link.Link;
 import org.rowship.platform.link.LinkListener;
 import org.rowship.platform.task.Deadline;
@@ -41,6 +43,7 @@ public final class LateEditSession implements LinkListener {
   private static final int MAX_INBOX_BYTES = 48 << 20;
 
   private final LocalOffice local;
+  private final ConnectionPool pool;
   private final Link link;
   private final Supplier<Topology> topology;
   private final DemotedChanges demoted;
@@ -49,7 +52,9 @@ public final class LateEditSession implements LinkListener {
   private volatile boolean isClosed;
   private Deadline idleDeadline = Deadline.after(IDLE_TIMEOUT);
 
-  public LateEditSession(LocalOffice local, Link link, Supplier<Topology> topology) {
+  public LateEditSession(
+      LocalOffice local, ConnectionPool pool, Link link, Supplier<Topology> topology) {
+    this.pool = pool;
     this.local = local;
     this.link = link;
     this.topology = topology;
@@ -142,20 +147,25 @@ public final class LateEditSession implements LinkListener {
   }
 
   /** Drops changes of internal tables, through which a retired office could change the network. */
-  private List<Change> demoteChanges(long demotedOrigin, CounterSet unknown, List<Change> changes) {
+  private List<Change> demoteChanges(long demotedOrigin, CounterSet unknown, List<Change> changes)
+      throws SQLException {
     List<Integer> tableIds =
         local.catalogs().get().getUserTables().stream().map(Table::id).toList();
-    return changes.stream()
-        .filter(
-            change ->
-                unknown.contains(change.id().counter())
-                    && tableIds.contains(change.key().tableId()))
-        .map(
-            change ->
-                change.demote(
-                    demotedOrigin,
-                    change.stamp().tokenHolder() == 0 ? 0 : topology.get().getHead().id()))
-        .toList();
+    List<Change> demotedChanges =
+        changes.stream()
+            .filter(
+                change ->
+                    unknown.contains(change.id().counter())
+                        && tableIds.contains(change.key().tableId()))
+            .map(
+                change ->
+                    change.demote(
+                        demotedOrigin,
+                        change.stamp().tokenHolder() == 0 ? 0 : topology.get().getHead().id()))
+            .toList();
+    return pool.call(
+        connection ->
+            DemotedRank.rankBelowStoredRows(connection, local.catalogs().get(), demotedChanges));
   }
 
   /** States each demoted change under its original ID too, so that it is not sent again. */

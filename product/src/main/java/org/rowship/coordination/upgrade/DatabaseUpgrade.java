@@ -164,6 +164,7 @@ public final class DatabaseUpgrade {
     }
     SchemaScripts.runNewScripts(connection, "upgrade/format3/after", officeId);
     InvalidTokenKeys.deleteTokens(connection, CatalogReader.readCatalog(connection));
+    InlineLateEdits.storeInChunks(connection, officeId);
     Sql.execute(connection, "DROP TABLE rowship.pending_upgrade");
     if (AgentRole.isSuperuser(connection)) {
       SchemaScripts.runSuperuserScripts(connection, officeId);

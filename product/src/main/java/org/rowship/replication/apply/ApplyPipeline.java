@@ -5,14 +5,17 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowEdit;
 import org.rowship.core.change.RowKey;
 import org.rowship.replication.constraint.TransactionChecks;
 import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.store.CommitLock;
 
 /**
  * Takes the decoded changes of a batch, or of one chunk of a large transaction, through the stages
@@ -37,6 +40,12 @@ final class ApplyPipeline {
     void writeEdits(List<RowEdit> edits) throws SQLException;
   }
 
+  /** See {@link ObservedWriter#writeAhead}. */
+  @FunctionalInterface
+  interface EarlyWriter {
+    void writeAhead(CommitLock lock) throws SQLException;
+  }
+
   /** The order among transactions that run at the same time. */
   @FunctionalInterface
   interface RowOrder {
@@ -47,7 +56,7 @@ final class ApplyPipeline {
      *
      * @param earlyWriter if not null, it may be asked to write ahead of the preceding commit
      */
-    void releaseEdits(List<RowEdit> edits, EditWriter writer, @Nullable ObservedWriter earlyWriter)
+    void releaseEdits(List<RowEdit> edits, EditWriter writer, @Nullable EarlyWriter earlyWriter)
         throws SQLException, InterruptedException;
   }
 
@@ -71,10 +80,24 @@ final class ApplyPipeline {
     }
     transaction.beginSequence(unobserved);
     ObservedWriter observedWriter = new ObservedWriter(transaction, observed);
+    // A trigger can read the other tables, so it must not fire before their edits are written.
+    Set<RowKey> unwrittenKeys = new HashSet<>();
+    if (!observed.isEmpty()) {
+      unobserved.forEach(change -> unwrittenKeys.add(change.key()));
+    }
     order.releaseEdits(
         edits,
-        released -> writeEdits(transaction, released, observedWriter),
-        observed.isEmpty() ? null : observedWriter);
+        released -> {
+          writeEdits(transaction, released, observedWriter);
+          released.forEach(edit -> unwrittenKeys.remove(edit.getKey()));
+        },
+        observed.isEmpty()
+            ? null
+            : lock -> {
+              if (unwrittenKeys.isEmpty()) {
+                observedWriter.writeAhead(lock);
+              }
+            });
     if (!observed.isEmpty()) {
       transaction.beginSequence(observed);
       observedWriter.writeRemaining();

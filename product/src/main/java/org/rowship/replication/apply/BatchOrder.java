@@ -66,7 +66,9 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
    */
   @Override
   public void releaseEdits(
-      List<RowEdit> edits, ApplyPipeline.EditWriter writer, @Nullable ObservedWriter earlyWriter)
+      List<RowEdit> edits,
+      ApplyPipeline.EditWriter writer,
+      ApplyPipeline.@Nullable EarlyWriter earlyWriter)
       throws SQLException, InterruptedException {
     keys = new KeyHashes(edits);
     keysPublished.countDown();
@@ -107,7 +109,8 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
   }
 
   /** The channel's last batch commits only after the others, so its lock stands for them all. */
-  private void writeAhead(List<Blocker> blockers, ObservedWriter writer) throws SQLException {
+  private void writeAhead(List<Blocker> blockers, ApplyPipeline.EarlyWriter writer)
+      throws SQLException {
     CommitLock lock = null;
     for (Blocker blocker : blockers) {
       lock = scheduled.sharesChannel(blocker.batch().scheduled) ? blocker.batch().commitLock : lock;

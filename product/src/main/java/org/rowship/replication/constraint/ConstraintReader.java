@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.rowship.platform.database.Sql;
@@ -103,6 +104,21 @@ final class ConstraintReader {
           }
         });
     return tables;
+  }
+
+  /** Returns the foreign keys from or to the tables whose IDs {@code isSelected} accepts. */
+  static List<ForeignKey> readForeignKeys(Connection connection, IntPredicate isSelected)
+      throws SQLException {
+    List<ForeignKey> keys = new ArrayList<>();
+    Sql.forEachRow(
+        connection,
+        FOREIGN_KEYS,
+        row -> {
+          if (isSelected.test(row.getInt(2)) || isSelected.test(row.getInt(3))) {
+            keys.add(readForeignKey(row));
+          }
+        });
+    return keys;
   }
 
   private static TableConstraints readTable(Connection connection, Table table)

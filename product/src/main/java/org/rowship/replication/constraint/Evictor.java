@@ -16,8 +16,8 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
+import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.InternalWrite;
-import org.rowship.storage.catalog.OfficeReleases;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.TombstoneStore;
@@ -29,6 +29,17 @@ import org.rowship.storage.store.WinnerReader;
  * values.
  */
 final class Evictor implements CollisionRule.Rows<SQLException> {
+
+  /**
+   * An office without a known release is invited or has never connected, so it changes no winner.
+   * Format 2 counts it as format 1, and the others follow while one has format 2.
+   */
+  private static final String USES_FORMAT_1_RANK =
+      """
+      SELECT rowship.get_outdated_offices(2) <> '{}' AND EXISTS (
+        SELECT FROM rowship.office o JOIN rowship.office_release r ON r.office_id = o.id
+        WHERE NOT o.retired AND o.id <> rowship.get_office_id() AND r.format_version < 3)
+      """;
 
   private final Connection connection;
   private final TableConstraints table;
@@ -64,9 +75,9 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
   }
 
   static Comparator<Change> readRank(Connection connection) throws SQLException {
-    return OfficeReleases.findOutdatedOffices(connection, 2).isEmpty()
-        ? CollisionRule.RANK
-        : CollisionRule.FORMAT_1_RANK;
+    return Sql.queryBoolean(connection, USES_FORMAT_1_RANK)
+        ? CollisionRule.FORMAT_1_RANK
+        : CollisionRule.RANK;
   }
 
   @Override

@@ -11,17 +11,40 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.WireType;
 import org.rowship.replication.constraint.Evictor.Version;
 import org.rowship.replication.constraint.TableConstraints.ForeignKey;
 import org.rowship.replication.constraint.ViolationStore.Entry;
 import org.rowship.replication.constraint.ViolationStore.Scope;
 import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.TombstoneStore;
 import org.rowship.storage.store.WinnerReader;
 
 /** Logs the rows of one table whose foreign key has no parent. The rows themselves stay. */
 final class OrphanChecker {
+
+  /**
+   * An orphan's ID follows from its change ID. So the head office passes an acceptance on to the
+   * entry that a token transfer has made. It ends that of a row whose parents are back, which may
+   * lose one again.
+   */
+  private static final String UPDATE_ACCEPTANCES =
+      """
+      WITH accepted AS (
+        SELECT r.conflict_id, r.keep, r.resolved_at, r.resolved_by, u.is_stored, (
+          SELECT n.conflict_id FROM rowship.violation n WHERE (n.table_id, n.cause, n.key) = (v.table_id, v.cause, v.key)
+            AND n.edited_at = v.edited_at AND n.token_epoch > v.token_epoch ORDER BY n.token_epoch DESC LIMIT 1) AS moved_id
+        FROM %s, LATERAL (SELECT * FROM rowship.violation v
+            WHERE (v.table_id, v.cause, v.key, v.origin, v.counter) = (u.table_id, 'orphan', u.key, u.origin, u.counter) OFFSET 0) v,
+          LATERAL (SELECT * FROM rowship.resolution r WHERE r.conflict_id = v.conflict_id OFFSET 0) r
+        WHERE EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0)),
+      ended AS (DELETE FROM rowship.resolution WHERE conflict_id = ANY (ARRAY(SELECT conflict_id FROM accepted WHERE is_stored = 1))),
+      unlogged AS (DELETE FROM rowship.replaced_row WHERE conflict_id = ANY (ARRAY(SELECT conflict_id FROM accepted WHERE is_stored = 1)))
+      INSERT INTO rowship.resolution (conflict_id, keep, resolved_at, resolved_by)
+      SELECT moved_id, keep, resolved_at, resolved_by FROM accepted WHERE moved_id IS NOT NULL ON CONFLICT DO NOTHING
+      """;
 
   private final Connection connection;
   private final TableConstraints table;
@@ -100,11 +123,31 @@ final class OrphanChecker {
         new TombstoneStore(connection, table.schemaVersion())
             .readStamps(cleared).stream()
                 .anyMatch(tombstone -> tombstone.id().getOfficeId() == officeId);
-    violations.deleteEntries(cleared);
     violations.markReported(certain);
     // A local edit of an orphan's other columns is not queued, and leaves it an orphan.
     logOrphans(
         result.orphans().stream().filter(row -> !logged.contains(new Version(row))).toList());
+    updateAcceptances(cleared);
+    violations.deleteEntries(cleared);
+  }
+
+  private void updateAcceptances(List<Change> cleared) throws SQLException {
+    if (!cleared.isEmpty()) {
+      Set<Version> stored =
+          new RowStore(connection, table.schemaVersion())
+              .readStamps(cleared, false).stream().map(Version::new).collect(Collectors.toSet());
+      ChangeRelation relation =
+          new ChangeRelation(cleared)
+              .withRowKey()
+              .withId()
+              .withNumber(
+                  "is_stored", WireType.INT4, row -> stored.contains(new Version(row)) ? 1 : 0);
+      // The replica role would keep the writes from the other offices.
+      Sql.execute(connection, "SET LOCAL session_replication_role = origin");
+      Sql.update(
+          connection, UPDATE_ACCEPTANCES.formatted(relation.toSql()), relation.getParameters());
+      Sql.execute(connection, "SET LOCAL session_replication_role = replica");
+    }
   }
 
   /**

@@ -5,16 +5,15 @@ import static java.util.Objects.requireNonNull;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.rowship.core.change.Change;
 import org.rowship.core.constraint.CollisionRule;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.Catalog;
@@ -130,18 +129,12 @@ public final class ShadowConstraints {
         || SqlStates.hasState(failure, SqlStates.SERIALIZATION_FAILURE);
   }
 
-  /** Queues a check of all rows for each foreign key from or to a table that was exchanged. */
-  public void queueOrphanChecks(Connection connection, IntPredicate isExchanged)
+  /** Queues a check of all rows for each present foreign key from or to an exchanged table. */
+  public static void queueOrphanChecks(Connection connection, IntPredicate isExchanged)
       throws SQLException {
-    Set<TableConstraints.ForeignKey> keys = new HashSet<>();
-    tables.forEach(
-        (tableId, table) -> {
-          if (isExchanged.test(tableId)) {
-            keys.addAll(table.foreignKeys());
-            keys.addAll(table.incomingKeys());
-          }
-        });
-    for (TableConstraints.ForeignKey key : keys) {
+    for (TableConstraints.ForeignKey key :
+        ApplicationSettings.callWithFixedSettings(
+            connection, fixed -> ConstraintReader.readForeignKeys(fixed, isExchanged))) {
       new PendingChecks(connection).addWholeTable(key);
     }
   }

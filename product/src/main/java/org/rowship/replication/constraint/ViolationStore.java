@@ -231,18 +231,17 @@ final class ViolationStore {
     executeUpdate("UPDATE " + tableName + " t SET " + assignments + " FROM ", relation, filter);
   }
 
-  /** {@code ANY} forces an index probe for each key, as in {@link ChangeRelation#KEY_MATCH}. */
+  /**
+   * Each condition depends on {@code u}, which forces an index probe for each key. With a constant
+   * one, a plan for a small table would scan {@code u} for each entry.
+   */
   private void executeUpdate(String statementStart, ChangeRelation relation, String filter)
       throws SQLException {
     relation.withRowKey().withId();
     Sql.update(
         connection,
-        statementStart
-            + relation.toSql()
-            + " WHERE "
-            + condition
-            + " AND t.key = ANY (ARRAY[u.key]) AND t.origin = u.origin AND t.counter = u.counter AND "
-            + filter,
+        "%s%s%s AND t.cause = CASE WHEN u.n >= 0 THEN '%s' END AND t.origin = u.origin AND t.counter = u.counter AND %s"
+            .formatted(statementStart, relation.toSql(), ChangeRelation.KEY_MATCH, cause, filter),
         relation.getParameters());
   }
 }

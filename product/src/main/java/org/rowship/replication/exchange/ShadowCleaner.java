@@ -6,7 +6,6 @@ import java.util.List;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.constraint.ShadowConstraints;
-import org.rowship.storage.catalog.CatalogReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,8 +45,7 @@ public final class ShadowCleaner {
    */
   public static void completeRestoredExchange(Connection connection) throws SQLException {
     if (Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.exchanged_snapshot)")) {
-      new ShadowConstraints(connection, CatalogReader.readCatalog(connection))
-          .queueOrphanChecks(connection, tableId -> true);
+      ShadowConstraints.queueOrphanChecks(connection, tableId -> true);
       Sql.execute(
           connection,
           """

@@ -275,7 +275,7 @@ public final class TableExchange implements AutoCloseable {
       relation.exchangeFiles(connection);
     }
     ShadowCleaner.disableTriggers(connection);
-    constraints.queueOrphanChecks(connection, tableId -> shadows.findTable(tableId) != null);
+    ShadowConstraints.queueOrphanChecks(connection, tableId -> shadows.findTable(tableId) != null);
     Sql.execute(connection, "DELETE FROM rowship.exchanged_snapshot");
   }
 

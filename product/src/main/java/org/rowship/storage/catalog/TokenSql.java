@@ -45,19 +45,22 @@ public final class TokenSql {
         CASE WHEN s.holder <> rowship.get_office_id() THEN false WHEN s.is_first THEN rowship.is_first_token_usable(%1$s)
           ELSE rowship.is_token_usable(s.origin, s.counter) END AS is_usable
       FROM (
-        SELECT coalesce(t._token_holder, nullif(d.token_holder, 0), rowship.get_first_holder(%6$s, %1$s), -1) AS holder,
+        SELECT coalesce(t._token_holder, e.token_holder, nullif(d.token_holder, 0), rowship.get_first_holder(%6$s, %1$s), -1) AS holder,
           coalesce(t._token_epoch, d.token_epoch, 0)::int8 AS epoch, coalesce(t._version, d.version, 0) AS version,
           coalesce(t._origin, d.origin, 0) AS origin, coalesce(t._origin_counter, d.counter, 0) AS counter,
-          t._version IS NOT NULL AS is_live, t._version IS NULL AND coalesce(d.token_holder, 0) = 0 AS is_first
+          coalesce(t._version, e.version) IS NOT NULL AS is_live, t._version IS NULL AND coalesce(d.token_holder, 0) = 0 AS is_first
         FROM (SELECT) one LEFT JOIN %2$s t ON %3$s
           LEFT JOIN %4$s d ON d.compact_key = %5$s
+          LEFT JOIN LATERAL (SELECT e.token_holder, e.version FROM rowship.violation e WHERE d.token_holder = 0
+            AND (e.table_id, e.cause, e.key, e.origin, e.counter) = (%6$s, 'eviction', %7$s, d.origin, d.counter) OFFSET 0) e ON true
         OFFSET 0) s""";
 
   private TokenSql() {}
 
   /**
    * Returns a lateral subquery over the key columns of the alias {@code k}. Its one row has holder,
-   * epoch, version, author_id, is_live and is_usable.
+   * epoch, version, author_id, is_live and is_usable. An evicted row without a token counts as
+   * live.
    */
   public static String getTokenQuery(SchemaVersion schemaVersion) {
     TombstoneTable tombstones = new TombstoneTable(schemaVersion);
@@ -67,7 +70,8 @@ public final class TokenSql {
         schemaVersion.getKeyMatch("k"),
         tombstones.getName(),
         tombstones.getCompactKey("k"),
-        schemaVersion.tableId());
+        schemaVersion.tableId(),
+        tombstones.getKeyImage("d"));
   }
 
   /** Returns a query for the key image and the holder of each row and tombstone. */

@@ -1,0 +1,22 @@
+# W7: false conflicts, and orphans that were not reported
+
+**Found by** the testers of conflicts, tokens and leads. False collisions and orphans are in [L1](bug-L1-provisional-eviction.md).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The office that changed an orphan's key stopped reporting it | Local writes are not queued | A local tombstone for an orphan queues a check of its table |
+| `row_key` differed between offices | It was formatted in the session's time zone | A key with a time zone is formatted in UTC |
+| A foreign key that was added during an exchange was not checked | The keys were read at its start | They are read under the final lock |
+| A token move reopened an accepted orphan, and an acceptance hid a later loss of another parent | The ID follows from the change ID | The head office passes the resolution on to the new entry, and deletes it when the parents are back |
+
+Putting the foreign key into the ID was rejected, because offices of 0.2.0 would disagree. Only the head office writes, so the offices make no
+conflicts in `rowship.resolution`; tokens cannot move without it anyway.
+
+`two_key_changes` stays: a key change is documented as a delete and an insert, both new rows are kept, and nothing is lost.
+
+**Open.** Edits that arrive both demoted and through a retired depot's hub; a dump from an exported snapshot; a loser behind a destroyed
+base. An accepted orphan still hides the loss of a second parent while the first is missing, or while the head office is unreachable.
+
+**Tests.** `CollisionRecoveryIT`, `ProtectedViolationIT`. The foreign key during an exchange has none.
+
+**Cost.** Deleting an orphan makes its office scan the table once. Other offices show a moved orphan as open until the head office's resolution arrives.

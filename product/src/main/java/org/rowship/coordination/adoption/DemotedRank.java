@@ -1,0 +1,59 @@
+package org.rowship.coordination.adoption;
+
+import com.google.common.collect.Iterables;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
+import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.store.RowStore;
+import org.rowship.storage.store.TombstoneStore;
+
+/**
+ * A demoted change must lose to the network's row. If that row is a demoted change too, both have
+ * version 0 and the edit times decide.
+ */
+public final class DemotedRank {
+  private DemotedRank() {}
+
+  /**
+   * Dates each change before the stored version of its row, if another office's demotion is that.
+   */
+  public static List<Change> rankBelowStoredRows(
+      Connection connection, Catalog catalog, List<Change> demoted) throws SQLException {
+    Map<RowKey, Stamp> storedStamps = new HashMap<>();
+    for (List<Change> group : Change.groupByTable(demoted)) {
+      SchemaVersion schemaVersion = catalog.getTable(group.get(0).key().tableId()).schemaVersion();
+      for (Change stored :
+          Iterables.concat(
+              new RowStore(connection, schemaVersion).readStamps(group, false),
+              new TombstoneStore(connection, schemaVersion).readStamps(group))) {
+        storedStamps.put(stored.key(), stored.stamp());
+      }
+    }
+    return demoted.stream()
+        .map(change -> rankBelow(change, storedStamps.getOrDefault(change.key(), change.stamp())))
+        .toList();
+  }
+
+  private static Change rankBelow(Change change, Stamp stored) {
+    Stamp stamp = change.stamp();
+    if (stored.id().getOfficeId() == stamp.id().getOfficeId() || stored.compareTo(stamp) > 0) {
+      return change;
+    }
+    Stamp earlier =
+        new Stamp(
+            stamp.id(),
+            stamp.version(),
+            stored.editedAtMicros() - 1,
+            stamp.tokenHolder(),
+            stamp.tokenEpoch());
+    return new Change(
+        change.key(), change.schemaVersionId(), change.values(), earlier, change.base());
+  }
+}
