@@ -25,14 +25,19 @@ export async function callApi(name, request = {}, timeoutMillis = DEFAULT_TIMEOU
   return body;
 }
 
+/** It revokes the token that it replaces. */
 export async function logIn(code) {
+  const previousToken = localStorage.getItem(TOKEN_KEY);
   localStorage.setItem(TOKEN_KEY, (await callApi("console/login", { secret: code })).secret);
+  if (previousToken !== null) await callApi("console/logout", { secret: previousToken });
 }
 
+/** After a failure, the browser keeps a token that is still valid, so that the logout can be repeated. */
 export async function logOut() {
   try {
     await callApi("console/logout", { secret: localStorage.getItem(TOKEN_KEY) });
-  } finally {
-    localStorage.removeItem(TOKEN_KEY);
+  } catch (error) {
+    if (isLoggedIn()) throw error;
   }
+  localStorage.removeItem(TOKEN_KEY);
 }

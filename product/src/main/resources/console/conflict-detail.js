@@ -25,6 +25,7 @@ function listExplanations({ comparison, missing_parents }) {
   const { conflict } = comparison;
   if (conflict.state === "resolved") return [describeResolution(comparison)];
   return [
+    conflict.state === "provisional" && createElement("p", {}, "This row may return when this office has applied the earlier changes of the others, so it cannot be resolved yet."),
     conflict.state === "superseded" && createElement("p", {}, "A later change has replaced this loser, so it needs no resolution."),
     EXPLANATIONS_BY_KIND[conflict.kind] && createElement("p", {}, EXPLANATIONS_BY_KIND[conflict.kind]),
     ...missing_parents.map(({ constraint, table, row_key }) => createNotice(`Missing parent: ${table} `, createValue(row_key), ` (${constraint})`)),
@@ -50,7 +51,8 @@ function createComparison(comparison) {
   const createHeading = ({ title, side }) =>
     createElement("th", {}, [title, conflict[`${side}_office`]].filter(Boolean).join(": "), createElement("small", {}, formatTime(conflict[`${side}_edited_at`])));
   const createCell = (column, index, { side, exists }) => {
-    const value = exists ? createNullable(column[`${side}_value`]) : createNote("deleted");
+    const absence = exists ? comparison.absent_sides_by_column[column.name] === side && "logged without this column" : "deleted";
+    const value = absence ? createNote(absence) : createNullable(column[`${side}_value`]);
     const radio = createElement("input", { type: "radio", name: `column-${index}`, value: side, required: true });
     return createElement("td", {}, column.different && isMergeable(comparison) ? createElement("label", {}, radio, value) : value);
   };
@@ -73,7 +75,7 @@ function createForm(comparison, handleResult) {
     handleResult(mergeConflict(conflict, listColumns("winning"), listColumns("losing")));
   };
   return createElement("form", { onsubmit }, createComparison(comparison),
-    conflict.state === "resolved" ? null : createElement("div", { className: "toolbar actions" }, ...actions));
+    ["resolved", "provisional"].includes(conflict.state) ? null : createElement("div", { className: "toolbar actions" }, ...actions));
 }
 
 /** `handleResult` gets the promise of each action that the operator starts. */

@@ -45,7 +45,7 @@ function renderList(error) {
   getElement("conflict-list").disabled = getElement("conflict-select-page").checked = false;
   getElement("conflict-previous").disabled = offset === 0;
   getElement("conflict-next").disabled = !list || offset + conflicts.length >= total_count;
-  getElement("bulk-actions").hidden = !conflicts.length || list.filter.state === "RESOLVED";
+  getElement("bulk-actions").hidden = !conflicts.length || ["RESOLVED", "PROVISIONAL"].includes(list.filter.state);
   renderListAge();
   if (list) {
     setOptions(getElement("conflict-table"), list.tables, 1);
@@ -93,7 +93,7 @@ function resolveInBulk(keep) {
   const checkboxes = getCheckboxes();
   const selected = list.conflicts.filter((conflict, index) => checkboxes[index].checked);
   if (getElement("bulk-scope").value === "all") {
-    handleResult(resolveMatching({ ...list.filter, detected_until: list.read_at }, list.total_count, keep));
+    handleResult(resolveMatching(list.filter, keep));
   } else if (selected.length) {
     handleResult(resolveConflicts(selected, keep));
   } else {

@@ -6,7 +6,8 @@ const confirmButton = getElement("dialog-confirm");
 const cancelButton = getElement("dialog-cancel");
 
 /**
- * Shows the effect of an action, and runs it at most once. `prepareAction` returns {content, run}; `run` gets
+ * Shows the effect of an action, and runs it at most once. `prepareAction` returns {content, run}, and optionally a new title;
+ * `run` gets
  * an AbortSignal and returns a summary. The promise has that summary, "" after a failure, or null if nothing was run.
  */
 export async function confirmAction(title, label, prepareAction) {
@@ -23,6 +24,7 @@ export async function confirmAction(title, label, prepareAction) {
 
   const action = await Promise.race([closed, prepareAction(controller.signal).catch((error) => ({ error }))]);
   if (dialog.open) {
+    getElement("dialog-title").textContent = action.title ?? title;
     getElement("dialog-content").replaceChildren(...(action.content ?? ["This cannot be done now. Nothing was changed."]));
     showMessage(MESSAGE_ID, action.error?.message ?? "", true);
     confirmButton.disabled = !action.run;

@@ -16,7 +16,11 @@ export const createNote = (text) => createElement("span", { className: "muted" }
 
 export const createValue = (text) => createElement("span", { className: "value" }, text);
 
-export const createNullable = (text) => (text === null ? createNote("NULL") : createValue(text));
+/** Quotation marks show where a value ends that is empty, or starts or ends with white space. */
+export function createNullable(text) {
+  if (text === null) return createNote("NULL");
+  return /^\s|\s$|^$/.test(text) ? createElement("span", {}, createNote("“"), createValue(text), createNote("”")) : createValue(text);
+}
 
 export const createPill = (tone, text) => createElement("span", { className: `pill ${tone}` }, text);
 

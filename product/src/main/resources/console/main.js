@@ -1,5 +1,6 @@
 import { callApi, isLoggedIn, logIn, logOut } from "./api.js";
 import { loadConflicts } from "./conflicts.js";
+import { confirmAction } from "./dialog.js";
 import { getElement, reportErrors, showMessage } from "./dom.js";
 import { formatCompact } from "./format.js";
 import { recordFailure, recordResponse } from "./freshness.js";
@@ -60,7 +61,9 @@ getElement("login-form").onsubmit = (event) => {
   location.hash = `login=${getElement("login-code").value.trim().split("#login=").at(-1)}`;
   event.target.reset();
 };
-getElement("logout").onclick = () => logOut().finally(() => location.reload());
+getElement("logout").onclick = () => logOut().then(
+  () => location.reload(),
+  (error) => confirmAction("You are still logged in", "Log out", () => Promise.reject(error)));
 addEventListener("hashchange", handleLocation);
 await handleLocation();
 pollStatus();

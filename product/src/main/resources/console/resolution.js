@@ -5,6 +5,8 @@ import { formatCount, formatIdentifier, formatQuantity, formatTime } from "./for
 
 const EFFECT_LABELS = { insert: ["healthy", "restored"], update: ["behind", "overwritten"], delete: ["down", "deleted"] };
 
+const COLLISION_KINDS = ["unique_violation", "exclusion_violation"];
+
 const createParagraph = (...children) => createElement("p", {}, ...children);
 
 /** A request without a response may still have committed. */
@@ -32,25 +34,36 @@ function createEffect({ table, row_key, action, columns }) {
 function describePreview(conflict, keep, { error, effects, row_count }) {
   const createRemark = (text) => createParagraph(`${conflict.table_name} `, createValue(conflict.row_key), text);
   if (error) return [createNotice(`${conflict.table_name} ${conflict.row_key} stays as it is: ${error.message}`)];
-  if (keep === "WINNER") return [createRemark(": no visible row changes. The loser remains only in the conflict log.")];
+  if (conflict.kind === "foreign_key_violation") return [createRemark(" stays in the table without its parent.")];
+  if (keep === "WINNER") {
+    return [createRemark(COLLISION_KINDS.includes(conflict.kind) && conflict.state === "open"
+      ? " is deleted permanently, and cannot return when the collision ends. Its values remain only in the conflict log."
+      : ": no visible row changes. The loser remains only in the conflict log.")];
+  }
   return [
+    conflict.state === "superseded" ? createNotice("A later change has replaced this loser, so these are not its office's last values.") : "",
     createEditNotice(conflict),
     ...(row_count ? effects.map(createEffect) : [createRemark(": no value changes.")]),
     row_count > effects.length ? createNotice(`It also deletes or changes ${formatQuantity(row_count - effects.length, "more row")}.`) : "",
   ];
 }
 
-function summarizeResult(keep, { resolvedCount, failedCount, firstError, skippedCount }) {
+function summarizeResult(keep, { resolvedCount, failedCount, firstError, skippedCount, remainingCount, interruption }) {
   const summary = `Resolved ${formatCount(resolvedCount)}, keeping the ${keep.toLowerCase()}.`
-    + (skippedCount ? ` Left ${formatCount(skippedCount)} for individual review.` : "");
-  if (failedCount) throw new Error(`${resolvedCount ? `${summary} ` : ""}${formatCount(failedCount)} failed: ${firstError}`);
+    + (skippedCount ? ` Left ${formatCount(skippedCount)} for individual review.` : "")
+    + (remainingCount ? ` Stopped before the remaining ${formatCount(remainingCount)}.` : "");
+  const errors = [failedCount && `${formatCount(failedCount)} failed: ${firstError}`, interruption].filter(Boolean);
+  if (errors.length) throw new Error(`${summary} ${errors.join(" ")}`);
   return summary;
 }
 
 async function resolvePreviewed(previewsByConflict, keep, signal) {
-  const result = { resolvedCount: 0, failedCount: 0 };
+  const result = { resolvedCount: 0, failedCount: 0, skippedCount: 0, remainingCount: 0 };
   for (const [{ conflict_id, winning_change }, { error, digest }] of previewsByConflict) {
-    if (signal.aborted || error) continue;
+    if (error || signal.aborted) {
+      result[error ? "skippedCount" : "remainingCount"]++;
+      continue;
+    }
     try {
       await sendChange("console/resolve", { conflict_id, keep, winning_change, digest });
       result.resolvedCount++;
@@ -80,46 +93,69 @@ export const resolveConflicts = (conflicts, keep) =>
   });
 
 export const mergeConflict = (conflict, winnerColumns, loserColumns) =>
-  confirmAction("Merge this conflict?", "Merge at all offices", async () => ({
-    content: loserColumns.length === 0 ? describePreview(conflict, "WINNER", {}) : [
-      createEditNotice(conflict),
-      createEffect({
-        table: conflict.table_name, row_key: conflict.row_key, action: "update",
-        columns: loserColumns.map((column) => ({ name: column.name, before: column.winning_value, after: column.losing_value })),
-      }),
-    ],
-    async run() {
-      const [winner_columns, loser_columns] = [winnerColumns, loserColumns].map((columns) => columns.map((column) => column.name));
-      await sendChange("console/merge", { conflict_id: conflict.conflict_id, winning_change: conflict.winning_change, winner_columns, loser_columns });
-      return "Merged 1 conflict.";
-    },
-  }));
+  confirmAction("Merge this conflict?", "Merge at all offices", async () => {
+    const [winner_columns, loser_columns] = [winnerColumns, loserColumns].map((columns) => columns.map((column) => column.name));
+    const request = { conflict_id: conflict.conflict_id, winning_change: conflict.winning_change, winner_columns, loser_columns };
+    const preview = await callApi("console/merge-preview", request, DATABASE_TIMEOUT_MILLIS);
+    return {
+      content: describePreview(conflict, loserColumns.length === 0 ? "WINNER" : "LOSER", preview),
+      async run() {
+        await sendChange("console/merge", { ...request, digest: preview.digest });
+        return "Merged 1 conflict.";
+      },
+    };
+  });
 
-async function resolveBatches(filter, keep, signal) {
-  const total = { resolvedCount: 0, failedCount: 0, skippedCount: 0 };
+async function readIdBatches(filter, signal) {
+  const batches = [];
   let after = null;
   do {
-    const { result, skipped_count, next_cursor } = await sendChange("console/resolve-batch", { keep, filter, after });
-    total.resolvedCount += result.resolved_count;
-    total.failedCount += result.failed_count;
-    total.firstError ??= result.first_error;
-    total.skippedCount += skipped_count;
+    signal.throwIfAborted();
+    const { conflict_ids, next_cursor } = await callApi("console/conflict-ids", { filter, after }, DATABASE_TIMEOUT_MILLIS);
+    batches.push(conflict_ids);
     after = next_cursor;
+  } while (after !== null);
+  return batches;
+}
+
+const countIds = (batches) => batches.reduce((count, ids) => count + ids.length, 0);
+
+async function resolveBatches(filter, batches, keep, signal) {
+  const total = { resolvedCount: 0, failedCount: 0, skippedCount: 0, remainingCount: countIds(batches) };
+  for (const conflict_ids of batches) {
+    if (signal.aborted) break;
+    total.remainingCount -= conflict_ids.length;
+    try {
+      const { result, skipped_count } = await sendChange("console/resolve-batch", { keep, filter: { ...filter, conflict_ids } });
+      total.resolvedCount += result.resolved_count;
+      total.failedCount += result.failed_count;
+      total.firstError ??= result.first_error;
+      total.skippedCount += skipped_count;
+    } catch (error) {
+      total.interruption = `A batch of ${formatCount(conflict_ids.length)} was interrupted, and may be partly resolved. ${error.message}`;
+      break;
+    }
     showProgress(`Resolved ${formatCount(total.resolvedCount)}…`);
-  } while (after !== null && !signal.aborted);
+  }
   return summarizeResult(keep, total);
 }
 
-/** `filter.detected_until` excludes the conflicts that arrived after `totalCount` was counted. */
-export const resolveMatching = (filter, totalCount, keep) =>
-  confirmAction(`Keep the ${keep.toLowerCase()} of ${formatQuantity(totalCount, "conflict")}?`, "Resolve at all offices", async () => ({
-    content: [
-      createTable(["State", "Table", "Losing office", "Kind", "Key contains"],
-        [[filter.state.toLowerCase(), filter.table, filter.losing_office, filter.kind && formatIdentifier(filter.kind), filter.key].map((value) => value ?? "any")]),
-      keep === "WINNER"
-        ? createParagraph("No visible row changes. The losers remain only in the conflict log.")
-        : createNotice(`This overwrites up to ${formatQuantity(totalCount, "row")} with the losers' values, and logs the replaced values. `
-          + "It skips deletes, constraint violations and rows that were edited again: select those to see their effects."),
-    ],
-    run: (signal) => resolveBatches(filter, keep, signal),
-  }));
+/** It reads the IDs before the confirmation, so it resolves no conflict that the dialog has not counted. */
+export const resolveMatching = (filter, keep) =>
+  confirmAction(`Keep the ${keep.toLowerCase()}s?`, "Resolve at all offices", async (signal) => {
+    const batches = await readIdBatches(filter, signal);
+    const totalCount = countIds(batches);
+    return {
+      title: `Keep the ${keep.toLowerCase()} of ${formatQuantity(totalCount, "conflict")}?`,
+      content: [
+        createTable(["State", "Table", "Losing office", "Kind", "Key contains"],
+          [[filter.state.toLowerCase(), filter.table, filter.losing_office, filter.kind && formatIdentifier(filter.kind), filter.key].map((value) => value ?? "any")]),
+        keep === "WINNER"
+          ? createParagraph("The losers remain only in the conflict log. A row that a collision has evicted is deleted permanently, and an orphan stays in its table.")
+          : createNotice(`This overwrites up to ${formatQuantity(totalCount, "row")} with the losers' values, and logs the replaced values. `
+            + "It skips deletes, constraint violations, superseded losers, rows with several losers and rows that may have been edited again: "
+            + "select those to see their effects."),
+      ],
+      run: (stopSignal) => resolveBatches(filter, batches, keep, stopSignal),
+    };
+  });

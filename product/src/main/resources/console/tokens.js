@@ -1,5 +1,5 @@
 import { callApi } from "./api.js";
-import { createError, createNote, createTable, createValue, getElement, setOptions, updateChildren } from "./dom.js";
+import { createElement, createError, createNote, createTable, createValue, getElement, setOptions, updateChildren } from "./dom.js";
 import { formatQuantity, formatSeconds } from "./format.js";
 
 let requestedKey = null;
@@ -16,7 +16,8 @@ async function loadHolders() {
   if (error) return updateChildren(getElement("token-holders"), [createError(error)]);
   setOptions(getElement("token-table"), tables);
   getElement("token-form").hidden = tables.length === 0;
-  const rows = holders.map((holder) => [createValue(holder.row_key), holder.office ?? createNote("unprotected"), holder.epoch]);
+  const rows = holders.map(({ row_key, office, epoch, has_row }) => [createValue(row_key),
+    createElement("span", {}, office ?? createNote("unprotected"), has_row ? null : createNote(" (this office has no row with this key)")), epoch]);
   updateChildren(getElement("token-holders"),
     [createList(["Key", "Holder", "Epoch"], rows, tables.length ? "The table has no rows." : "No table is protected by tokens.")]);
 }

@@ -1,22 +1,24 @@
--- Compares each row that keeping a loser has replaced, and the loser's own key, with the table. Returns for each a hash
+-- Compares each row that keeping a loser or a merge has replaced, and the loser's own key, with the table. Returns for each a hash
 -- of what it replaces, and JSON for the first rows. A row's values share 40,000 characters, which bounds the agent's memory.
 WITH conflict AS MATERIALIZED (
-  SELECT table_name, row_key, replaced_row, other_replaced_rows FROM rowship.conflict
-  WHERE conflict_id = ? AND kept = 'loser' AND kind <> 'foreign_key_violation'),
+  SELECT table_name, row_key, replaced_row, other_replaced_rows,
+    -- The text forms of the row with the loser's key, because the log's JSON hides some changes.
+    nullif(current_setting('rowship.previewed_row'), '')::jsonb AS previewed_row
+  FROM rowship.conflict
+  WHERE conflict_id = ? AND kept <> 'winner' AND kind <> 'foreign_key_violation'),
 replaced AS (
   SELECT r.*, (SELECT jsonb_object_agg(name, old_row -> name) FROM unnest(rowship.get_key_columns(table_name::regclass)) name) AS row_key
   FROM (
-    SELECT 1, table_name, replaced_row FROM conflict WHERE replaced_row IS NOT NULL
+    SELECT 1, table_name, replaced_row FROM conflict WHERE replaced_row IS NOT NULL AND previewed_row IS NULL
     UNION ALL
     SELECT 1 + o.row_index, o.entry ->> 'table', o.entry -> 'row'
     FROM conflict, jsonb_array_elements(other_replaced_rows) WITH ORDINALITY o (entry, row_index)) r (row_index, table_name, old_row)),
 compared AS MATERIALIZED (
-  SELECT r.*, rowship.get_stamped_row(table_name::regclass, row_key) AS new_row
-  FROM (
-    TABLE replaced
-    UNION ALL
-    SELECT NULL, table_name, NULL, row_key FROM conflict c
-    WHERE NOT EXISTS (SELECT FROM replaced r WHERE (r.table_name, r.row_key) = (c.table_name, c.row_key))) r)
+  SELECT r.*, rowship.get_stamped_row(table_name::regclass, row_key) AS new_row FROM replaced r
+  UNION ALL
+  SELECT CASE WHEN previewed_row IS NOT NULL THEN 1 END, table_name, previewed_row, row_key, rowship.get_text_row(table_name::regclass, row_key)
+  FROM conflict c
+  WHERE previewed_row IS NOT NULL OR NOT EXISTS (SELECT FROM replaced r WHERE (r.table_name, r.row_key) = (c.table_name, c.row_key)))
 SELECT sha256(convert_to(jsonb_build_array(table_name, row_key, action, d.old_values)::text, 'UTF8')),
   CASE WHEN row_number() OVER (ORDER BY row_index) <= ? THEN
     jsonb_build_object('table', table_name, 'row_key', row_key::text, 'columns', d.columns, 'action', action)::text END

@@ -34,6 +34,14 @@ final class ConsoleExtension implements AfterEachCallback {
     return browser;
   }
 
+  Browser openConflicts(TestCluster cluster, String table) throws Exception {
+    openConsole(cluster, "head");
+    browser.clickElement("nav a", "Conflicts");
+    browser.waitForText("#conflict-total", " of ");
+    browser.setValue("#conflict-table", table);
+    return browser;
+  }
+
   String getLoginUrl() {
     return loginUrl;
   }

@@ -220,11 +220,7 @@ class ConsoleIT {
   }
 
   private Browser openConflicts(String table) throws Exception {
-    Browser browser = console.openConsole(cluster, "head");
-    browser.clickElement("nav a", "Conflicts");
-    browser.waitForText("#conflict-total", " of ");
-    browser.setValue("#conflict-table", table);
-    return browser;
+    return console.openConflicts(cluster, table);
   }
 
   @Test

@@ -55,8 +55,12 @@ final class ConflictShowCommand extends ReportCommand {
       table.addRow(
           column.different() ? "*" : "",
           column.name(),
-          formatValue(comparison.winnerExists(), column.winningValue()),
-          formatValue(comparison.loserExists(), column.losingValue()));
+          "winning".equals(comparison.absentSidesByColumn().get(column.name()))
+              ? "(no such column)"
+              : formatValue(comparison.winnerExists(), column.winningValue()),
+          "losing".equals(comparison.absentSidesByColumn().get(column.name()))
+              ? "(no such column)"
+              : formatValue(comparison.loserExists(), column.losingValue()));
     }
     String title =
         "%s %s: %s, %s"

@@ -2,7 +2,6 @@ package org.rowship.app.console;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Instant;
 import java.util.List;
 import org.rowship.operations.conflict.Conflict;
 import org.rowship.operations.conflict.ConflictReader;
@@ -29,14 +28,12 @@ public final class ConflictEndpoints {
   /**
    * @param offset the requested one, or that of the last page if resolutions have shortened the
    *     list
-   * @param readAt by the database's clock
    */
   record ListResponse(
       List<Conflict> conflicts,
       long offset,
       int pageSize,
       long totalCount,
-      Instant readAt,
       List<String> tables,
       List<String> offices) {}
 
@@ -57,8 +54,6 @@ public final class ConflictEndpoints {
   private static ListResponse listConflicts(Connection connection, ListRequest request)
       throws SQLException {
     ConflictReader reader = new ConflictReader(connection);
-    Instant readAt =
-        Sql.queryOne(connection, "SELECT now()", row -> row.getTimestamp(1).toInstant());
     long totalCount =
         reader.countByTable(request.filter()).values().stream().mapToLong(Long::longValue).sum();
     long offset = Math.max(0, Math.min(request.offset(), (totalCount - 1) / PAGE_SIZE * PAGE_SIZE));
@@ -67,7 +62,6 @@ public final class ConflictEndpoints {
         offset,
         PAGE_SIZE,
         totalCount,
-        readAt,
         reader.listTables(),
         Sql.queryStrings(connection, "SELECT DISTINCT name FROM rowship.office ORDER BY 1"));
   }

@@ -5,8 +5,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.rowship.operations.conflict.BulkResolver;
 import org.rowship.operations.conflict.Conflict;
-import org.rowship.operations.conflict.ConflictReader;
 import org.rowship.operations.conflict.ConflictResolver;
 import org.rowship.operations.conflict.ConflictResolver.Keep;
 import org.rowship.operations.conflict.ResolutionPreview;
@@ -19,10 +19,14 @@ final class ResolutionEndpoints {
       new Endpoint<>("console/preview", PreviewRequest.class, ResolutionPreview.class);
   private static final Endpoint<ResolveRequest, Json.Empty> RESOLVE =
       new Endpoint<>("console/resolve", ResolveRequest.class, Json.Empty.class);
+  private static final Endpoint<MergeRequest, ResolutionPreview> PREVIEW_MERGE =
+      new Endpoint<>("console/merge-preview", MergeRequest.class, ResolutionPreview.class);
   private static final Endpoint<MergeRequest, Json.Empty> MERGE =
       new Endpoint<>("console/merge", MergeRequest.class, Json.Empty.class);
-  private static final Endpoint<BatchRequest, BatchResponse> RESOLVE_BATCH =
-      new Endpoint<>("console/resolve-batch", BatchRequest.class, BatchResponse.class);
+  private static final Endpoint<BatchRequest, BulkResolver.Batch> RESOLVE_BATCH =
+      new Endpoint<>("console/resolve-batch", BatchRequest.class, BulkResolver.Batch.class);
+  private static final Endpoint<IdRequest, BulkResolver.IdPage> LIST_IDS =
+      new Endpoint<>("console/conflict-ids", IdRequest.class, BulkResolver.IdPage.class);
 
   record PreviewRequest(long conflictId, Keep keep) {}
 
@@ -33,12 +37,20 @@ final class ResolutionEndpoints {
       long conflictId,
       String winningChange,
       List<String> winnerColumns,
-      List<String> loserColumns) {}
+      List<String> loserColumns,
+      @Nullable String digest) {
+    ConflictResolver.Merge toMerge() {
+      return new ConflictResolver.Merge(
+          conflictId,
+          Objects.requireNonNull(winningChange, "winning_change is missing"),
+          winnerColumns,
+          loserColumns);
+    }
+  }
+
+  record IdRequest(Conflict.Filter filter, @Nullable Long after) {}
 
   record BatchRequest(Keep keep, Conflict.Filter filter, @Nullable Long after) {}
-
-  record BatchResponse(
-      ConflictResolver.Result result, int skippedCount, @Nullable String nextCursor) {}
 
   private ResolutionEndpoints() {}
 
@@ -49,8 +61,17 @@ final class ResolutionEndpoints {
             new ConflictResolver(connection)
                 .previewResolution(request.conflictId(), request.keep()));
     console.register(RESOLVE, ResolutionEndpoints::resolveConflict);
+    console.register(PREVIEW_MERGE, ResolutionEndpoints::previewMerge);
     console.register(MERGE, ResolutionEndpoints::mergeConflict);
-    console.register(RESOLVE_BATCH, ResolutionEndpoints::resolveBatch);
+    console.register(
+        LIST_IDS,
+        (connection, request) ->
+            new BulkResolver(connection).findIds(request.filter(), request.after()));
+    console.register(
+        RESOLVE_BATCH,
+        (connection, request) ->
+            new BulkResolver(connection)
+                .resolveBatch(request.filter(), request.after(), request.keep()));
   }
 
   private static Json.Empty resolveConflict(Connection connection, ResolveRequest request)
@@ -61,40 +82,14 @@ final class ResolutionEndpoints {
     return new Json.Empty();
   }
 
+  private static ResolutionPreview previewMerge(Connection connection, MergeRequest request)
+      throws SQLException {
+    return new ConflictResolver(connection).previewMerge(request.toMerge());
+  }
+
   private static Json.Empty mergeConflict(Connection connection, MergeRequest request)
       throws SQLException {
-    new ConflictResolver(connection)
-        .mergeSides(
-            request.conflictId(),
-            Objects.requireNonNull(request.winningChange(), "winning_change is missing"),
-            request.winnerColumns(),
-            request.loserColumns());
+    new ConflictResolver(connection).mergeAsPreviewed(request.toMerge(), request.digest());
     return new Json.Empty();
-  }
-
-  /**
-   * A batch has no preview of each row, so it keeps a loser only if that replaces nothing but the
-   * edit that it lost to.
-   */
-  private static BatchResponse resolveBatch(Connection connection, BatchRequest request)
-      throws SQLException {
-    Conflict.Page page =
-        new ConflictReader(connection)
-            .readPage(request.filter(), request.after(), ConflictResolver.BATCH_SIZE);
-    List<Long> ids =
-        page.conflicts().stream()
-            .filter(conflict -> request.keep() == Keep.WINNER || replacesOnlyItsWinner(conflict))
-            .map(conflict -> Long.valueOf(conflict.conflictId()))
-            .toList();
-    return new BatchResponse(
-        new ConflictResolver(connection).resolveIds(ids, request.keep()),
-        page.conflicts().size() - ids.size(),
-        page.nextCursor());
-  }
-
-  private static boolean replacesOnlyItsWinner(Conflict conflict) {
-    return conflict.kind().equals("concurrent_edit")
-        && !conflict.loserIsDelete()
-        && !conflict.editedSince();
   }
 }

@@ -25,7 +25,7 @@ public final class TokenEndpoints {
 
   record Holders(List<String> tables, List<Holder> holders) {}
 
-  record Holder(String rowKey, @Nullable String office, long epoch) {}
+  record Holder(String rowKey, @Nullable String office, long epoch, boolean hasRow) {}
 
   private TokenEndpoints() {}
 
@@ -52,11 +52,15 @@ public final class TokenEndpoints {
   private static List<Holder> readHolders(Connection connection, String table, @Nullable String key)
       throws SQLException {
     if (key != null) {
-      return TokenStatus.readAll(
-              connection, table, TokenKeys.parseKeys(connection, table, List.of(key)))
-          .stream()
-          .map(status -> new Holder(status.rowKey(), status.holder(), status.epoch()))
-          .toList();
+      List<String> keys = TokenKeys.parseKeys(connection, table, List.of(key));
+      TokenStatus status = TokenStatus.readAll(connection, table, keys).get(0);
+      boolean hasRow =
+          Sql.queryBoolean(
+              connection,
+              "SELECT rowship.get_stamped_row(?::regclass, ?::jsonb) IS NOT NULL",
+              table,
+              status.rowKey());
+      return List.of(new Holder(status.rowKey(), status.holder(), status.epoch(), hasRow));
     }
     String keyColumns =
         Sql.queryStrings(connection, "SELECT unnest(rowship.get_key_columns(?::regclass))", table)
@@ -70,6 +74,6 @@ public final class TokenEndpoints {
         FROM %2$s t ORDER BY %1$s LIMIT %3$s
         """
             .formatted(keyColumns, table, PAGE_SIZE),
-        row -> new Holder(row.getString(1), row.getString(2), row.getLong(3)));
+        row -> new Holder(row.getString(1), row.getString(2), row.getLong(3), true));
   }
 }

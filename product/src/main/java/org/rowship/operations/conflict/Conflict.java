@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +64,7 @@ public record Conflict(
       @Nullable String losingOffice,
       @Nullable String kind,
       @Nullable String key,
-      @Nullable Instant detectedUntil) {
+      @Nullable List<Long> conflictIds) {
     public Filter(State state, @Nullable String table) {
       this(state, table, null, null, null, null);
     }
@@ -90,13 +91,15 @@ public record Conflict(
    *
    * @param winnerIsHistorical whether the winner is as its resolution found it, and not as it is
    *     now
+   * @param absentSidesByColumn "winning" or "losing", if that row was logged without the column
    */
   public record Comparison(
       Conflict conflict,
       boolean winnerExists,
       boolean loserExists,
       boolean winnerIsHistorical,
-      List<Column> columns) {}
+      List<Column> columns,
+      Map<String, String> absentSidesByColumn) {}
 
   /** One column's values in text form. */
   public record Column(

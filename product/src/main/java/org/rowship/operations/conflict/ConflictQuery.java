@@ -1,6 +1,7 @@
 package org.rowship.operations.conflict;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.sql.Connection;
@@ -59,8 +60,9 @@ final class ConflictQuery {
     if (filter.key() != null) {
       conditions.add(matchKey(filter.key(), "strpos(lower(v.value), lower(%s)) > 0"));
     }
-    if (filter.detectedUntil() != null) {
-      conditions.add("detected_at <= " + Sql.quoteLiteral(filter.detectedUntil().toString()));
+    if (filter.conflictIds() != null) {
+      conditions.add(
+          "conflict_id = ANY ('{%s}')".formatted(Joiner.on(',').join(filter.conflictIds())));
     }
     return "FROM rowship.conflict_log e WHERE " + String.join(" AND ", conditions);
   }

@@ -18,14 +18,23 @@ public final class ConflictReader {
       """
       SELECT winner IS NOT NULL, losing_row IS NOT NULL, resolved_winning_row IS NOT NULL, key, is_different,
         rowship.truncate_text(winning, share),
-        rowship.truncate_text(losing, share), %s
-      FROM (SELECT *, nullif(coalesce(resolved_winning_row, winning_row), 'null') AS winner FROM %s WHERE conflict_id = ? LIMIT 1) c
-      LEFT JOIN LATERAL (SELECT key, a.attnum, w.value #>> '{}', l.value #>> '{}',
+        rowship.truncate_text(losing, share), absent_side, %s
+      FROM (SELECT *, nullif(coalesce(resolved_winning_row, winning_row), 'null') AS winner,
+          (SELECT rowship.get_text_row(relation, winning_key) FROM rowship.conflict_detail x
+            WHERE x.conflict_id = c.conflict_id AND x.resolved_winning_row IS NULL LIMIT 1) AS winning_texts,
+          (SELECT exact_values FROM rowship.conflict_log x WHERE x.conflict_id = c.conflict_id LIMIT 1) AS losing_texts
+        FROM %s WHERE conflict_id = ? LIMIT 1) c
+      LEFT JOIN LATERAL (SELECT key, a.attnum,
+          CASE WHEN jsonb_exists(winning_texts, key) AND (jsonb_exists(losing_texts, key) OR is_json) THEN winning_texts ->> key
+            WHEN is_json THEN nullif(w.value, 'null')::text ELSE w.value #>> '{}' END,
+          CASE WHEN jsonb_exists(losing_texts, key) AND (winning_texts IS NOT NULL OR is_json) THEN losing_texts ->> key ELSE l.value #>> '{}' END,
+          CASE WHEN winner IS NOT NULL AND w.value IS NULL THEN 'winning' WHEN losing_row IS NOT NULL AND l.value IS NULL THEN 'losing' END,
           coalesce(CASE WHEN resolved_winning_row IS NULL THEN key = ANY (differing_columns::text[]) END, w.value::text IS DISTINCT FROM l.value::text),
           least(? / (2 * count(*) OVER ()), 2147483647)::int
         FROM jsonb_each(winner) w FULL JOIN jsonb_each(losing_row) l USING (key)
-        LEFT JOIN pg_attribute a ON a.attrelid = table_name::regclass AND a.attname = key
-        WHERE coalesce(a.attgenerated, '') = '') compared (key, attnum, winning, losing, is_different, share) ON true
+        LEFT JOIN pg_attribute a ON a.attrelid = table_name::regclass AND a.attname = key,
+          LATERAL (SELECT a.atttypid IN ('json'::regtype, 'jsonb'::regtype)) j (is_json)
+        WHERE coalesce(a.attgenerated, '') = '') compared (key, attnum, winning, losing, absent_side, is_different, share) ON true
       ORDER BY attnum, key
       """
           .formatted(Conflict.COLUMNS, Conflict.SOURCE);
@@ -106,6 +115,7 @@ public final class ConflictReader {
    */
   public Conflict.Comparison readComparison(long conflictId, long maxLength) throws SQLException {
     List<Conflict.Column> columns = new ArrayList<>();
+    Map<String, String> absentSidesByColumn = new TreeMap<>();
     return Sql.queryFirst(
             connection,
             COMPARISON,
@@ -115,12 +125,16 @@ public final class ConflictReader {
                     new Conflict.Column(
                         row.getString(4), row.getString(6), row.getString(7), row.getBoolean(5)));
               }
+              if (row.getString(8) != null) {
+                absentSidesByColumn.put(row.getString(4), row.getString(8));
+              }
               return new Conflict.Comparison(
                   Conflict.read(row),
                   row.getBoolean(1),
                   row.getBoolean(2),
                   row.getBoolean(3),
-                  columns);
+                  columns,
+                  absentSidesByColumn);
             },
             conflictId,
             maxLength)

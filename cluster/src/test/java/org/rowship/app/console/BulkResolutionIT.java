@@ -1,0 +1,128 @@
+package org.rowship.app.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.TestCluster;
+
+/** "All that match the filter" replaces only what its dialog has announced. */
+class BulkResolutionIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              TestCluster.CHAIN,
+              "skipped: {}\nlocked: {}\ncounted: {}",
+              """
+              CREATE TABLE skipped (id int PRIMARY KEY, note text);
+              CREATE TABLE locked (id int PRIMARY KEY, note text);
+              CREATE TABLE counted (id int PRIMARY KEY, note text);
+              """)
+          .withSeed(
+              """
+              INSERT INTO skipped SELECT generate_series(1, 4);
+              INSERT INTO locked SELECT generate_series(1, 2);
+              INSERT INTO counted SELECT generate_series(1, 2500);
+              """);
+
+  @RegisterExtension final ConsoleExtension console = new ConsoleExtension();
+
+  @Test
+  void skipsLateEditsWinningDeletesAndRowsWithSeveralLosers() throws Exception {
+    cluster.cutLink("hub-1");
+    cluster.cutLink("depot-1");
+    cluster.execute("head", "UPDATE skipped SET note = 'other loser' WHERE id = 3");
+    cluster.execute("depot-1", "UPDATE skipped SET note = 'loser'");
+    cluster.execute(
+        "hub-1",
+        "UPDATE skipped SET note = 'winner' WHERE id <> 2; DELETE FROM skipped WHERE id = 2");
+    cluster.healLink("depot-1");
+    cluster.waitUntilValue(
+        "hub-1", "SELECT count(*) FROM rowship.conflict WHERE table_name ~ 'skipped'", "4");
+    cluster.execute("hub-1", "UPDATE skipped SET note = 'later edit' WHERE id = 1");
+    cluster.healLink("hub-1");
+
+    Browser browser = openConflicts("public.skipped", 5);
+    openBulkDialog(browser, "5 rows");
+    browser.clickElement("#dialog-confirm", "");
+
+    browser.waitForText("#conflict-message", "Resolved");
+    assertThat(readNotes("skipped")).containsExactly("1 later edit", "3 winner", "4 loser");
+    browser.waitForText("#conflict-message", "Resolved 1, keeping the loser. Left 4");
+  }
+
+  @Test
+  void skipsAnEditThatCommitsWhileItWaitsForTheRow() throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute("depot-1", "UPDATE locked SET note = 'loser'");
+    cluster.execute("head", "UPDATE locked SET note = 'winner'");
+    cluster.healLink("depot-1");
+    Browser browser = openConflicts("public.locked", 2);
+    openBulkDialog(browser, "2 rows");
+
+    try (Connection application = cluster.connect("head")) {
+      application.setAutoCommit(false);
+      Sql.execute(application, "UPDATE locked SET note = 'paid' WHERE id = 1");
+      browser.clickElement("#dialog-confirm", "");
+      // The server commits as soon as the resolution waits, well within its lock timeout.
+      Sql.execute(
+          application,
+          """
+          SET LOCAL statement_timeout = '1min';
+          DO $$ BEGIN
+            WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND transactionid = pg_current_xact_id()::xid) LOOP
+              PERFORM pg_sleep(0.005);
+            END LOOP;
+          END $$;
+          COMMIT
+          """);
+    }
+
+    browser.waitForText("#conflict-message", "Resolved");
+    assertThat(readNotes("locked")).containsExactly("1 paid", "2 loser");
+    browser.waitForText("#conflict-message", "Resolved 1, keeping the loser. Left 1");
+  }
+
+  @Test
+  void leavesConflictsOfATransactionThatWasRunningWhenItCounted() throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute("depot-1", "UPDATE counted SET note = 'loser'");
+    cluster.execute("head", "UPDATE counted SET note = 'winner'");
+    cluster.healLink("depot-1");
+    cluster.runCommand("wait").assertSuccess();
+    // Like the entries of a running apply transaction, these appear later, with an earlier
+    // detected_at.
+    String reportEntries =
+        "UPDATE rowship.conflict_entry SET is_head = %s WHERE (row_key -> 'id')::int > 1200";
+    cluster.executeAsAdmin("head", reportEntries.formatted(false));
+    Browser browser = openConflicts("public.counted", 1200);
+    openBulkDialog(browser, "1,200 rows");
+    cluster.executeAsAdmin("head", reportEntries.formatted(true));
+
+    browser.clickElement("#dialog-confirm", "");
+
+    browser.waitForText("#conflict-message", "Resolved");
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM counted WHERE note = 'loser'"))
+        .isEqualTo(1200);
+  }
+
+  private static List<String> readNotes(String table) throws Exception {
+    return cluster.queryStrings("head", "SELECT id || ' ' || note FROM " + table + " ORDER BY id");
+  }
+
+  private Browser openConflicts(String table, int conflictCount) throws Exception {
+    Browser browser = console.openConflicts(cluster, table);
+    browser.waitForText("#conflict-total", String.format(Locale.ROOT, "of %,d", conflictCount));
+    return browser;
+  }
+
+  private static void openBulkDialog(Browser browser, String expectedRows) throws Exception {
+    browser.setValue("#bulk-scope", "all");
+    browser.clickElement("button", "Keep losers");
+    browser.waitForText("#dialog", "overwrites up to " + expectedRows);
+  }
+}

@@ -1,0 +1,27 @@
+# L11: the console's bulk resolution overwrote later edits
+
+**Found by** the testers of the console and of known issues.
+
+**Symptom.** "Keep losers" for all that match the filter overwrote 34 of 600 edits that committed while it ran, and edits that
+were saved before this office learned of the conflict. It inserted deleted rows again. A dialog for 10 rows overwrote 19,910.
+
+**Cause.** Two timestamps stood in for identities. "Edited again" compared the winner's edit time with `detected_at`, on an
+unlocked read. The confirmed set was all with `detected_at` before the list's time, but that is the start of the applying
+transaction, which can commit much later.
+
+**Fix.**
+
+- The browser reads the IDs before the confirmation, shows their count, and sends only those.
+- `BulkResolver` reads each replaceable winner's change ID, and `resolve_conflict` compares it under the row lock.
+- A winner is replaceable if it is a row with the loser's token epoch and version: none of its ancestors outranks the loser, so
+  its author cannot have seen the conflict. One with a higher version is replaceable only if this office saved it before it
+  detected the conflict, which compares two readings of one clock.
+- Superseded losers and rows with several losers are skipped.
+
+**Rejected.** Storing the winner's change ID at detection. An office that receives the later edit before the loser stores that
+edit's ID, and overwrites it.
+
+**Test.** `BulkResolutionIT`.
+
+**Cost.** More conflicts are left for individual review. The browser holds all IDs. A backward step of this office's clock between
+the detection and its own later edit can still hide that edit, which then remains in `replaced_row`.
