@@ -1,23 +1,29 @@
 -- Tells an application whether its committed transactions have reached the parent or the head office.
 
+-- Returns the checkpointer's start time. A crash of one backend keeps the origin, but restarts that process, and can lose commits.
+CREATE OR REPLACE FUNCTION rowship.get_crash_epoch() RETURNS bigint LANGUAGE sql STABLE
+RETURN (SELECT (extract(epoch FROM max(backend_start)) * 1000000)::bigint FROM pg_catalog.pg_stat_get_activity(NULL) WHERE backend_type = 'checkpointer');
+
 -- Returns a receipt for all transactions that have committed at this office.
 CREATE OR REPLACE FUNCTION rowship.create_receipt() RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  -- A running statement has locked its table, and not yet the outbox.
   IF pg_current_xact_id_if_assigned() IS NOT NULL AND EXISTS (
       SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
-        AND relation = ANY ('{rowship.outbox_0, rowship.outbox_1, rowship.outbox_2}'::regclass[])) THEN
+        AND (relation = ANY ('{rowship.outbox_0, rowship.outbox_1, rowship.outbox_2}'::regclass[])
+          OR coalesce(pg_partition_root(relation), relation::regclass) IN (SELECT t.relation FROM rowship.replicated_table t))) THEN
     RAISE active_sql_transaction USING MESSAGE = 'this transaction has uncommitted changes to a replicated table',
       HINT = 'Commit first. A receipt covers the transactions that committed before it.';
   END IF;
-  RETURN rowship.get_origin() || '/' || nextval('rowship.receipt_counter');
+  RETURN rowship.get_origin() || '/' || nextval('rowship.receipt_counter') || '/' || rowship.get_crash_epoch();
 END $$;
 
 -- Returns null if the receipt was unconfirmed when the database restarted, since a restore may have lost its transactions.
 CREATE OR REPLACE FUNCTION rowship.has_reached(destination text, receipt text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  numbers numeric[] := regexp_match(receipt, '^([0-9]{1,19})/([0-9]{1,19})$');
+  numbers numeric[] := regexp_match(receipt, '^([0-9]{1,19})/([0-9]{1,19})(?:/([0-9]{1,19}))?$');
 BEGIN
   IF (destination IN ('parent', 'head')) IS NOT TRUE THEN
     RAISE invalid_parameter_value USING MESSAGE = format('destination is %L, expected ''parent'' or ''head''', destination);
@@ -25,8 +31,9 @@ BEGIN
     RAISE invalid_parameter_value USING MESSAGE = format('receipt is %L, expected a result of rowship.create_receipt() at this office', receipt);
   END IF;
   RETURN EXISTS (SELECT FROM rowship.confirmed_receipt c
-      WHERE c.origin = numbers[1]::bigint AND c.destination = has_reached.destination AND c.last_number >= numbers[2])
-    OR CASE WHEN numbers[1] = rowship.get_origin()
+      WHERE c.origin = numbers[1]::bigint AND c.destination = has_reached.destination AND c.last_number >= numbers[2]
+        AND c.crash_epoch = coalesce(numbers[3], 0))
+    OR CASE WHEN numbers[1] = rowship.get_origin() AND numbers[3] = rowship.get_crash_epoch()
       THEN EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0) END;
 END $$;
 

@@ -11,8 +11,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.cluster.process.Commands;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** An application learns whether its transactions have reached the parent or the head office. */
 @Timeout(300)
@@ -20,6 +22,7 @@ class ReceiptIT {
   @RegisterExtension
   static final TestCluster cluster = Fixtures.createCluster(TestCluster.CHAIN, "");
 
+  private static final String HAS_REACHED = "SELECT rowship.has_reached('parent', ?)";
   private static final String WAIT = "SELECT rowship.wait_until_reached(?, ?::interval, ?)";
 
   @Test
@@ -73,6 +76,46 @@ class ReceiptIT {
         .isNull();
   }
 
+  @Test
+  void receiptThatWasUnconfirmedWhenABackendCrashedIsNeverConfirmed() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    String receipt;
+    try (Connection connection = cluster.connect("depot-1")) {
+      receipt = Sql.queryString(connection, "SELECT rowship.create_receipt()");
+      Commands.runCommand("kill", "-KILL", Sql.queryString(connection, "SELECT pg_backend_pid()"));
+    }
+    Waits.waitUntilAsserted(
+        () -> assertThat(cluster.queryString("depot-1", HAS_REACHED, receipt)).isNull());
+    cluster.start("depot-1", ProcessKind.AGENT);
+    assertThat(cluster.queryString("depot-1", WAIT, "parent", "2 min", null)).isEqualTo("t");
+    assertThat(cluster.queryString("depot-1", HAS_REACHED, receipt)).isNull();
+  }
+
+  @Test
+  void newReceiptIgnoresWhatTheHeadOfficeHadBeforeItsRestore() throws Exception {
+    cluster.execute("head", "INSERT INTO item VALUES (40, 1)");
+    cluster.waitUntilConverged();
+    Path backup = cluster.copyDisk("head");
+    cluster.start("head", ProcessKind.BOTH);
+    cluster.execute("depot-1", "UPDATE item SET amount = 2 WHERE id = 40");
+    assertThat(cluster.queryString("depot-1", WAIT, "head", "2 min", null)).isEqualTo("t");
+    cluster.restoreDisk("head", backup);
+    assertThat(cluster.queryString("depot-1", WAIT, "head", "3 s", null)).isEqualTo("f");
+    cluster.start("head", ProcessKind.BOTH);
+    assertThat(cluster.queryString("depot-1", WAIT, "head", "2 min", null)).isEqualTo("t");
+  }
+
+  @Test
+  void receiptIsConfirmedOverARoundTripOfSeveralSeconds() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.slowLink("hub-1", 1400, 100);
+    cluster.slowLink("depot-1", 1400, 100);
+    cluster.execute("depot-1", "INSERT INTO item VALUES (50, 1)");
+    assertThat(cluster.queryString("depot-1", WAIT, "head", "1 min", null)).isEqualTo("t");
+    cluster.healLink("hub-1");
+    cluster.healLink("depot-1");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -80,6 +123,7 @@ class ReceiptIT {
       textBlock =
           """
           BEGIN; INSERT INTO item VALUES (30); SELECT rowship.wait_until_reached('head') | uncommitted changes
+          INSERT INTO item VALUES (31) RETURNING rowship.create_receipt() | uncommitted changes
           BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT rowship.wait_until_reached('head') | READ COMMITTED
           SELECT rowship.wait_until_reached('hub-1') | expected 'parent' or 'head'
           SELECT rowship.wait_until_reached('head', NULL) | timeout is NULL

@@ -14,6 +14,7 @@ import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.task.Deadline;
 import org.rowship.storage.log.LogFlusher;
 
 /**
@@ -24,7 +25,10 @@ import org.rowship.storage.log.LogFlusher;
 public final class Receipts {
   private static final Endpoint<Json.Empty, Flushed> GET_FLUSHED =
       new Endpoint<>("receipts.flushed", Json.Empty.class, Flushed.class);
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
+
+  /** A call without a response is repeated after this time, and its late response still counts. */
+  private static final Duration CALL_INTERVAL = Duration.ofSeconds(5);
 
   /** Further receipts share the last entry, which can only delay their confirmation. */
   private static final int MAX_PENDING_COUNT = 1000;
@@ -33,15 +37,23 @@ public final class Receipts {
 
   private record Receipt(long number, VersionVector changes) {}
 
+  /** A response describes only the receipts up to {@code lastNumber}, which precede its request. */
+  private record Response(long lastNumber, VersionVector applied) {}
+
   private final Replication replication;
   private final Rpc rpc;
   private final Supplier<VersionVector> parentApplied;
   private final Deque<Receipt> pendingAtParent = new ArrayDeque<>();
   private final Deque<Receipt> pendingAtHeadOffice = new ArrayDeque<>();
   private long lastNumber;
+
+  /** It is read once, because a crash ends the session that owns this object. */
+  private long crashEpoch;
+
   private @Nullable CompletableFuture<?> capture;
   private CompletableFuture<?> call = CompletableFuture.completedFuture(null);
-  private volatile VersionVector headOfficeApplied = VersionVector.EMPTY;
+  private Deadline nextCall = Deadline.after(Duration.ZERO);
+  private volatile Response headResponse = new Response(0, VersionVector.EMPTY);
 
   public Receipts(
       Replication replication, Rpc rpc, LogFlusher flusher, Supplier<VersionVector> parentApplied) {
@@ -56,6 +68,9 @@ public final class Receipts {
   /** Runs one pass, without waiting. */
   public void run(Connection connection) throws SQLException {
     int officeId = replication.getOfficeId();
+    if (crashEpoch == 0) {
+      crashEpoch = Sql.queryLong(connection, "SELECT rowship.get_crash_epoch()");
+    }
     if (capture != null && capture.isDone()) {
       Receipt receipt =
           new Receipt(lastNumber, replication.getLoggedVersionVector().filterOffice(officeId));
@@ -78,30 +93,36 @@ public final class Receipts {
         officeId == headOfficeId ? replication.getLoggedVersionVector() : parentApplied.get();
     if (officeId == headOfficeId
         || replication.getTopology().getParentId(officeId) == headOfficeId) {
-      headOfficeApplied = atParent;
-    } else if (!pendingAtHeadOffice.isEmpty() && call.isDone()) {
+      headResponse = new Response(lastNumber, atParent);
+    } else if (!pendingAtHeadOffice.isEmpty() && (call.isDone() || nextCall.isExpired())) {
+      long requestedNumber = pendingAtHeadOffice.getLast().number();
+      nextCall = Deadline.after(CALL_INTERVAL);
       call =
           rpc.callAsync(headOfficeId, GET_FLUSHED, new Json.Empty(), CALL_TIMEOUT)
-              .thenAccept(flushed -> headOfficeApplied = flushed.applied());
+              .thenAccept(
+                  flushed -> headResponse = new Response(requestedNumber, flushed.applied()));
     }
-    confirmReceipts(connection, "parent", pendingAtParent, atParent);
-    confirmReceipts(connection, "head", pendingAtHeadOffice, headOfficeApplied);
+    confirmReceipts(connection, "parent", pendingAtParent, new Response(Long.MAX_VALUE, atParent));
+    confirmReceipts(connection, "head", pendingAtHeadOffice, headResponse);
   }
 
   private void confirmReceipts(
-      Connection connection, String destination, Deque<Receipt> pending, VersionVector applied)
+      Connection connection, String destination, Deque<Receipt> pending, Response response)
       throws SQLException {
     long number = 0;
-    while (!pending.isEmpty() && applied.containsAll(pending.element().changes())) {
+    while (!pending.isEmpty()
+        && pending.element().number() <= response.lastNumber()
+        && response.applied().containsAll(pending.element().changes())) {
       number = pending.remove().number();
     }
     if (number > 0) {
       Sql.update(
           connection,
-          "INSERT INTO rowship.confirmed_receipt VALUES (?, ?, ?) ON CONFLICT (origin, destination) DO UPDATE SET last_number = excluded.last_number",
+          "INSERT INTO rowship.confirmed_receipt VALUES (?, ?, ?, ?) ON CONFLICT (origin, destination, crash_epoch) DO UPDATE SET last_number = excluded.last_number",
           replication.getOrigin(),
           destination,
-          number);
+          number,
+          crashEpoch);
     }
   }
 }

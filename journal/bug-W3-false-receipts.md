@@ -1,0 +1,17 @@
+# W3: receipts confirmed what the destination lacked, and denied what it had
+
+**Found by** the testers of clients, of leads and of the network.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| True for an asynchronous commit that a backend's crash had lost | Crash recovery under the same postmaster keeps the origin | A receipt also has the checkpointer's start time, which each recovery changes |
+| True in `INSERT ... RETURNING` | The guard looked for a lock on the outbox, which a statement takes at its end | It also looks for write locks on replicated tables |
+| True after the head office's restore | An earlier response confirmed a new receipt | A response counts only for receipts that precede its request |
+| Never true over a round trip above 5 s | Late responses were discarded | They count for 2 minutes |
+
+**Rejected.** Flushing the WAL in `create_receipt()`, which would make it wait for the disk.
+
+**Test.** `ReceiptIT`.
+
+**Cost.** A receipt's text has a third number. Receipts of 0.2.0 keep their confirmations, and an unconfirmed one becomes null.
+A transaction whose write to a replicated table matched no row is refused too.
