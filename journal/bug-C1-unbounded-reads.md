@@ -23,6 +23,10 @@ no keys, and nothing limited what several threads held together.
 
 Nothing stored has changed, so an office in a crash loop recovers when its new agent starts.
 
+**One read remained.** `checksGrownOrphans` failed in a full CI run. `ViolationStore` sized its pages when a pass began, and then
+read each page by key, including the larger entries that had been added to those keys meanwhile. The page's own query now stops
+at 4 MiB, and the next one continues behind its last key.
+
 **Rejected.** A size query before each read: the rows can grow between the two, most likely in the very transaction for whose lock
 the read waits. Streaming every transaction above some row count: an inline block can hold 40,000 deletes, and has no chunks.
 

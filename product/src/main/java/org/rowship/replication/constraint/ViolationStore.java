@@ -3,9 +3,11 @@ package org.rowship.replication.constraint;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.DependencyVectorCodec;
 import org.rowship.core.version.DependencyVector;
@@ -38,11 +40,18 @@ final class ViolationStore {
       GROUP BY count_index, size_index ORDER BY count_index, size_index
       """;
 
+  /**
+   * Entries can have been added since {@link #PAGE_KEYS} ran, so this stops at a byte limit too.
+   * The last column tells whether a higher key has entries.
+   */
   private static final String PAGE =
       """
-      SELECT %s, t.is_reported, t.frontier, t.detected_at < now() - interval '1 day', t.return_error IS NOT NULL
-      FROM (SELECT DISTINCT unnest(?::text::bytea[])) u (key),
-        LATERAL (SELECT * FROM %s t WHERE %s AND t.key = u.key OFFSET 0) t WHERE %s
+      SELECT %s, t.is_reported, t.frontier, t.detected_at < now() - interval '1 day', t.return_error IS NOT NULL, t.has_successor FROM (
+        SELECT t.*, coalesce(sum(length(t.row_values)) OVER (ORDER BY t.key GROUPS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), 0) AS preceding_bytes,
+          count(*) OVER (ORDER BY t.key) < count(*) OVER () AS has_successor
+        FROM (SELECT DISTINCT unnest(?::text::bytea[])) u (key),
+          LATERAL (SELECT * FROM %s t WHERE %s AND t.key = u.key OFFSET 0) t WHERE u.key > ? AND %s) t
+      WHERE preceding_bytes <= %s ORDER BY t.key
       """;
 
   /** A subset of the open entries. */
@@ -126,26 +135,42 @@ final class ViolationStore {
     Sql.execute(
         connection,
         PAGE_KEYS.formatted(PAGE_SIZE, PAGE_BYTES, tableName, isOpen + " AND " + scope.condition));
+    String query =
+        PAGE.formatted(
+            StoredChanges.LOSER_RECORD, tableName, isOpen, scope.condition, 2 * PAGE_BYTES);
     for (List<String> keys = fetchKeys(); !keys.isEmpty(); keys = fetchKeys()) {
-      List<Entry> page =
-          Sql.query(
-              connection,
-              PAGE.formatted(StoredChanges.LOSER_RECORD, tableName, isOpen, scope.condition),
-              row ->
-                  new Entry(
-                      StoredChanges.readChange(row),
-                      row.getBoolean(2),
-                      DependencyVectorCodec.decode(row.getBytes(3)),
-                      row.getBoolean(4),
-                      row.getBoolean(5)),
-              keys.get(0));
+      readPages(keys.get(0), query, consumer);
+    }
+    Sql.execute(connection, "CLOSE violation_pages");
+  }
+
+  /** Passes the entries of the array {@code keys}, as one page unless they have grown. */
+  private void readPages(String keys, String query, PageConsumer consumer) throws SQLException {
+    for (byte[] previousKey = new byte[0]; previousKey != null; ) {
+      List<Entry> page = new ArrayList<>();
+      AtomicBoolean hasSuccessor = new AtomicBoolean();
+      Sql.forEachRow(
+          connection,
+          query,
+          row -> {
+            page.add(
+                new Entry(
+                    StoredChanges.readChange(row),
+                    row.getBoolean(2),
+                    DependencyVectorCodec.decode(row.getBytes(3)),
+                    row.getBoolean(4),
+                    row.getBoolean(5)));
+            hasSuccessor.set(row.getBoolean(6));
+          },
+          keys,
+          previousKey);
+      previousKey = hasSuccessor.get() ? page.get(page.size() - 1).change().key().image() : null;
       if (page.stream().anyMatch(entry -> entry.change().schemaVersionId() != schemaVersion.id())) {
         throw new RetryException("the columns of " + schemaVersion.tableName() + " have changed");
       } else if (!page.isEmpty()) {
         consumer.accept(page);
       }
     }
-    Sql.execute(connection, "CLOSE violation_pages");
   }
 
   private List<String> fetchKeys() throws SQLException {
