@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
@@ -57,6 +58,13 @@ class ExchangeFallbackIT {
           .withSeed(
               "INSERT INTO item SELECT generate_series(1, 30000); INSERT INTO truck VALUES (1, 10), (2, 20)");
 
+  /** An agent that is killed just after its first copy still has that exchange's shadows. */
+  @BeforeEach
+  void resetDepot() throws Exception {
+    cluster.executeAsAdmin("depot", "DROP FUNCTION IF EXISTS public.refuse_drop CASCADE");
+    SnapshotFixtures.waitUntilMerged(cluster);
+  }
+
   @Test
   void stopsWaitingForReportBesideWriter() throws Exception {
     SnapshotFixtures.withholdChanges(cluster, CHANGE_ITEMS);
@@ -93,7 +101,6 @@ class ExchangeFallbackIT {
     cluster.start("depot", ProcessKind.AGENT);
     assertThat(SnapshotFixtures.waitUntilMerged(cluster))
         .contains("in place", "could not be dropped");
-    cluster.executeAsAdmin("depot", "DROP FUNCTION public.refuse_drop CASCADE");
   }
 
   @Test
