@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import org.rowship.coordination.adoption.AdoptionPublisher;
 import org.rowship.coordination.adoption.AdoptionSummary;
+import org.rowship.coordination.adoption.ReceivedRowStaging;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.LocalState;
@@ -32,6 +33,7 @@ final class AdoptCommand extends ReportCommand {
         throw new IllegalStateException(
             "this office does not have its first copy of the rows; start its agent, and see 'rowship status'");
       }
+      ReceivedRowStaging.deleteArrivedRows(connection);
       AdoptionSummary summary = AdoptionSummary.compute(connection);
       if (summary.tables().isEmpty()) {
         json.print(summary, summary::formatText);

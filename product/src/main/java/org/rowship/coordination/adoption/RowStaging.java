@@ -15,34 +15,15 @@ import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
-import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
+import org.rowship.storage.store.StoredHeads;
 
 /** Sets an office's rows aside in {@code rowship.adopted_row}, inside the caller's transaction. */
 public final class RowStaging {
   private static final String INSERT =
       "INSERT INTO rowship.adopted_row (origin, edited_at, token_holder, table_id, shape_id, key, row_values) SELECT ";
-
-  /**
-   * Deletes, and changes that are only in the conflict log. An evicted row's tombstone is no
-   * delete.
-   */
-  private static final String SIDE_ROWS =
-      """
-      ?, edited_at, token_holder, table_id, shape_id, key, row_values FROM (
-        SELECT origin, counter, edited_at, token_holder, %1$s AS table_id, ? AS shape_id, %3$s AS key, NULL::bytea AS row_values
-        FROM %2$s d WHERE NOT EXISTS (
-          SELECT FROM rowship.violation v
-          WHERE (v.table_id, v.cause, v.key, v.origin, v.counter) = (%1$s, 'eviction', %3$s, d.origin, d.counter))
-        UNION ALL
-        SELECT origin, counter, edited_at, token_holder, table_id, shape_id, key, row_values FROM rowship.conflict_entry
-        UNION ALL
-        SELECT origin, counter, edited_at, token_holder, table_id, shape_id, key, row_values FROM rowship.violation
-        WHERE cause = 'eviction') t
-      WHERE table_id = ? AND origin >> 48 = ? AND
-      """;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -52,7 +33,7 @@ public final class RowStaging {
   public static void moveAllRows(Connection connection) throws SQLException {
     long origin = createOrigin(connection);
     for (Table table : readTables(connection)) {
-      copyRows(connection, origin, table.schemaVersion(), "true");
+      copyRows(connection, origin, table.schemaVersion());
     }
     deleteRows(connection);
   }
@@ -69,25 +50,14 @@ public final class RowStaging {
     long rowCount = 0;
     for (Table table : readTables(connection)) {
       rowCount +=
-          copyRows(
-              connection,
-              origin,
-              table.schemaVersion(),
-              "t._origin >> 48 = "
-                  + officeId
-                  + " AND "
-                  + StoredChanges.getUnknownCondition(own, "t._origin", "t._origin_counter"));
-      TombstoneTable tombstones = new TombstoneTable(table.schemaVersion());
-      rowCount +=
           Sql.update(
               connection,
               INSERT
-                  + SIDE_ROWS.formatted(
-                      table.id(), tombstones.getName(), tombstones.getKeyImage("d"))
-                  + StoredChanges.getUnknownCondition(own, "t.origin", "t.counter"),
+                  + "?, edited_at, token_holder, table_id, shape_id, key, row_values FROM %s WHERE t.origin >> 48 = ? AND %s"
+                      .formatted(
+                          StoredHeads.getRelation(table.schemaVersion()),
+                          StoredChanges.getUnknownCondition(own, "t.origin", "t.counter")),
               origin,
-              table.schemaVersion().id(),
-              table.id(),
               officeId);
     }
     return rowCount;
@@ -142,25 +112,23 @@ public final class RowStaging {
     }
   }
 
-  private static int copyRows(
-      Connection connection, long origin, SchemaVersion schemaVersion, String condition)
+  private static void copyRows(Connection connection, long origin, SchemaVersion schemaVersion)
       throws SQLException {
-    return Sql.update(
+    Sql.update(
         connection,
         INSERT
-            + "?, t._edited_at, t._token_holder, ?, ?, %s, %s FROM %s t WHERE %s"
+            + "?, t._edited_at, t._token_holder, ?, ?, %s, %s FROM %s t"
                 .formatted(
                     schemaVersion.getKeyImage("t"),
                     schemaVersion.getValuesImage("t"),
-                    schemaVersion.tableName(),
-                    condition),
+                    schemaVersion.tableName()),
         origin,
         schemaVersion.tableId(),
         schemaVersion.id());
   }
 
   /** Adopted rows get an origin of their own, which no trigger uses. */
-  private static long createOrigin(Connection connection) throws SQLException {
+  static long createOrigin(Connection connection) throws SQLException {
     long origin = LocalState.readOrigin(connection);
     return origin ^ RANDOM.nextLong(1, 1L << ChangeId.INCARNATION_BITS);
   }

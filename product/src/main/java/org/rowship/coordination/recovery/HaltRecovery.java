@@ -3,6 +3,7 @@ package org.rowship.coordination.recovery;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.rowship.coordination.adoption.ReceivedRowStaging;
 import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.snapshot.FirstCopyGuard;
@@ -55,7 +56,7 @@ public final class HaltRecovery {
     }
     long stagedRowCount = 0;
     if (halt.kind() == Halt.Kind.ROLLBACK && isDryRun) {
-      stagedRowCount = RowStaging.copyUndeliveredRows(connection, halt.delivered());
+      stagedRowCount = stageRows(connection, halt);
     } else if (halt.kind() == Halt.Kind.ROLLBACK) {
       stagedRowCount = discardCopy(connection, halt);
     }
@@ -70,9 +71,14 @@ public final class HaltRecovery {
     return new Result(halt.kind(), halt.message(), stagedRowCount, isDryRun);
   }
 
+  private static long stageRows(Connection connection, Halt halt) throws SQLException {
+    return RowStaging.copyUndeliveredRows(connection, halt.delivered())
+        + ReceivedRowStaging.copyUndeliveredRows(connection, halt.delivered());
+  }
+
   private static long discardCopy(Connection connection, Halt halt) throws SQLException {
     RowStaging.lockTables(connection);
-    long stagedRowCount = RowStaging.copyUndeliveredRows(connection, halt.delivered());
+    long stagedRowCount = stageRows(connection, halt);
     // A handshake before the halt may have staged the same rows as unproven.
     Sql.execute(
         connection,

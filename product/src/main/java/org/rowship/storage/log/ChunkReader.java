@@ -7,6 +7,7 @@ import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.segment.ChunkedPayload;
+import org.rowship.core.segment.Segment;
 
 /** Reads back the blocks that {@link ChunkWriter} stored, one at a time. */
 public final class ChunkReader {
@@ -31,6 +32,24 @@ public final class ChunkReader {
     this.store = store;
     this.payloadId = payloadId;
     this.source = source;
+  }
+
+  /** Receives one block of a segment. */
+  @FunctionalInterface
+  public interface BlockConsumer<E extends Exception> {
+    void accept(List<Change> block) throws SQLException, E;
+  }
+
+  /** Decodes the chunked blocks of {@code segment}, if any, and then its last block. */
+  public static <E extends Exception> void forEachBlock(
+      SegmentStore store, Segment segment, BlockConsumer<E> consumer) throws SQLException, E {
+    if (segment.chunkedPayload() != null) {
+      for (ChunkReader reader = new ChunkReader(store, segment.chunkedPayload());
+          reader.hasNextBlock(); ) {
+        consumer.accept(reader.readBlock());
+      }
+    }
+    consumer.accept(segment.decodeBlock());
   }
 
   public boolean hasNextBlock() throws SQLException {
