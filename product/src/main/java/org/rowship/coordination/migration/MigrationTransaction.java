@@ -43,6 +43,7 @@ final class MigrationTransaction {
   private final int officeId;
   private final LockBackoff backoff;
   private final Catalog catalog;
+  private final RewriteGuard rewriteGuard;
 
   /** {@code seen} has the changes that the head office had applied or saved before the change. */
   record Effect(List<SchemaVersionStep> steps, VersionVector seen) {}
@@ -62,6 +63,7 @@ final class MigrationTransaction {
     // They name columns that the migration may change.
     ShadowCleaner.disableTriggers(connection);
     catalog = CatalogReader.readCatalog(connection);
+    rewriteGuard = new RewriteGuard(connection);
   }
 
   /** Returns the tables as they were before the change. */
@@ -215,6 +217,7 @@ final class MigrationTransaction {
     Sql.execute(
         connection,
         "DELETE FROM rowship.migration_column; INSERT INTO rowship.catalog_change DEFAULT VALUES");
+    rewriteGuard.protectDumps(backoff);
     return tables;
   }
 

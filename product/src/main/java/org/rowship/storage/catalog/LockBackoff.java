@@ -37,6 +37,7 @@ public final class LockBackoff {
   private Duration timeout = Duration.ofMillis(400);
   private Duration delay = Duration.ofMillis(250);
   private long attemptStartNanos = System.nanoTime();
+  private boolean hasYielded;
 
   public LockBackoff(Duration maxTimeout) {
     this.maxTimeout = maxTimeout;
@@ -49,6 +50,13 @@ public final class LockBackoff {
     Sql.execute(
         connection,
         "SET LOCAL deadlock_timeout = 1; SET LOCAL lock_timeout = " + timeout.toMillis());
+  }
+
+  /** Returns whether an attempt may roll back for another transaction's sake, which one may. */
+  public boolean tryYield() {
+    boolean mayYield = !hasYielded;
+    hasYielded = true;
+    return mayYield;
   }
 
   /** Names the transactions that have held locks since before the last attempt. */
