@@ -17,6 +17,6 @@ final class CaptureWiring {
     office.scheduler.schedule(
         "capture-maintenance",
         MAINTENANCE_INTERVAL,
-        new CaptureMaintenance(office.log, segmentWriter)::run);
+        new CaptureMaintenance(office.log, office.applied, segmentWriter)::run);
   }
 }

@@ -74,6 +74,10 @@ public final class ApplyTransaction {
     return connection;
   }
 
+  int getOfficeId() {
+    return knownChanges.getOfficeId();
+  }
+
   public Catalog getCatalog() {
     return catalog;
   }

@@ -26,6 +26,10 @@ final class KnownChanges {
     this.applied = applied;
   }
 
+  int getOfficeId() {
+    return ChangeId.getOfficeId(localOrigin);
+  }
+
   /** Starts changes that are written in order. The previous sequence counts as written. */
   void beginSequence(List<Change> changes) {
     sequence.stream()

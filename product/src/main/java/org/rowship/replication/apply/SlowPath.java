@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -12,8 +13,11 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.conflict.Loser;
 import org.rowship.core.conflict.RowHeads;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterBlocks;
+import org.rowship.core.version.VersionVector;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.OutboxStore;
 import org.rowship.storage.store.RowPartitioner;
 import org.rowship.storage.store.WinnerReader;
 
@@ -62,15 +66,43 @@ public final class SlowPath {
   static void applyChanges(
       ApplyTransaction transaction, List<Change> changes, Function<RowKey, List<Change>> newChanges)
       throws SQLException {
+    VersionVector.Builder committed = new VersionVector.Builder();
     mergeRows(
         transaction,
         changes,
-        (store, keys, missingBases) ->
-            store.readAffectedStamps(
-                keys.stream().flatMap(key -> newChanges.apply(key.key()).stream()).toList(),
-                missingBases),
-        (key, heads, isKnown) ->
-            newChanges.apply(key).forEach(change -> heads.applyChange(change, isKnown)));
+        (store, keys, missingBases) -> {
+          List<Change> lockedChanges =
+              keys.stream().flatMap(key -> newChanges.apply(key.key()).stream()).toList();
+          committed.add(findCommittedHere(transaction, lockedChanges));
+          return store.readAffectedStamps(lockedChanges, missingBases);
+        },
+        (key, heads, isKnown) -> {
+          for (Change change : newChanges.apply(key)) {
+            if (!committed.getCounters(change.id().origin()).contains(change.id().counter())) {
+              heads.applyChange(change, isKnown);
+            }
+          }
+        });
+  }
+
+  /**
+   * Finds the changes of a restored prepared transaction that has committed again after a neighbor
+   * sent it back. Their rows must be locked. The outbox keeps them until they count as applied.
+   */
+  private static VersionVector findCommittedHere(ApplyTransaction transaction, List<Change> changes)
+      throws SQLException {
+    LongSummaryStatistics counters =
+        changes.stream()
+            .filter(change -> change.id().getOfficeId() == transaction.getOfficeId())
+            .filter(change -> change.stamp().version() > 0)
+            .mapToLong(change -> change.id().counter())
+            .summaryStatistics();
+    return counters.getCount() == 0
+        ? VersionVector.EMPTY
+        : OutboxStore.readChangeIds(
+            transaction.getConnection(),
+            counters.getMin() & -CounterBlocks.SIZE,
+            counters.getMax());
   }
 
   private static void mergeRows(

@@ -8,6 +8,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.SegmentLog;
 
 /**
@@ -25,10 +26,13 @@ public final class CaptureMaintenance {
   private static final int PASSES_PER_SWEEP = 6;
 
   private final SegmentLog log;
+  private final AppliedVersionVector applied;
   private final SegmentWriter segmentWriter;
   private final int[] passCounts = new int[OUTBOX_COUNT];
 
-  public CaptureMaintenance(SegmentLog log, SegmentWriter segmentWriter) {
+  public CaptureMaintenance(
+      SegmentLog log, AppliedVersionVector applied, SegmentWriter segmentWriter) {
+    this.applied = applied;
     this.log = log;
     this.segmentWriter = segmentWriter;
   }
@@ -67,6 +71,11 @@ public final class CaptureMaintenance {
     }
   }
 
+  /** Apply recognizes a restored prepared transaction that a neighbor has sent back by its rows. */
+  private VersionVector getRemovable() {
+    return log.getLogged().intersect(applied.get());
+  }
+
   private static long getSize(Connection connection, int index) throws SQLException {
     return Sql.queryLong(
         connection, "SELECT pg_table_size(?::regclass)", "rowship.outbox_" + index);
@@ -83,7 +92,7 @@ public final class CaptureMaintenance {
   private boolean truncateIfCaptured(Connection connection, int index) throws SQLException {
     String table = "rowship.outbox_" + index;
     // A snapshot that is taken from here on sees the segments of all changes in logged.
-    VersionVector logged = log.getLogged();
+    VersionVector logged = getRemovable();
     long outboxBytes = getTotalSize(connection);
     List<String> possibleDumps = PossibleDumps.findTransactions(connection, outboxBytes);
     connection.setAutoCommit(false);
@@ -122,7 +131,7 @@ public final class CaptureMaintenance {
                   + table
                   + " WHERE origin = ? AND counter <@ (SELECT ?::int8multirange)",
               origin,
-              log.getLogged().getCounters(origin).toString());
+              getRemovable().getCounters(origin).toString());
     }
     if (rowCount > 0) {
       Sql.execute(connection, "VACUUM (SKIP_LOCKED, TRUNCATE false) " + table);
