@@ -188,6 +188,7 @@ class EnrolmentIT {
   void replacesALostAuthorityWithoutLosingEdits() throws Exception {
     Path head = cluster.getOffice("head").getDirectory();
     byte[] oldKey = Files.readAllBytes(head.resolve("ca/ca.key"));
+    String oldLogin = OfficeDirectory.open(head).getDatabase().getUrl();
     Files.delete(head.resolve("ca/ca.key"));
     runRowship(
             "join",
@@ -197,10 +198,14 @@ class EnrolmentIT {
             "head",
             "--new-ca",
             "--keep-database",
+            "--database=" + cluster.getOffice("head").getServer().getAdminUrl(),
             "--directory",
             head.toString())
         .assertSuccess();
     assertThat(Files.readAllBytes(head.resolve("ca/ca.key"))).isNotEqualTo(oldKey);
+    assertThat(OfficeDirectory.open(head).getDatabase().getUrl())
+        .as("the login that the running agent uses")
+        .isEqualTo(oldLogin);
     restartAgent("head");
     cluster.execute("depot-1", "INSERT INTO item VALUES (3)");
     waitUntilAsserted(() -> assertThat(cluster.readAgentLog("hub-1")).contains("TLS failure"));

@@ -13,6 +13,7 @@ import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
 import org.rowship.platform.pki.CertificateAuthority;
 import org.rowship.storage.catalog.LocalState;
 
@@ -85,15 +86,47 @@ public record OfficeSetup(
   public OfficeDirectory replaceCredentials(CredentialSource credentials)
       throws IOException, SQLException {
     checkDirectory(directory, settings.name());
+    Database login;
     try (Connection connection = getDatabase().connect()) {
       if (LocalState.readOfficeId(connection) != settings.id()) {
         throw new IllegalArgumentException(
             "--keep-database was passed, but the database is not that of '%s'"
                 .formatted(settings.name()));
       }
+      login = findWorkingLogin(connection);
+      if (login == null
+          && !storesSuperuser
+          && Sql.queryBoolean(
+              connection,
+              "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = ? AND usename = ? AND usename <> session_user)",
+              Database.AGENT_APPLICATION_NAME,
+              new OfficeRoles(connection).getName("agent"))) {
+        throw new IllegalStateException(
+            "an agent is running on this database, and a new password would lock it out; stop it first");
+      }
     }
     credentials.issueCredentials(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    return writeDirectory(createInstaller().renewLogin());
+    return writeDirectory(login == null ? createInstaller().renewLogin() : login);
+  }
+
+  /** Returns the agent's stored login unless it needs renewal. A running agent goes on using it. */
+  private @Nullable Database findWorkingLogin(Connection superuser)
+      throws IOException, SQLException {
+    OfficeRoles roles = new OfficeRoles(superuser);
+    if (storesSuperuser || !OfficeDirectory.exists(directory) || !roles.isOwnedByAgent()) {
+      return null;
+    }
+    Database login = OfficeDirectory.open(directory).getDatabase();
+    String identity =
+        "SELECT concat(extract(epoch FROM pg_postmaster_start_time()), current_database())";
+    try (Connection connection = login.connect()) {
+      return Sql.queryBoolean(connection, "SELECT session_user = ?", roles.getName("agent"))
+              && Sql.queryString(connection, identity).equals(Sql.queryString(superuser, identity))
+          ? login
+          : null;
+    } catch (SQLException e) {
+      return null;
+    }
   }
 
   private OfficeDirectory writeDirectory(Database login) throws IOException {
