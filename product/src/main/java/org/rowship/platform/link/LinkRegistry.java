@@ -86,7 +86,10 @@ final class LinkRegistry {
     if (child == null || parent == null) {
       connection.closeNow(
           "office " + (child == null ? childId : parentId) + " is not a member of the network");
-    } else if (child.retired() && !parent.retired() && acceptor.acceptsLateEdits(childId)) {
+    } else if (child.retired()
+        && !parent.retired()
+        && (connection.isDialed() || acceptor.acceptsLateEdits(childId))) {
+      // Only the parent decides, because a retired office does not learn of a later choice.
       if (!connection.isDialed() && connection.isOpen() && !retiredLinks.contains(connection)) {
         connection.closeNow(child.name() + " is retired");
       }
