@@ -1,5 +1,6 @@
 package org.rowship.coordination.membership;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -16,20 +17,28 @@ import org.rowship.testing.TestCluster;
 
 /** Backs up and restores one office with PostgreSQL's own tools. */
 public record Backups(TestCluster cluster, String office) {
-  public Path createDump() throws IOException {
+  public Path createDump(String... options) throws IOException {
     Path dump = Files.createTempFile(cluster.getDirectory(), "_dump-", "");
-    runTool("pg_dump", "--format=custom", "--file=" + dump);
+    runTool(
+        "pg_dump",
+        ObjectArrays.concat(
+            new String[] {"--format=custom", "--file=" + dump}, options, String.class));
     return dump;
   }
 
   /** Replaces the database inside the running server. The agent is stopped first. */
   public void restoreDump(Path dump) throws IOException, SQLException {
+    restoreDump(
+        dump,
+        cluster.queryString(
+            office, "SELECT datdba::regrole FROM pg_database WHERE datname = current_database()"));
+  }
+
+  /** Restores into an empty database that belongs to {@code owner}. */
+  public void restoreDump(Path dump, String owner) throws IOException, SQLException {
     cluster.kill(office, ProcessKind.AGENT);
     String url = getServer().getAdminUrl();
     String name = URI.create(url).getPath().substring(1);
-    String owner =
-        cluster.queryString(
-            office, "SELECT datdba::regrole FROM pg_database WHERE datname = current_database()");
     cluster.waitUntilValue(office, "SELECT count(*) FROM pg_replication_slots WHERE active", 0);
     try (Connection connection =
         new Database(url.substring(0, url.lastIndexOf('/')) + "/template1").connect()) {

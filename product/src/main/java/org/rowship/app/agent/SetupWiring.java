@@ -6,6 +6,7 @@ import java.util.List;
 import org.rowship.coordination.adoption.AdoptionPublisher;
 import org.rowship.coordination.adoption.DemotedChanges;
 import org.rowship.coordination.enrolment.EnrolmentService;
+import org.rowship.coordination.recovery.DatabaseProperties;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.storage.catalog.SerialColumns;
@@ -13,6 +14,7 @@ import org.rowship.storage.catalog.SerialColumns;
 /** Starts the services for enrolment and adoption. */
 final class SetupWiring {
   private static final Duration ADOPTION_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PROPERTY_INTERVAL = Duration.ofSeconds(5);
 
   private SetupWiring() {}
 
@@ -23,7 +25,10 @@ final class SetupWiring {
         connection -> {
           SerialColumns.assignRanges(connection, List.of());
           SerialColumns.advanceRanges(connection);
+          DatabaseProperties.synchronizeProperties(connection);
         });
+    office.scheduler.schedule(
+        "database-properties", PROPERTY_INTERVAL, DatabaseProperties::synchronizeProperties);
     engine.setEnrolmentHandler(
         EnrolmentService.startService(office.directory, engine, rpc, admin, office.tasks));
   }

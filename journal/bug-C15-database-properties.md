@@ -1,0 +1,16 @@
+# After the restore of a dump, the next migration blocked
+
+**Found by** the tester of operator tools: "permission denied for schema public", after a restore into an empty database.
+
+**Cause.** Without `--create`, a dump lacks the database's owner, privileges and settings. The tables' owner could create objects in
+`public` only as the database's owner. A database's `search_path`, `TimeZone` and `DateStyle` were lost in the same way.
+
+**Fix.** The agent calls a superuser's function at its start and every 5 seconds. It records the owner, the `CREATE` privileges and
+those three settings in a table that only the superuser can write. In another database than the recorded one, it first adds those
+that are missing. It replaces only an owner that is a superuser, and no setting that exists.
+
+**Rejected.** Requiring `--create` would not help with existing backup scripts or a new database name.
+
+**Test.** `RestoredEditsIT.restoredDumpRegainsDatabaseOwnerAndSettings`.
+
+**Limit.** A dump from before `rowship upgrade` has no record. `ALTER DATABASE ... OWNER TO` lets its migration continue.
