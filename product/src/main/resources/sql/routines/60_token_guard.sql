@@ -69,6 +69,10 @@ DECLARE
 BEGIN
   IF holder IS NULL THEN
     PERFORM FROM rowship.table_token_lock WHERE locked_table_id = table_id FOR SHARE;
+    IF NOT FOUND THEN
+      RAISE serialization_failure USING MESSAGE = 'could not serialize access: the snapshot of this transaction predates the table token',
+        HINT = 'Repeat the transaction.';
+    END IF;
     holder := rowship.get_first_holder(table_id, NULL);
   END IF;
   RETURN (holder = ${office_id} AND rowship.is_first_token_usable(home_key)) IS TRUE;

@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.coordination.token.TokenClient.formatKeys;
 
 import java.sql.Connection;
@@ -39,9 +40,15 @@ class Format1TokensIT {
       assertCollisionWinner(cluster, 1);
 
       upgradeOffice(cluster, "hub-1");
-      upgradeOffice(cluster, "head");
-      assertCollisionWinner(cluster, 6);
-      depot.execute(wholeTableCall);
+      try (Connection older = cluster.connect("head");
+          Connection session = cluster.connect("depot-1")) {
+        Sql.execute(older, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+        upgradeOffice(cluster, "head");
+        assertCollisionWinner(cluster, 6);
+        Sql.execute(session, wholeTableCall);
+        assertThatThrownBy(() -> Sql.execute(older, "INSERT INTO rate VALUES (100)"))
+            .hasMessageContaining("predates the table token");
+      }
     }
   }
 
