@@ -68,6 +68,8 @@ DECLARE
   holder int := rowship.find_home_office(home_key);
 BEGIN
   IF holder IS NULL THEN
+    -- New share locks of a row pass a waiting transfer, but the advisory lock queues them.
+    PERFORM pg_advisory_xact_lock_shared('rowship.table_token_lock'::regclass::int, table_id);
     PERFORM FROM rowship.table_token_lock WHERE locked_table_id = table_id FOR SHARE;
     IF NOT FOUND THEN
       RAISE serialization_failure USING MESSAGE = 'could not serialize access: the snapshot of this transaction predates the table token',

@@ -181,6 +181,12 @@ final class TokenTable {
             .mapToInt(transfer -> TableTokens.getProtectedTableId(transfer.key()))
             .distinct()
             .toArray();
+    if (schemaVersion.tableId() == TokenSql.TABLE_TOKEN_ID) {
+      Sql.call(
+          connection,
+          "SELECT pg_advisory_xact_lock('rowship.table_token_lock'::regclass::int, id) FROM unnest(?::int4[]) id",
+          (Object) tableIds);
+    }
     Sql.call(
         connection,
         schemaVersion.tableId() == TokenSql.TABLE_TOKEN_ID
