@@ -42,6 +42,7 @@ CREATE OR REPLACE FUNCTION rowship.wait_until_reached(destination text, timeout 
 RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   started_at timestamptz := clock_timestamp();
+  latest_time timestamptz := started_at;
   has_reached boolean;
 BEGIN
   IF (timeout >= '0') IS NOT TRUE THEN
@@ -55,7 +56,7 @@ BEGIN
   LOOP
     has_reached := rowship.has_reached(destination, receipt);
     EXIT WHEN has_reached IS NOT FALSE OR clock_timestamp() - started_at >= timeout;
-    PERFORM pg_sleep(0.02);
+    latest_time := rowship.sleep_with_mark(latest_time, 0.02);
   END LOOP;
   RETURN has_reached;
 END $$;

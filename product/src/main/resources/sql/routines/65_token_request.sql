@@ -197,12 +197,14 @@ CREATE OR REPLACE PROCEDURE rowship.await_token_request(request_id bigint, start
 LANGUAGE plpgsql AS $$
 DECLARE
   elapsed interval;
+  latest_time timestamptz := started_at;
   has_waited boolean := false;
   cause text;
 BEGIN
   WHILE request_id IS NOT NULL LOOP
     COMMIT AND CHAIN;
-    elapsed := pg_catalog.clock_timestamp() - started_at;
+    latest_time := rowship.mark_timed_wait(latest_time);
+    elapsed := latest_time - started_at;
     -- The sleep gives the agent time to take its lock, and paces the loop if there is no agent.
     PERFORM pg_catalog.pg_sleep_for(least(greatest(elapsed * 2, '3 ms'), '25 ms')) WHERE NOT has_waited;
     has_waited := CASE WHEN timeout - elapsed > '275 ms' THEN rowship.await_token_answer(request_id) ELSE false END;

@@ -22,6 +22,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   replicated rowship.replicated_table;
   caller name := rowship.get_calling_role();
+  latest_time timestamptz;
   id int;
 BEGIN
   SELECT * INTO replicated FROM rowship.replicated_table t WHERE t.relation = "table";
@@ -35,7 +36,7 @@ BEGIN
   -- An office that has just joined or been upgraded announces its release within seconds.
   FOR attempt IN 1..30 LOOP
     EXIT WHEN NOT is_whole_table OR rowship.get_outdated_offices(2) = '{}' OR clock_timestamp() > deadline;
-    PERFORM pg_sleep(0.1);
+    latest_time := rowship.sleep_with_mark(latest_time, 0.1);
   END LOOP;
   IF is_whole_table AND rowship.get_outdated_offices(2) <> '{}' THEN
     RAISE object_not_in_prerequisite_state USING

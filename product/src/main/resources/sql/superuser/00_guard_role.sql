@@ -23,7 +23,7 @@ DECLARE
 BEGIN
   FOR function_name IN SELECT p.oid FROM pg_proc p JOIN pg_roles r ON r.oid = p.proowner
     WHERE p.pronamespace = 'rowship'::regnamespace AND NOT r.rolsuper AND p.proname IN (
-      'cancel_deadlocked_blockers', 'describe_indexes', 'exchange_files', 'find_exchange_problem', 'get_server_setting',
+      'cancel_deadlocked_blockers', 'cancel_stalled_waits', 'describe_indexes', 'exchange_files', 'find_exchange_problem', 'get_server_setting',
       'get_server_time_zone', 'get_shadow_name', 'lock_published_tables', 'pin_extension_function', 'promote_predicate_locks',
       'restore_publication', 'swap_storage')
   LOOP

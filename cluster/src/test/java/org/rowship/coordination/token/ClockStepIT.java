@@ -43,6 +43,24 @@ class ClockStepIT {
   }
 
   @Test
+  void cancelsAWaitThatTheAgentsRoleCannotSignal() throws Exception {
+    try (Connection admin = cluster.connectAsAdmin("hub-1")) {
+      cluster.cutLink("hub-1");
+      // The call began before the step, so its start is in the future.
+      String call =
+          """
+          DO $$ DECLARE id bigint := rowship.create_token_request('{rate}', ARRAY['{"id": 3}'::jsonb]);
+          BEGIN CALL rowship.await_token_request(id, now() + '1 hour', '2 min'); END $$
+          """;
+      admin.setNetworkTimeout(Runnable::run, (int) TestCluster.TIMEOUT.toMillis());
+      assertThatThrownBy(() -> Sql.execute(admin, call))
+          .hasMessageContaining("canceling statement");
+    } finally {
+      cluster.healLink("hub-1");
+    }
+  }
+
+  @Test
   void treatsAnUnreportedConflictFromBeforeTheStepAsOld() throws SQLException {
     try (Connection connection = cluster.connectAsAdmin("head")) {
       connection.setAutoCommit(false);

@@ -323,6 +323,7 @@ final class GuardIT {
             "lock_published_tables definer",
             "exchange_files agent definer",
             "cancel_deadlocked_blockers agent definer",
+            "cancel_stalled_waits agent definer",
             "describe_indexes public,agent",
             "get_shadow_name public,agent",
             "find_exchange_problem",

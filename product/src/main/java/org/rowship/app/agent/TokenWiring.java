@@ -1,6 +1,7 @@
 package org.rowship.app.agent;
 
 import org.rowship.coordination.membership.ParentFinder;
+import org.rowship.coordination.token.StalledWaits;
 import org.rowship.coordination.token.TokenContext;
 import org.rowship.coordination.token.TokenGate;
 import org.rowship.coordination.token.TokenService;
@@ -22,6 +23,10 @@ final class TokenWiring {
         new TokenGate(
             office.log.getStore(),
             () -> TokenService.hasProtectedTables(office.catalogs.get()),
+            // A table that this office has not added yet may have one.
+            tableId ->
+                office.catalogs.get().getTables().stream()
+                    .noneMatch(table -> table.id() == tableId && table.tokenCondition() == null),
             office.topology);
     apply.constraints.setBlockingChannels(
         channel -> gate.getBlockingChannel(channel, office.applied.get()));
@@ -40,6 +45,7 @@ final class TokenWiring {
             Engine.getLinkConfig(office.directory),
             office.topology::setFoundParent);
     office.tasks.start("parent-finder", parentFinder::run);
+    office.scheduler.schedule("stalled-waits", StalledWaits.INTERVAL, StalledWaits::cancelWaits);
     return new TokenService(
         new TokenContext(
             office.database,
