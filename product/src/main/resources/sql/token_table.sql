@@ -43,6 +43,14 @@ BEGIN
   END IF;
 END $rowship$;
 
+-- See rowship.lacks_hold_tokens.
+CREATE OR REPLACE FUNCTION rowship.lacks_tokens_${suffix}() RETURNS boolean LANGUAGE plpgsql STABLE ${key_settings} AS $rowship$
+BEGIN
+  RETURN EXISTS (SELECT FROM (${holder_query}) h WHERE h.holder NOT IN (0, rowship.get_office_id())
+    AND coalesce(rowship.find_home_office(${image_home_key}) = rowship.get_office_id(), true));
+END $rowship$;
+
 INSERT INTO rowship.table_token_lock VALUES (${suffix}) ON CONFLICT DO NOTHING;
 
-REVOKE ALL ON FUNCTION rowship.is_protected_${suffix}, rowship.find_token_${suffix}, rowship.list_token_keys_${suffix} FROM PUBLIC;
+REVOKE ALL ON FUNCTION rowship.is_protected_${suffix}, rowship.find_token_${suffix}, rowship.list_token_keys_${suffix},
+  rowship.lacks_tokens_${suffix} FROM PUBLIC;

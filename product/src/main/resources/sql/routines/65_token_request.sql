@@ -114,6 +114,10 @@ DECLARE
   cause text;
 BEGIN
   SELECT * INTO STRICT request FROM rowship.token_request r WHERE r.request_id = id AND r.pid = pg_backend_pid();
+  IF request.is_granted AND request.hold_id IS NOT NULL THEN
+    -- The agent withdraws an expired grant unless it is locked.
+    SELECT * INTO STRICT request FROM rowship.token_request r WHERE r.request_id = id FOR NO KEY UPDATE;
+  END IF;
   IF NOT request.table_ids <@ ARRAY(SELECT t.table_id FROM rowship.replicated_table t) THEN
     RAISE invalid_parameter_value USING MESSAGE = 'a table of this token request is not replicated any more: "rowship table remove" has removed it';
   END IF;

@@ -100,6 +100,36 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   UPDATE rowship.token_hold SET is_complete = true WHERE hold_id = id AND pid = pg_backend_pid();
 $$;
 
+-- Returns whether another office holds a key of the hold's table, other than one of another office's rowship.next_key().
+CREATE OR REPLACE FUNCTION rowship.lacks_hold_tokens(id int) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  table_id int;
+  lacks_tokens boolean;
+BEGIN
+  SELECT h.held_table_id INTO STRICT table_id FROM rowship.token_hold h WHERE h.hold_id = id AND h.pid = pg_backend_pid();
+  EXECUTE format('SELECT rowship.lacks_tokens_%s()', table_id) INTO lacks_tokens;
+  RETURN lacks_tokens;
+END $$;
+
+-- Holds the tokens of a JSON array of keys, which need no rows. "rowship token acquire --hold" calls it.
+CREATE OR REPLACE PROCEDURE rowship.hold_key_tokens("table" regclass, keys jsonb, timeout interval) LANGUAGE plpgsql AS $$
+DECLARE
+  started_at timestamptz := pg_catalog.clock_timestamp();
+  hold_id int;
+  request_id bigint;
+BEGIN
+  CALL rowship.begin_token_call('rowship.hold_key_tokens', timeout);
+  hold_id := rowship.create_token_hold("table", false, started_at + timeout);
+  IF hold_id IS NOT NULL THEN
+    PERFORM rowship.add_token_hold_keys(hold_id, keys);
+    request_id := rowship.request_token_hold(hold_id);
+    CALL rowship.await_token_request(request_id, started_at, timeout);
+    PERFORM rowship.complete_token_hold(hold_id);
+  END IF;
+  COMMIT;
+END $$;
+
 -- Acquires the tokens of the rows that match condition. A null condition includes the keys without a row.
 CREATE OR REPLACE PROCEDURE rowship.acquire_table_tokens(
   "table" regclass, condition text DEFAULT NULL, timeout interval DEFAULT '5 minutes') LANGUAGE plpgsql AS $$
@@ -108,6 +138,7 @@ DECLARE
   hold_id int;
   request_id bigint;
   has_new_keys boolean;
+  pass int := 0;
 BEGIN
   CALL rowship.begin_token_call('rowship.acquire_table_tokens', timeout);
   hold_id := rowship.create_token_hold("table", condition IS NULL, started_at + timeout);
@@ -116,10 +147,14 @@ BEGIN
     RETURN;
   END IF;
   -- The last holders' changes arrive with the tokens, and can make more rows match. The limit
-  -- ends the call while other offices keep inserting under their own keys.
-  FOR pass IN 1..4 LOOP
+  -- ends the call while other offices keep inserting under their own keys. They can also acquire
+  -- any other new key while the hold is stalled, and a whole table needs those.
+  LOOP
+    pass := pass + 1;
+    EXIT WHEN pass > 4 AND condition IS NOT NULL;
     has_new_keys := rowship.add_matching_hold_keys(hold_id, "table", condition, started_at + timeout);
     EXIT WHEN pass > 1 AND NOT has_new_keys;
+    EXIT WHEN CASE WHEN pass > 4 THEN NOT rowship.lacks_hold_tokens(hold_id) END;
     request_id := rowship.request_token_hold(hold_id);
     CALL rowship.await_token_request(request_id, started_at, timeout);
   END LOOP;

@@ -82,7 +82,7 @@ final class TokenAcquireCommand extends ReportCommand {
       if (keys.isEmpty()) {
         // The condition names functions and tables as an application would.
         Sql.execute(connection, "SET search_path = \"$user\", public");
-        acquireTable(connection, name, condition);
+        acquireTable(connection, name);
         TableResult result = new TableResult(name, condition, hold.toMillis() / 1000.0);
         json.print(result, result::formatText);
       } else {
@@ -95,35 +95,23 @@ final class TokenAcquireCommand extends ReportCommand {
 
   private void acquireKeys(Connection connection, String name, List<String> jsonKeys)
       throws IOException, SQLException {
-    String[] keyArray = jsonKeys.toArray(String[]::new);
     Sql.update(
         connection,
-        "CALL rowship.acquire_token(?::regclass, to_jsonb(?::text[]::jsonb[]), ?::interval)",
+        "CALL rowship.%s(?::regclass, to_jsonb(?::text[]::jsonb[]), ?::interval)"
+            .formatted(hold.isZero() ? "acquire_token" : "hold_key_tokens"),
         name,
-        keyArray,
+        jsonKeys.toArray(String[]::new),
         timeout.toMillis() + " ms");
-    if (!hold.isZero()) {
-      acquireTable(
-          connection,
-          name,
-          Sql.queryOne(
-              connection,
-              "SELECT string_agg(rowship.get_key_condition(?::regclass, k), ' OR ') FROM unnest(?::text[]::jsonb[]) k",
-              row -> "(SELECT %s FROM (SELECT %s.*) t)".formatted(row.getString(1), name),
-              name,
-              keyArray));
-    }
     List<TokenStatus> statuses = TokenStatus.readAll(connection, name, jsonKeys);
     json.print(statuses, () -> TokenStatus.formatHolders(statuses));
   }
 
-  private void acquireTable(Connection connection, String name, @Nullable String rowCondition)
-      throws SQLException {
+  private void acquireTable(Connection connection, String name) throws SQLException {
     Sql.update(
         connection,
         "CALL rowship.acquire_table_tokens(?::regclass, ?::text, ?::interval)",
         name,
-        rowCondition,
+        condition,
         timeout.toMillis() + " ms");
   }
 

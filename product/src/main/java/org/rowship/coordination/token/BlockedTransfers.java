@@ -1,10 +1,15 @@
 package org.rowship.coordination.token;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Transfer;
 import org.rowship.platform.task.Signal;
 
@@ -18,8 +23,29 @@ final class BlockedTransfers {
   private static final Duration RETRY_DELAY = Duration.ofMillis(5);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
 
+  private final Object stepLock;
   private final Signal signal = new Signal();
   private volatile List<Transfer> transfers = List.of();
+
+  /**
+   * The worker holds {@code stepLock} from its reading of the tokens to {@link #retainTransfers}.
+   */
+  BlockedTransfers(Object stepLock) {
+    this.stepLock = stepLock;
+  }
+
+  /**
+   * Withdraws the transfers that a step no longer decides, before it grants their tokens locally.
+   */
+  void retainTransfers(List<Transfer> decided) {
+    if (!transfers.isEmpty()) {
+      Multimap<RowKey, Transfer> decidedByKey = Multimaps.index(decided, Transfer::key);
+      transfers =
+          transfers.stream()
+              .filter(transfer -> isListed(decidedByKey.get(transfer.key()), transfer))
+              .toList();
+    }
+  }
 
   List<Transfer> getTransfers() {
     return transfers;
@@ -38,7 +64,7 @@ final class BlockedTransfers {
     while (true) {
       signal.await(IDLE_TIMEOUT);
       if (!transfers.isEmpty()) {
-        try (TokenStore store = new TokenStore(context)) {
+        try (TokenStore store = new TokenStore(context, this::tryCommit)) {
           transferUntilIdle(store, onTransfer);
         }
       }
@@ -58,13 +84,28 @@ final class BlockedTransfers {
       store.setLockTimeout(
           Duration.ofMillis(Math.max(MIN_LOCK_TIMEOUT_MILLIS, ROUND_MILLIS / round.size())));
       for (Transfer transfer : round) {
-        if (transfers.stream().anyMatch(current -> isSame(current, transfer))
+        if (isListed(transfers, transfer)
             && !store.transferTokens(List.of(transfer), true).isEmpty()) {
           onTransfer.run();
         }
       }
       Thread.sleep(RETRY_DELAY.toMillis());
     }
+  }
+
+  /** A recall can be cancelled while its transfer waits for the lock. */
+  private boolean tryCommit(Connection connection, List<Transfer> written) throws SQLException {
+    synchronized (stepLock) {
+      boolean isDecided = written.stream().allMatch(transfer -> isListed(transfers, transfer));
+      if (isDecided) {
+        connection.commit();
+      }
+      return isDecided;
+    }
+  }
+
+  private static boolean isListed(Collection<Transfer> listed, Transfer transfer) {
+    return listed.stream().anyMatch(current -> isSame(current, transfer));
   }
 
   /** The row's version may differ, because applications keep writing it. */

@@ -38,6 +38,9 @@ final class HoldStore {
             + IS_CONNECTED
             + " ORDER BY hold_id",
         row -> isScanningById.put(row.getInt(1), row.getBoolean(2)));
+    if (!isScanningById.isEmpty()) {
+      withdrawExpiredGrants();
+    }
     List<Hold> holds = new ArrayList<>();
     for (Map.Entry<Integer, Boolean> entry : isScanningById.entrySet()) {
       int holdId = entry.getKey();
@@ -45,7 +48,7 @@ final class HoldStore {
           connection,
           """
           SELECT h.held_table_id, h.is_whole_table, CASE WHEN NOT r.is_granted THEN r.request_id END
-          FROM rowship.token_hold h LEFT JOIN rowship.token_request r ON r.hold_id = h.hold_id AND r.expires_at > now()
+          FROM rowship.token_hold h LEFT JOIN rowship.token_request r ON r.hold_id = h.hold_id AND (r.is_granted OR r.expires_at > now())
           WHERE h.hold_id = ? AND (h.is_complete OR r.request_id IS NOT NULL OR ?)
           """,
           row -> {
@@ -65,6 +68,17 @@ final class HoldStore {
           entry.getValue());
     }
     return holds;
+  }
+
+  /** The caller is cancelled or paused. It locks its request before it accepts a grant. */
+  private void withdrawExpiredGrants() throws SQLException {
+    Sql.update(
+        connection,
+        """
+        UPDATE rowship.token_request SET is_granted = false, waiting_for = NULL WHERE request_id = ANY (ARRAY(
+          SELECT request_id FROM rowship.token_request WHERE expires_at <= now() AND hold_id IS NOT NULL AND is_granted
+          FOR NO KEY UPDATE SKIP LOCKED))
+        """);
   }
 
   private List<RowKey> readNextKeys(int holdId, int tableId, byte[] cursor) throws SQLException {

@@ -31,16 +31,33 @@ final class TokenStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TokenStore.class);
 
   private final TokenContext context;
+  private final Committer committer;
   private final Connection connection;
   private String lastFailure = "";
 
   @FunctionalInterface
-  private interface TableWork<T> {
-    List<T> run(TokenTable table) throws SQLException;
+  private interface TableWork {
+    List<Transfer> run(TokenTable table) throws SQLException;
+  }
+
+  /** Commits written transfers, unless they are withdrawn. */
+  @FunctionalInterface
+  interface Committer {
+    boolean tryCommit(Connection connection, List<Transfer> transfers) throws SQLException;
   }
 
   TokenStore(TokenContext context) throws SQLException {
+    this(
+        context,
+        (connection, transfers) -> {
+          connection.commit();
+          return true;
+        });
+  }
+
+  TokenStore(TokenContext context, Committer committer) throws SQLException {
     this.context = context;
+    this.committer = committer;
     connection = context.openConnection();
     Sql.execute(
         connection,
@@ -116,14 +133,14 @@ final class TokenStore implements AutoCloseable {
   /**
    * The table's lock keeps its columns fixed, so a current catalog has described the written rows.
    */
-  private <T> List<T> commitWork(Catalog catalog, Table table, TableWork<T> work)
+  private List<Transfer> commitWork(Catalog catalog, Table table, TableWork work)
       throws SQLException {
     connection.setAutoCommit(false);
     try {
       context.catalogs().getApplicationSettings().applyToTransaction(connection);
-      List<T> result = work.run(new TokenTable(connection, table.schemaVersion()));
-      if (CatalogReader.readVersion(connection) == catalog.getVersion()) {
-        connection.commit();
+      List<Transfer> result = work.run(new TokenTable(connection, table.schemaVersion()));
+      if (CatalogReader.readVersion(connection) == catalog.getVersion()
+          && committer.tryCommit(connection, result)) {
         return result;
       }
       connection.rollback();

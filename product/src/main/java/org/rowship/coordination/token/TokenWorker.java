@@ -43,7 +43,7 @@ final class TokenWorker {
   private final HoldStore holdStore;
   private final TokenStore store;
   private final RequestStore requests;
-  private final BlockedTransfers blocked = new BlockedTransfers();
+  private final BlockedTransfers blocked;
   private final Queue<Delivery> inbox = new ConcurrentLinkedQueue<>();
   private volatile boolean hasActiveKeys;
 
@@ -56,6 +56,7 @@ final class TokenWorker {
     this.node = node;
     this.suspension = suspension;
     this.maintenance = maintenance;
+    blocked = new BlockedTransfers(node);
     store = new TokenStore(context);
     connection = store.getConnection();
     holdStore = new HoldStore(connection);
@@ -127,19 +128,22 @@ final class TokenWorker {
       Set<RowKey> tableTokens = maintenance.getTableTokens();
       keys.addAll(tableTokens);
       hasActiveKeys = !keys.isEmpty() || !holds.isEmpty();
-      return node.runStep(
-          new Observation(
-              getMonotonicMillis(),
-              waiting,
-              holds,
-              tableTokens,
-              keys.isEmpty()
-                  ? Map.of()
-                  : callWithLockTimeout(
-                      unused -> store.readTokens(keys, maintenance.getRestorer())),
-              suspension.isSuspended(),
-              node.needsChangeCounter() ? readChangeCounter() : 0,
-              RetiredHolders.getRetiredIds(context.replication().getTopology())));
+      Actions actions =
+          node.runStep(
+              new Observation(
+                  getMonotonicMillis(),
+                  waiting,
+                  holds,
+                  tableTokens,
+                  keys.isEmpty()
+                      ? Map.of()
+                      : callWithLockTimeout(
+                          unused -> store.readTokens(keys, maintenance.getRestorer())),
+                  suspension.isSuspended(),
+                  node.needsChangeCounter() ? readChangeCounter() : 0,
+                  RetiredHolders.getRetiredIds(context.replication().getTopology())));
+      blocked.retainTransfers(actions.getTransfers());
+      return actions;
     }
   }
 

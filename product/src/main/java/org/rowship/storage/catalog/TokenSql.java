@@ -181,6 +181,12 @@ public final class TokenSql {
     variables.put("row_columns", readRowColumns(connection, table));
     variables.put("key_image", schemaVersion.getKeyImage("k"));
     variables.put("holder_query", getHolderQuery(schemaVersion));
+    variables.put(
+        "image_home_key",
+        hasHomeKey(schemaVersion)
+            ? "('x' || encode(substr(%s, 1, 8), 'hex'))::bit(64)::int8"
+                .formatted(new TombstoneTable(schemaVersion).compactImage("h.key"))
+            : "NULL");
     variables.put("token_query", getTokenQuery(schemaVersion));
     variables.put(
         "key_declarations",
@@ -253,8 +259,11 @@ public final class TokenSql {
   }
 
   private static String getHomeKey(SchemaVersion schemaVersion, String row) {
-    Column first = schemaVersion.keyColumns().get(0);
-    return first.baseType().equals("int8") ? first.toWire(row) : "NULL::int8";
+    return hasHomeKey(schemaVersion) ? schemaVersion.keyColumns().get(0).toWire(row) : "NULL::int8";
+  }
+
+  private static boolean hasHomeKey(SchemaVersion schemaVersion) {
+    return schemaVersion.keyColumns().get(0).baseType().equals("int8");
   }
 
   private static String joinKeyColumns(

@@ -1,0 +1,141 @@
+package org.rowship.coordination.token;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rowship.coordination.token.TokenClient.createCall;
+import static org.rowship.coordination.token.TokenClient.formatKeys;
+
+import java.sql.Connection;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
+
+/** A hold gets its tokens under contention, and has all of them when its call returns. */
+class TokenHoldIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              "head: {id: 1}\ndepot: {id: 2, parent: head}",
+              "rate: {token: true}\nzone: {token: true}\nfee: {token: true}",
+              """
+              CREATE TABLE rate (id int PRIMARY KEY, price int NOT NULL DEFAULT 0);
+              CREATE TABLE zone (id bigint PRIMARY KEY, price int NOT NULL DEFAULT 0);
+              CREATE TABLE fee (id int PRIMARY KEY)
+              """)
+          .withSeed("INSERT INTO rate SELECT generate_series(1, 10); INSERT INTO zone VALUES (1)");
+
+  private final TokenClient head = new TokenClient(cluster, "head");
+  private final TokenClient depot = new TokenClient(cluster, "depot");
+
+  @Test
+  void cancelledRecallMovesNoHeldToken() throws Exception {
+    for (int id = 1; id <= 3; id++) {
+      depot.acquire("rate", formatKeys(id));
+      try (Connection locker = cluster.connect("depot");
+          Connection session = cluster.connect("depot")) {
+        Sql.execute(locker, "BEGIN; SELECT FROM rate WHERE id = " + id + " FOR UPDATE");
+        Future<Void> request = head.executeAsync(createCall("rate", formatKeys(id), "3 s"));
+        cluster.waitUntilValue(
+            "depot",
+            "SELECT count(*) FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted",
+            1);
+        Sql.execute(
+            session, "CALL rowship.acquire_table_tokens('rate', 'id = " + id + "', '2 min')");
+        Sql.execute(locker, "COMMIT");
+        Sql.execute(session, "UPDATE rate SET price = 1 WHERE id = " + id);
+        Waits.waitUntilAsserted(() -> assertThat(request).isDone());
+      }
+    }
+  }
+
+  @Test
+  void pausedCallerAcquiresItsTokenAgain() throws Exception {
+    try (Connection session = cluster.connect("depot")) {
+      depot.acquire("rate", formatKeys(5));
+      // These are the steps of acquire_table_tokens, with a pause after the grant.
+      int holdId = Sql.queryInt(session, "SELECT rowship.create_token_hold('rate', false, now())");
+      Sql.queryBoolean(
+          session, "SELECT rowship.add_token_hold_keys(?, ?::jsonb)", holdId, formatKeys(5));
+      long requestId = Sql.queryLong(session, "SELECT rowship.request_token_hold(?)", holdId);
+      head.acquire("rate", formatKeys(5));
+      Sql.execute(session, "CALL rowship.await_token_request(" + requestId + ", now(), '2 min')");
+      Sql.execute(session, "UPDATE rate SET price = 1 WHERE id = 5");
+    }
+  }
+
+  @Test
+  void commandHoldsAKeyWithoutARow() throws Exception {
+    Future<?> command =
+        startTask(
+            () ->
+                cluster
+                    .runCommand(
+                        "token", "acquire", "rate", "300", "--hold", "10s", "--office", "depot")
+                    .assertSuccess());
+    Waits.waitUntilAsserted(
+        () -> head.assertTimesOut("rate", formatKeys(300), "a session at depot holds it"));
+    command.get();
+  }
+
+  @Test
+  void wholeTableIncludesTheKeysThatWereInsertedInEachPass() throws Exception {
+    try (Connection session = cluster.connect("depot");
+        Connection even = cluster.connect("head");
+        Connection odd = cluster.connect("head")) {
+      List<Connection> lockers = List.of(even, odd);
+      Sql.execute(odd, "BEGIN; SELECT FROM zone FOR UPDATE");
+      Future<?> call =
+          executeAsync(session, "CALL rowship.acquire_table_tokens('zone', NULL, '5 min')");
+      for (int id = 2; id <= 5; id++) {
+        cluster.waitUntilValue("depot", "SELECT row_key ->> 'id' FROM rowship.token_wait", id - 1);
+        Connection locker = lockers.get(id % 2);
+        Sql.execute(locker, createCall("zone", formatKeys(id), "2 min"));
+        Sql.execute(locker, "INSERT INTO zone VALUES (" + id + ")");
+        Sql.execute(locker, "BEGIN; SELECT FROM zone WHERE id = " + id + " FOR UPDATE");
+        cluster.waitUntilValue("depot", "SELECT max(id) FROM zone", id);
+        Sql.execute(lockers.get((id - 1) % 2), "COMMIT");
+      }
+      Sql.execute(odd, "COMMIT");
+      call.get();
+      assertThat(Sql.update(session, "UPDATE zone SET price = 1")).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void laterInsertsQueueBehindTheTransferOfATableToken() throws Exception {
+    try (Connection session = cluster.connect("depot");
+        Connection first = cluster.connect("head")) {
+      Sql.execute(first, "BEGIN; INSERT INTO fee VALUES (0)");
+      Future<?> call =
+          executeAsync(session, "CALL rowship.acquire_table_tokens('fee', NULL, '5 min')");
+      Waits.waitUntilAsserted(
+          () ->
+              head.assertFailure(
+                  "BEGIN; SET LOCAL lock_timeout = 1; INSERT INTO fee VALUES (1); ROLLBACK",
+                  "55P03",
+                  "lock timeout"));
+      Sql.execute(first, "COMMIT");
+      call.get();
+      head.assertRefused("INSERT INTO fee VALUES (1)", "depot holds");
+    }
+  }
+
+  private static Future<?> executeAsync(Connection connection, String script) {
+    return startTask(
+        () -> {
+          Sql.execute(connection, script);
+          return true;
+        });
+  }
+
+  private static Future<?> startTask(Callable<Object> callable) {
+    FutureTask<Object> task = new FutureTask<>(callable);
+    new Thread(task).start();
+    return task;
+  }
+}
