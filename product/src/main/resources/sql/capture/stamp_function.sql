@@ -21,7 +21,8 @@ BEGIN
   END IF;
   IF base.origin <> 0 THEN
     NEW._version := base.version + 1;
-    NEW._token_epoch := rowship.get_next_epoch(base.token_epoch, base.token_holder, NEW._token_holder);
+    NEW._token_epoch := greatest(rowship.get_next_epoch(base.token_epoch, base.token_holder, NEW._token_holder),
+      CASE WHEN base.token_holder = 0 THEN NEW._token_epoch END);
   END IF;
   -- A sampled row that has a tombstone starts a run of lookups, which ends at the first row without one.
   IF lookup_mode <> 'always' AND (lookup_mode <> '') <> (NEW._version > 1) THEN

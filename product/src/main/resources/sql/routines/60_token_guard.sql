@@ -18,10 +18,13 @@ BEGIN
 END $$;
 
 -- Returns whether a token that this office holds by the given change cannot come from an old disk.
+-- A block counter does not show when its change was made, and no transfer has one.
 CREATE OR REPLACE FUNCTION rowship.is_token_usable(change_origin bigint, change_counter bigint) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN NOT rowship.is_retired() AND (change_origin = rowship.get_origin() OR rowship.are_tokens_resumed() OR EXISTS (
+  RETURN NOT rowship.is_retired() AND (
+    change_origin = rowship.get_origin() AND change_origin IS DISTINCT FROM pg_sequence_last_value('rowship.unproven_origin')
+    OR rowship.are_tokens_resumed() OR change_counter < ${first_block_counter} AND EXISTS (
     SELECT FROM rowship.token_watermark w
     WHERE w.local_origin = rowship.get_origin() AND w.author_origin = change_origin AND w.counter < change_counter));
 END $$;
@@ -53,6 +56,18 @@ BEGIN
   RETURN holder;
 END $$;
 
+-- Returns the lowest epoch of a key's first token. It includes the revocations of the table token, and so outranks
+-- the first tokens that a retired holder has created. The stamp trigger calls this with the application's search_path.
+CREATE OR REPLACE FUNCTION rowship.get_min_first_epoch(table_id int, home_key bigint) RETURNS int
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  IF rowship.find_home_office(home_key) IS NOT NULL OR to_regclass('rowship.tombstone_${table_token_id}') IS NULL THEN
+    RETURN 0;
+  END IF;
+  RETURN coalesce((SELECT d.token_epoch FROM rowship.tombstone_${table_token_id} d WHERE d.compact_key = int8send(table_id)), 0)
+    / ${revocation_epoch_step} * ${revocation_epoch_step};
+END $$;
+
 -- Returns whether no earlier incarnation can have created the token of a key that has none here.
 CREATE OR REPLACE FUNCTION rowship.is_first_token_usable(home_key bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -78,6 +93,19 @@ BEGIN
     holder := rowship.get_first_holder(table_id, NULL);
   END IF;
   RETURN (holder = ${office_id} AND rowship.is_first_token_usable(home_key)) IS TRUE;
+END $$;
+
+-- Like may_create_token, for an inserted row. The stamp trigger has chosen its epoch without the table token's lock.
+CREATE OR REPLACE FUNCTION rowship.may_insert_first_token(table_id int, home_key bigint, epoch bigint) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT rowship.may_create_token(table_id, home_key) THEN
+    RETURN false;
+  ELSIF epoch < rowship.get_min_first_epoch(table_id, home_key) THEN
+    RAISE SQLSTATE 'RS001' USING MESSAGE = 'cannot insert a new key: a retired office held the table token when the statement began',
+      HINT = 'Repeat the transaction.';
+  END IF;
+  RETURN true;
 END $$;
 
 CREATE OR REPLACE FUNCTION rowship.describe_token_suspension() RETURNS text LANGUAGE plpgsql STABLE AS $$
@@ -122,5 +150,5 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION rowship.record_key_floor, rowship.is_retired, rowship.are_tokens_resumed, rowship.is_token_usable, rowship.find_home_office,
-  rowship.get_first_holder(int, bigint), rowship.may_create_token,
-  rowship.is_first_token_usable, rowship.describe_token_suspension, rowship.raise_token_error FROM PUBLIC;
+  rowship.get_first_holder(int, bigint), rowship.may_create_token, rowship.get_min_first_epoch,
+  rowship.may_insert_first_token, rowship.is_first_token_usable, rowship.describe_token_suspension, rowship.raise_token_error FROM PUBLIC;

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,11 +37,14 @@ public final class TokenGate implements SegmentGate, ChangeDeferrer {
   private record Inspection(VersionVector changes, VersionVector bases) {}
 
   public TokenGate(
-      SegmentStore store, BooleanSupplier hasProtectedTables, Supplier<Topology> topology) {
+      SegmentStore store,
+      BooleanSupplier hasProtectedTables,
+      IntPredicate hasTokenCondition,
+      Supplier<Topology> topology) {
     this.store = store;
     this.hasProtectedTables = hasProtectedTables;
     this.topology = topology;
-    gate = new TransferGate(topology.get().getHead().id());
+    gate = new TransferGate(topology.get().getHead().id(), hasTokenCondition);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
+import org.rowship.core.change.Stamp;
 import org.rowship.core.token.Token;
 import org.rowship.core.token.Transfer;
 import org.rowship.platform.database.Sql;
@@ -49,12 +50,16 @@ final class TokenTable {
       SELECT n FROM written
       """;
 
-  /** A key without a tombstone never existed. An evicted row keeps its values. */
+  /**
+   * A key without a tombstone never existed. An evicted row keeps its values. A first token counts
+   * the revocations of the table token, and its own.
+   */
   private static final String TOMBSTONE_TRANSFER =
       """
       WITH written AS MATERIALIZED (
         SELECT rowship.get_origin() AS origin, rowship.draw_ordered_counter() AS counter, s.version + 1 AS version,
-          coalesce(d.edited_at, 'epoch') AS edited_at, u.new_epoch AS token_epoch, u.new_holder AS token_holder, %3$s AS table_id,
+          coalesce(d.edited_at, 'epoch') AS edited_at, greatest(u.new_epoch, CASE WHEN coalesce(d.token_holder, 0) = 0
+            THEN %10$s + (u.new_epoch - u.epoch) / %11$s * %11$s END) AS token_epoch, u.new_holder AS token_holder, %3$s AS table_id,
           u.n, u.key, coalesce(d.origin, 0) AS base_origin, coalesce(d.counter, 0) AS base_counter
         FROM %1$s, LATERAL (%2$s) s LEFT JOIN LATERAL (SELECT * FROM %7$s d WHERE d.compact_key = %8$s OFFSET 0) d ON true
         WHERE NOT s.is_live AND s.holder = u.holder AND s.epoch = u.epoch),
@@ -169,7 +174,9 @@ final class TokenTable {
             schemaVersion.id(),
             tombstones.getName(),
             tombstones.compactImage("u.key"),
-            tombstones.getUpsert("written u"));
+            tombstones.getUpsert("written u"),
+            TokenSql.getMinFirstEpoch(schemaVersion, "k"),
+            Stamp.REVOCATION_EPOCH_STEP);
     return Sql.query(
         connection, sql, row -> transfers.get(row.getInt(1)), relation.getParameters());
   }

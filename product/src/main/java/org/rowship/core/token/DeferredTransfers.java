@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
@@ -22,6 +23,11 @@ final class DeferredTransfers {
   private static final int MAX_BYTES = 1 << 20;
 
   private final Map<ChangeId, Change> transfersById = new LinkedHashMap<>();
+  private final IntPredicate hasTokenCondition;
+
+  DeferredTransfers(IntPredicate hasTokenCondition) {
+    this.hasTokenCondition = hasTokenCondition;
+  }
 
   boolean isEmpty() {
     return transfersById.isEmpty();
@@ -51,7 +57,7 @@ final class DeferredTransfers {
         waiting.add(change);
       }
     }
-    if (waiting.stream().allMatch(DeferredTransfers::isDeferrable)
+    if (waiting.stream().allMatch(this::isDeferrable)
         && Change.sumByteCounts(List.copyOf(transfersById.values())) < MAX_BYTES) {
       waiting.forEach(transfer -> transfersById.put(transfer.id(), transfer));
     }
@@ -103,10 +109,12 @@ final class DeferredTransfers {
 
   /**
    * A revocation cannot be told from an edit. A key's first token must precede the table token,
-   * whose next holder would create another.
+   * whose next holder would create another. With a token condition, a first token can follow an
+   * unprotected tombstone of any epoch.
    */
-  private static boolean isDeferrable(Change transfer) {
+  private boolean isDeferrable(Change transfer) {
     return transfer.stamp().tokenHolder() != transfer.id().getOfficeId()
-        && Math.min(transfer.stamp().tokenEpoch(), transfer.stamp().version()) > 1;
+        && Math.min(transfer.stamp().tokenEpoch(), transfer.stamp().version()) > 1
+        && !(transfer.isDelete() && hasTokenCondition.test(transfer.key().tableId()));
   }
 }

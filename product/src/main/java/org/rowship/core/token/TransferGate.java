@@ -3,6 +3,7 @@ package org.rowship.core.token;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.ChangeId;
@@ -18,13 +19,16 @@ import org.rowship.core.version.VersionVector;
  */
 public final class TransferGate {
   private final int managerId;
+  private final IntPredicate hasTokenCondition;
   private final Map<Integer, VersionVector> awaitedByChannel = new HashMap<>();
   private final Map<Integer, VersionVector> admittedByChannel = new HashMap<>();
   private final Map<Integer, DeferredTransfers> deferredByChannel = new HashMap<>();
   private VersionVector loggedBeforeProbe = VersionVector.EMPTY;
   private VersionVector surviving = VersionVector.EMPTY;
 
-  public TransferGate(int managerId) {
+  /** {@code hasTokenCondition} takes a table ID. */
+  public TransferGate(int managerId, IntPredicate hasTokenCondition) {
+    this.hasTokenCondition = hasTokenCondition;
     this.managerId = managerId;
   }
 
@@ -108,7 +112,8 @@ public final class TransferGate {
   }
 
   private DeferredTransfers getDeferred(int channel) {
-    return deferredByChannel.computeIfAbsent(channel, unused -> new DeferredTransfers());
+    return deferredByChannel.computeIfAbsent(
+        channel, unused -> new DeferredTransfers(hasTokenCondition));
   }
 
   private boolean hasBase(Change transfer, VersionVector applied) {

@@ -61,6 +61,13 @@ public record SetAsideJob(List<Change> changes) implements LocalJob {
     } else {
       merge.run();
     }
+    for (Change replacement : replacements) {
+      if (replacement.stamp().tokenHolder() == id.getOfficeId()) {
+        Sql.execute(
+            transaction.getConnection(),
+            "SELECT setval('rowship.unproven_origin', rowship.get_origin()) WHERE NOT rowship.are_tokens_resumed()");
+      }
+    }
     OutboxStore.appendChanges(transaction.getConnection(), replacements);
   }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.rowship.core.change.Stamp;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.database.ScriptDirectory;
 import org.rowship.platform.database.Sql;
@@ -133,6 +134,7 @@ public final class SchemaScripts {
     Map<String, Object> variables = new HashMap<>(CaptureTriggers.getSupportVariables());
     variables.put("office_id", officeId);
     variables.put("table_token_id", TokenSql.TABLE_TOKEN_ID);
+    variables.put("revocation_epoch_step", Stamp.REVOCATION_EPOCH_STEP);
     variables.put("set_trigger_conditions", Sql.readScript("trigger_conditions.sql"));
     variables.put("cascade_function", Sql.readScript("cascade_function.sql"));
     variables.put("format_version", FormatVersion.CURRENT);

@@ -27,7 +27,7 @@ public final class TokenSql {
   private static final String IS_INSERT_REFUSED =
       """
       CASE WHEN d.token_holder <> 0 THEN %s
-        WHEN n.token_holder <> 0 AND %s IS NOT TRUE THEN NOT rowship.may_create_token(%s, n.home_key) END""";
+        WHEN n.token_holder <> 0 AND %s IS NOT TRUE THEN NOT rowship.may_insert_first_token(%s, n.home_key, n.token_epoch) END""";
 
   private static final String INSERT_HOLDER =
       "coalesce(nullif(d.token_holder, 0), rowship.get_first_holder(%s, n.home_key))";
@@ -37,7 +37,7 @@ public final class TokenSql {
       """
       may_create_all := NOT EXISTS (
         SELECT FROM %s WHERE CASE WHEN d.token_holder <> 0 THEN false ELSE n.token_holder <> 0 END GROUP BY n.home_key >> 51
-        HAVING NOT (rowship.may_create_token(%2$s, min(n.home_key)) AND rowship.may_create_token(%2$s, max(n.home_key))));""";
+        HAVING NOT (rowship.may_insert_first_token(%2$s, min(n.home_key), min(n.token_epoch)) AND rowship.may_create_token(%2$s, max(n.home_key))));""";
 
   private static final String TOKEN_QUERY =
       """
@@ -72,6 +72,17 @@ public final class TokenSql {
         tombstones.getCompactKey("k"),
         schemaVersion.tableId(),
         tombstones.getKeyImage("d"));
+  }
+
+  /** Returns SQL for the lowest epoch of a first token for the key of {@code row}. */
+  public static String getMinFirstEpoch(SchemaVersion schemaVersion, String row) {
+    return "rowship.get_min_first_epoch(%s, %s)"
+        .formatted(
+            schemaVersion.tableId(),
+            // The stamp trigger has the application's search path, which cannot replace "bigint".
+            hasHomeKey(schemaVersion)
+                ? row + "." + schemaVersion.keyColumns().get(0).getQuotedName() + "::bigint"
+                : "NULL");
   }
 
   /** Returns a query for the key image and the holder of each row and tombstone. */
@@ -202,7 +213,8 @@ public final class TokenSql {
         "first_token_holder",
         "CASE WHEN %s THEN %s ELSE 0 END".formatted(isProtected, officeId),
         "first_token_epoch",
-        "least(NEW._token_holder, 1)");
+        "CASE WHEN NEW._token_holder OPERATOR(pg_catalog.=) 0 THEN 0 ELSE greatest(1, %s) END"
+            .formatted(getMinFirstEpoch(schemaVersion, "NEW")));
   }
 
   /**

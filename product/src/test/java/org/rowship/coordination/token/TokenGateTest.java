@@ -124,7 +124,7 @@ class TokenGateTest {
 
     private ApplyScheduler startScheduler(Mark mark, long nowNanos) {
       Topology topology = FakeReplication.createTree(OFFICE_COUNT - 1, 0);
-      TokenGate gate = new TokenGate(null, () -> true, () -> topology);
+      TokenGate gate = new TokenGate(null, () -> true, tableId -> false, () -> topology);
       ApplyScheduler scheduler = new ApplyScheduler(2, gate, nowNanos);
       log.keySet()
           .forEach(

@@ -87,7 +87,7 @@ final class SimulatedOffice {
 
   private void startSession() {
     node = new TokenNode(origin, TokenSimulation.HEAD_ID);
-    gate = new TransferGate(TokenSimulation.HEAD_ID);
+    gate = new TransferGate(TokenSimulation.HEAD_ID, tableId -> false);
     firstVersionVector.clear();
     SimulatedDisk sessionDisk = disk;
     continuity.startSession(

@@ -22,7 +22,7 @@ class TransferGateTest {
   private static final VersionVector RELEASE = createChanges(HOLDER_ID, 1);
   private static final VersionVector SECOND_GRANT = createChanges(MANAGER_ID, 2);
 
-  private final TransferGate gate = new TransferGate(MANAGER_ID);
+  private final TransferGate gate = new TransferGate(MANAGER_ID, tableId -> true);
 
   private static VersionVector createChanges(int officeId, long counter) {
     return VersionVector.of((long) officeId << 48, CounterSet.of(counter));
@@ -59,6 +59,16 @@ class TransferGateTest {
   void firstTokenOfAKeyIsNotDeferred() {
     List<Change> grants = List.of(createGrant(1, 1, 3, 1), createGrant(2, 2, 1, 1));
     assertThat(gate.deferTransfers(MANAGER_ID, grants, NONE)).isEqualTo(grants);
+  }
+
+  @Test
+  void grantOfADeletedKeyIsNotDeferredUnderATokenCondition() {
+    Change row = createGrant(1, 1, 3, 1);
+    List<Change> grants = List.of(new Change(row.key(), 1, null, row.stamp(), row.base()));
+    assertThat(gate.deferTransfers(MANAGER_ID, grants, NONE)).isEqualTo(grants);
+    assertThat(
+            new TransferGate(MANAGER_ID, tableId -> false).deferTransfers(MANAGER_ID, grants, NONE))
+        .isEmpty();
   }
 
   @Test
