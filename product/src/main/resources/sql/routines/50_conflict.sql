@@ -50,7 +50,8 @@ FROM rowship.conflict_log e
   LEFT JOIN LATERAL (
     SELECT * FROM rowship.replaced_row_log p WHERE r.conflict_id IS NOT NULL AND p.conflict_id = r.conflict_id AND p.row_index = 0
     ORDER BY p.result_epoch DESC, p.result_version DESC, p.result_edited_at DESC, p.resolver_origin DESC LIMIT 1) p ON true
-WHERE e.is_reported OR e.is_head AND e.colliders IS NOT NULL;
+-- DuplicateLosers withdraws an entry by that time.
+WHERE (e.is_reported OR e.is_head AND e.colliders IS NOT NULL) AND r.resolved_at IS DISTINCT FROM 'epoch';
 
 -- The winner is read from the table, so it costs a lookup only in queries that select it.
 CREATE OR REPLACE VIEW rowship.conflict AS

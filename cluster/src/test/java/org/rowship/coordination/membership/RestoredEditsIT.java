@@ -191,6 +191,24 @@ class RestoredEditsIT {
     cluster.waitUntilConverged();
   }
 
+  @Test
+  void keepsOutboxRowsForExportedSnapshot() throws Exception {
+    cluster.kill(HUB, ProcessKind.AGENT);
+    cluster.execute(
+        HUB,
+        "INSERT INTO item SELECT i, (SELECT string_agg(md5(i || '-' || j), '') FROM generate_series(1, 30) j) FROM generate_series(1001, 4000) i");
+    String query = "SELECT count(*) >= 3000 FROM rowship.outbox";
+    try (Connection exporter = cluster.connectAsAdmin(HUB)) {
+      Sql.execute(
+          exporter,
+          "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM item; SELECT pg_export_snapshot()");
+      cluster.start(HUB, ProcessKind.AGENT);
+      cluster.waitUntilValue(HUB, query, "f");
+      assertThat(Sql.queryBoolean(exporter, query)).isTrue();
+    }
+    cluster.waitUntilConverged();
+  }
+
   private static <T> FutureTask<T> startTask(Callable<T> body) {
     FutureTask<T> task = new FutureTask<>(body);
     new Thread(task).start();

@@ -59,6 +59,7 @@ final class Engine implements Replication {
       new LinkedBlockingQueue<>();
   private final BlockingQueue<CompletableFuture<Void>> flushRequests = new LinkedBlockingQueue<>();
   private final CompletableFuture<LinkManager> links = new CompletableFuture<>();
+  private final CompletableFuture<LateEditSession.LossProbe> lossProbe = new CompletableFuture<>();
 
   /** Claims the database and starts all threads. */
   Engine(OfficeDirectory directory, TaskGroup tasks) throws Exception {
@@ -194,12 +195,22 @@ final class Engine implements Replication {
     links.thenAccept(manager -> manager.setCloneHandler(handler));
   }
 
+  void setLossProbe(LateEditSession.LossProbe probe) {
+    lossProbe.complete(probe);
+  }
+
   TokenWiring getTokenWiring() {
     return tokens;
   }
 
   private LinkListener startLateEditSession(Link link) {
-    LateEditSession session = new LateEditSession(local, office.pool, link, office.topology);
+    LateEditSession session =
+        new LateEditSession(
+            local,
+            office.pool,
+            link,
+            office.topology,
+            changes -> lossProbe.get().findLostChanges(changes));
     office.tasks.start("late-edits-" + link.getPeerId(), session::run);
     return session;
   }

@@ -92,6 +92,7 @@ final class Operations implements AutoCloseable {
             () -> antiEntropy.expediteUrgentWork() || tokens.isRestoringEdits(),
             tasks);
     tasks.start("loss-detector", tasks.isolateFailures(() -> lossDetector.run(pool, probes)));
+    session.startLateEdits(changes -> LossDetector.findLostChanges(probes, changes));
     session.startMigrations(() -> LossDetector.findSurvivingChanges(probes));
     tasks.register(probes.registerEndpoint(admin));
     admin.setUnavailableCause(null);

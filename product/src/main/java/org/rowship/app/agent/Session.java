@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import org.rowship.coordination.membership.LateEditSession;
 import org.rowship.coordination.migration.MigrationService;
 import org.rowship.coordination.token.TokenService;
 import org.rowship.core.token.ContinuityProof;
@@ -32,6 +33,10 @@ final class Session {
 
   void startMigrations(MigrationService.LossProbe lossProbe) {
     UpgradeWiring.start(engine.getContext(), engine, rpc, lossProbe);
+  }
+
+  void startLateEdits(LateEditSession.LossProbe lossProbe) {
+    engine.setLossProbe(lossProbe);
   }
 
   TokenService getTokens() {

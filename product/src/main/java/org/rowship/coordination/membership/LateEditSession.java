@@ -2,28 +2,34 @@ package org.rowship.coordination.membership;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.rowship.coordination.adoption.DemotedChanges;
 import org.rowship.coordination.adoption.DemotedRank;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.segment.SnapshotRole;
 import org.rowship.core.shipping.FrameDecompressor;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.ChangeId;
-import org.rowship.core.version.CounterSet;
+import org.rowship.core.version.DerivedIds;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.Sql;
 import org.rowship.platform.link.Link;
 import org.rowship.platform.link.LinkListener;
 import org.rowship.platform.task.Deadline;
@@ -51,9 +57,29 @@ public final class LateEditSession implements LinkListener {
   private final AtomicLong inboxBytes = new AtomicLong();
   private volatile boolean isClosed;
   private Deadline idleDeadline = Deadline.after(IDLE_TIMEOUT);
+  private final LossProbe lossProbe;
+  private final LateEditSnapshot snapshot = new LateEditSnapshot();
+
+  /** The peer's changes of active offices that those have lost. */
+  private VersionVector lostChanges = VersionVector.EMPTY;
+
+  private VersionVector stated = VersionVector.EMPTY;
+
+  /** Asks the active offices what they have. */
+  @FunctionalInterface
+  public interface LossProbe {
+    /** Returns those of {@code changes} that their own office and all reachable ones lack. */
+    VersionVector findLostChanges(VersionVector changes)
+        throws InterruptedException, ExecutionException;
+  }
 
   public LateEditSession(
-      LocalOffice local, ConnectionPool pool, Link link, Supplier<Topology> topology) {
+      LocalOffice local,
+      ConnectionPool pool,
+      Link link,
+      Supplier<Topology> topology,
+      LossProbe lossProbe) {
+    this.lossProbe = lossProbe;
     this.pool = pool;
     this.local = local;
     this.link = link;
@@ -77,13 +103,11 @@ public final class LateEditSession implements LinkListener {
 
   /** Runs until the link closes. An idle link is closed, so that the peer reports the reason. */
   public void run() throws SQLException, InterruptedException, ExecutionException {
+    Map<Long, Integer> chunkCounts = local.log().getStore().readChunkCounts(demoted.officeId());
+    chunkCounts.forEach(snapshot::recordChunkCount);
+    stated = getVersionVectorWithOriginals();
     sendMessage(
-        new Message.Hello(
-            local.origin(),
-            local.applied().hasRows(),
-            true,
-            getVersionVectorWithOriginals(),
-            local.log().getStore().readChunkCounts(demoted.officeId())));
+        new Message.Hello(local.origin(), local.applied().hasRows(), true, stated, chunkCounts));
     try (FrameDecompressor decompressor = new FrameDecompressor()) {
       sendMessage(
           new Message.Routed(
@@ -108,55 +132,142 @@ public final class LateEditSession implements LinkListener {
       throws SQLException, InterruptedException, ExecutionException {
     List<Message> messages = MessageCodec.decodeFrame(decompressor.decompressFrame(frame));
     for (Message message : messages) {
-      if (message instanceof Message.Chunk chunk) {
+      if (message instanceof Message.Hello hello) {
+        findLostChanges(hello.logged());
+      } else if (message instanceof Message.SnapshotOffer offer) {
+        answerOffer(offer.withheld());
+      } else if (message instanceof Message.SnapshotMessage snapshotMessage) {
+        snapshot.recordHeader(snapshotMessage);
+      } else if (message instanceof Message.Chunk chunk) {
         local.writer().append(link.getPeerId(), List.of(chunk), List.of()).get();
+        snapshot.recordChunkCount(chunk.payloadId(), chunk.index() + 1);
         idleDeadline = Deadline.after(IDLE_TIMEOUT);
       } else if (message instanceof Message.SegmentData data) {
         acceptSegment(data.segment());
         idleDeadline = Deadline.after(IDLE_TIMEOUT);
       }
     }
+    SnapshotHeader header = snapshot.takeCompleteHeader();
+    if (header != null) {
+      acceptSnapshot(header);
+    }
     inboxBytes.addAndGet(-frame.length);
     return !(messages.get(0) instanceof Message.Acknowledgement);
   }
 
-  /** An active office delivers its changes itself, at their full rank. */
+  private void findLostChanges(VersionVector peerLogged)
+      throws InterruptedException, ExecutionException {
+    VersionVector relayed = peerLogged.subtract(stated).filterOrigins(origin -> !isRetired(origin));
+    VersionVector unknown = subtractLogged(relayed);
+    stateChanges(relayed.subtract(unknown));
+    if (!unknown.isEmpty()) {
+      lostChanges = lossProbe.findLostChanges(unknown);
+    }
+  }
+
+  /** The peer offers a snapshot for the changes that its log lacks, and pauses their channels. */
+  private void answerOffer(VersionVector withheld) {
+    if (selectAccepted(withheld).isEmpty()) {
+      stateChanges(withheld);
+      return;
+    } else if (snapshot.tryRequest()) {
+      sendMessage(new Message.SnapshotRequest(stated));
+    }
+    idleDeadline = Deadline.after(IDLE_TIMEOUT);
+  }
+
+  /** They count as unflushed, so the peer skips them on this link and does not delete them. */
+  private void stateChanges(VersionVector changes) {
+    if (!stated.containsAll(changes)) {
+      stated = stated.union(changes);
+      sendMessage(new Message.Progress(local.applied().hasRows(), false, changes, stated, null));
+    }
+  }
+
   private void acceptSegment(Segment segment)
       throws SQLException, InterruptedException, ExecutionException {
-    if (!local.applied().hasRows()) {
-      throw new LinkException("a segment arrived before the first copy of the rows");
-    } else if (!isRetired(segment.origin())) {
-      return;
+    Handover handover = new Handover(segment.getVersionVector());
+    if (!handover.accepted.isEmpty()) {
+      ChunkReader.forEachBlock(local.log().getStore(), segment, handover::addBlock);
+      handover.appendToLog();
     }
-    long demotedOrigin = deriveOrigin(segment.origin());
+  }
+
+  private void acceptSnapshot(SnapshotHeader header)
+      throws SQLException, InterruptedException, ExecutionException {
+    Handover handover = new Handover(header.covered().subtract(header.since()));
+    for (ChunkReader reader = new ChunkReader(local.log().getStore(), header.chunkedPayload());
+        reader.hasNextBlock(); ) {
+      handover.addBlock(
+          reader.readBlock().stream()
+              .filter(change -> SnapshotRole.of(change) != SnapshotRole.MISSING_BASE)
+              .toList());
+    }
+    handover.appendToLog();
+    pool.run(
+        connection ->
+            Sql.update(
+                connection,
+                "DELETE FROM rowship.part WHERE parcel_id = ? AND source = ?",
+                header.chunkedPayload().id(),
+                link.getPeerId()));
+    stateChanges(header.covered());
+  }
+
+  /** An active office delivers the changes that it has itself, at their full rank. */
+  private VersionVector selectAccepted(VersionVector changes) {
+    if (!local.applied().hasRows()) {
+      throw new LinkException("a late edit arrived before the first copy of the rows");
+    }
+    return subtractLogged(
+        changes.filterOrigins(this::isRetired).union(changes.intersect(lostChanges)));
+  }
+
+  /** Removes the changes that are logged as they are or demoted. */
+  private VersionVector subtractLogged(VersionVector changes) {
     VersionVector logged = local.log().getLogged();
-    CounterSet unknown =
-        segment
-            .counters()
-            .subtract(logged.getCounters(segment.origin()))
-            .subtract(logged.getCounters(demotedOrigin));
-    DemotedChanges.SegmentBuilder builder = new DemotedChanges.SegmentBuilder(demoted);
-    if (segment.chunkedPayload() != null) {
-      for (ChunkReader reader = new ChunkReader(local.log().getStore(), segment.chunkedPayload());
-          reader.hasNextBlock(); ) {
-        builder.addBlock(demoteChanges(demotedOrigin, unknown, reader.readBlock()));
+    return DerivedIds.deriveIds(DerivedIds.deriveIds(changes.subtract(logged)).subtract(logged));
+  }
+
+  /** Demotes the accepted changes of a segment or a snapshot, into one segment for each origin. */
+  private final class Handover {
+    private final VersionVector accepted;
+    private final Map<Long, DemotedChanges.SegmentBuilder> builders = new HashMap<>();
+
+    Handover(VersionVector covered) {
+      accepted = selectAccepted(covered);
+    }
+
+    void addBlock(List<Change> block) throws SQLException, InterruptedException {
+      for (List<Change> changes :
+          block.stream()
+              .filter(change -> accepted.contains(change.id()))
+              .collect(Collectors.groupingBy(change -> change.id().origin()))
+              .values()) {
+        long origin = changes.get(0).id().origin();
+        getBuilder(origin).addBlock(demoteChanges(DerivedIds.deriveOrigin(origin), changes));
       }
     }
-    builder.addBlock(demoteChanges(demotedOrigin, unknown, segment.decodeBlock()));
-    builder.appendToLog(demotedOrigin, unknown);
+
+    void appendToLog() throws InterruptedException, ExecutionException {
+      for (long origin : accepted.asMap().keySet()) {
+        getBuilder(origin)
+            .appendToLog(DerivedIds.deriveOrigin(origin), accepted.getCounters(origin));
+      }
+    }
+
+    private DemotedChanges.SegmentBuilder getBuilder(long origin) {
+      return builders.computeIfAbsent(origin, unused -> new DemotedChanges.SegmentBuilder(demoted));
+    }
   }
 
   /** Drops changes of internal tables, through which a retired office could change the network. */
-  private List<Change> demoteChanges(long demotedOrigin, CounterSet unknown, List<Change> changes)
-      throws SQLException {
+  private List<Change> demoteChanges(long demotedOrigin, List<Change> changes) throws SQLException {
     List<Integer> tableIds =
         local.catalogs().get().getUserTables().stream().map(Table::id).toList();
     List<Change> demotedChanges =
         changes.stream()
-            .filter(
-                change ->
-                    unknown.contains(change.id().counter())
-                        && tableIds.contains(change.key().tableId()))
+            .filter(change -> tableIds.contains(change.key().tableId()))
             .map(
                 change ->
                     change.demote(
@@ -171,17 +282,7 @@ public final class LateEditSession implements LinkListener {
   /** States each demoted change under its original ID too, so that it is not sent again. */
   private VersionVector getVersionVectorWithOriginals() {
     VersionVector logged = local.log().getLogged();
-    VersionVector.Builder stated = logged.toBuilder();
-    logged
-        .filterOrigins(this::isRetired)
-        .asMap()
-        .forEach((origin, counters) -> stated.add(deriveOrigin(origin), counters));
-    return stated.build();
-  }
-
-  /** Maps an origin to that of its demoted changes, and back. */
-  private static long deriveOrigin(long origin) {
-    return origin ^ 1;
+    return logged.union(DerivedIds.deriveIds(logged.filterOrigins(this::isRetired)));
   }
 
   private boolean isRetired(long origin) {

@@ -98,6 +98,18 @@ public final class LossDetector {
     return surviving;
   }
 
+  /** Returns those of {@code changes} that their own office and all reachable ones lack. */
+  public static VersionVector findLostChanges(ProbeService probes, VersionVector changes)
+      throws InterruptedException {
+    try {
+      Probe.Result result = probes.runProbe(new Probe(null, PROBE_TIMEOUT.toMillis(), Set.of()));
+      return changes.filterOffices(result.doneIds()::contains).subtract(result.captured());
+    } catch (AdminException e) {
+      // The agent's session has ended, and the next one asks again.
+      return VersionVector.EMPTY;
+    }
+  }
+
   private boolean tryReport(UnreportedConflicts conflicts, ProbeService probes)
       throws SQLException, InterruptedException, AdminException {
     VersionVector surviving = findSurvivingChanges(probes);

@@ -44,6 +44,7 @@ public final class Merger {
   private final List<MergeSession> sessions;
 
   private final MergeBarrier barrier = new MergeBarrier();
+  private final DuplicateLosers duplicates = new DuplicateLosers();
   private final Signal signal = new Signal();
   private final AtomicBoolean mayHaveLosers = new AtomicBoolean();
   private final Queue<CompletableFuture<VersionVector>> drainRequests =
@@ -147,6 +148,11 @@ public final class Merger {
 
   /** Returns whether any loser was examined. */
   private boolean examineLosers() throws SQLException, InterruptedException {
+    if (pool.call(
+        connection ->
+            duplicates.resolveDuplicates(connection, replication.getAppliedVersionVector()))) {
+      capturedMerges = null;
+    }
     Map<Integer, MergeFunction> functions = pool.call(MergeFunction::readFunctions);
     pool.run(connection -> new MergeQueue(connection).recordFunctions(functions.values()));
     hasPassedBarrier = hasPassedBarrier || pool.call(this::tryPassBarrier);

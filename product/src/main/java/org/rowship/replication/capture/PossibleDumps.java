@@ -2,8 +2,10 @@ package org.rowship.replication.capture;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.SchemaScripts;
 
 /**
  * Finds the transactions that may be a dump that has not locked the outbox yet. pg_dump takes its
@@ -12,7 +14,8 @@ import org.rowship.platform.database.Sql;
  *
  * <p>pg_dump reads pg_extension before it locks any user table, and keeps that lock. Before that
  * query it cannot be told from any other snapshot that has locked no user table, so such a snapshot
- * counts too, until the outbox reaches MAX_OUTBOX_BYTES. See journal/outbox-recovery.md.
+ * counts too, as does an exported one, until the outbox reaches MAX_OUTBOX_BYTES. See
+ * journal/outbox-recovery.md.
  */
 final class PossibleDumps {
   private static final long MAX_OUTBOX_BYTES = 1L << 30;
@@ -28,9 +31,20 @@ final class PossibleDumps {
 
   private PossibleDumps() {}
 
-  /** Returns virtual transaction IDs. {@code outboxBytes} is the size of all outbox tables. */
+  /**
+   * Returns the IDs of virtual transactions and exported snapshots. {@code outboxBytes} is the size
+   * of all outbox tables.
+   */
   static List<String> findTransactions(Connection connection, long outboxBytes)
       throws SQLException {
-    return Sql.queryStrings(connection, QUERY, outboxBytes < MAX_OUTBOX_BYTES);
+    boolean isBelowLimit = outboxBytes < MAX_OUTBOX_BYTES;
+    List<String> ids = new ArrayList<>();
+    // These come first, because the exporter can end as soon as a dump has imported its snapshot.
+    if (isBelowLimit
+        && SchemaScripts.isInstalled(connection, "superuser/34_exported_snapshots.sql")) {
+      ids.addAll(Sql.queryStrings(connection, "SELECT rowship.list_exported_snapshots()"));
+    }
+    ids.addAll(Sql.queryStrings(connection, QUERY, isBelowLimit));
+    return ids;
   }
 }

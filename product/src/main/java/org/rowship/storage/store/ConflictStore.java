@@ -277,9 +277,13 @@ public final class ConflictStore {
   }
 
   private static long computeConflictId(Change loser) {
-    byte[] key = loser.key().image();
+    return computeConflictId(loser.key(), loser.id());
+  }
+
+  public static long computeConflictId(RowKey rowKey, ChangeId loserId) {
+    byte[] key = rowKey.image();
     ByteBuffer input = ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES + key.length);
-    input.putInt(loser.key().tableId()).putLong(loser.id().origin()).putLong(loser.id().counter());
+    input.putInt(rowKey.tableId()).putLong(loserId.origin()).putLong(loserId.counter());
     return Hashing.sha256().hashBytes(input.put(key).array()).asLong() & Long.MAX_VALUE;
   }
 

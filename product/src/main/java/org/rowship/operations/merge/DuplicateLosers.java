@@ -1,0 +1,85 @@
+package org.rowship.operations.merge;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.rowship.core.change.RowKey;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.DerivedIds;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.store.ConflictStore;
+import org.rowship.storage.store.StoredChanges;
+
+/**
+ * Withdraws the demoted copy of a change whose original has also arrived. Its resolution has the
+ * time {@code epoch}, so the conflict view omits it and retention deletes it at each office.
+ */
+final class DuplicateLosers {
+  private static final String PAGE =
+      """
+      SELECT conflict_id, table_id, key, origin, counter FROM rowship.conflict_entry e
+      WHERE conflict_id > ? AND version = 0 AND NOT %s
+        AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)
+      ORDER BY conflict_id LIMIT 2000
+      """;
+
+  private record Duplicate(long conflictId, long originalConflictId) {}
+
+  private VersionVector examined = VersionVector.EMPTY;
+
+  /** Returns whether it has written a resolution. */
+  boolean resolveDuplicates(Connection connection, VersionVector applied) throws SQLException {
+    VersionVector duplicated = applied.intersect(DerivedIds.deriveIds(applied));
+    if (examined.containsAll(duplicated)) {
+      return false;
+    }
+    String query =
+        PAGE.formatted(
+            StoredChanges.getUnknownCondition(
+                duplicated.subtract(examined), "e.origin", "e.counter"));
+    int resolutionCount = 0;
+    for (List<Duplicate> page = readPage(connection, query, -1);
+        !page.isEmpty();
+        page = readPage(connection, query, page.get(page.size() - 1).conflictId())) {
+      resolutionCount += resolvePage(connection, page);
+    }
+    examined = duplicated;
+    return resolutionCount > 0;
+  }
+
+  /** An adopted row and its copy look alike, and only one of them may be withdrawn. */
+  private static int resolvePage(Connection connection, List<Duplicate> page) throws SQLException {
+    Set<Long> withdrawnIds =
+        new HashSet<>(
+            Sql.queryLongs(
+                connection,
+                "SELECT conflict_id FROM rowship.resolution WHERE resolved_at = 'epoch' AND conflict_id = ANY (?)",
+                (Object) page.stream().mapToLong(Duplicate::originalConflictId).toArray()));
+    for (Duplicate duplicate : page) {
+      if (!withdrawnIds.contains(duplicate.originalConflictId())) {
+        withdrawnIds.add(duplicate.conflictId());
+      }
+    }
+    return Sql.update(
+        connection,
+        "INSERT INTO rowship.resolution (conflict_id, keep, resolved_at, resolved_by) SELECT unnest(?), 'winner', 'epoch', 'rowship' ON CONFLICT DO NOTHING",
+        (Object) withdrawnIds.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  private static List<Duplicate> readPage(Connection connection, String query, long afterId)
+      throws SQLException {
+    return Sql.query(
+        connection,
+        query,
+        row ->
+            new Duplicate(
+                row.getLong(1),
+                ConflictStore.computeConflictId(
+                    new RowKey(row.getInt(2), row.getBytes(3)),
+                    new ChangeId(DerivedIds.deriveOrigin(row.getLong(4)), row.getLong(5)))),
+        afterId);
+  }
+}
