@@ -1,5 +1,7 @@
 package org.rowship.operations.verify;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.testing.TestCluster;
@@ -34,6 +36,9 @@ class MixedReleaseIT {
             .runCommand("verify", "--office", office)
             .assertFailure("Differing rows: 1. Offices not compared: none.");
       }
+      assertThat(cluster.runCommand("verify", "--office", "depot").stdout())
+          .contains("The schema of head was not compared")
+          .doesNotContain("The schema of depot");
       cluster
           .runReleasedCommand("verify")
           .assertFailure("Differing rows: 1. Offices not compared: none.");

@@ -82,6 +82,10 @@ public final class ComparisonProtocol {
   static final Endpoint<Target, SchemaDescription> DESCRIBE =
       new Endpoint<>("verify/describe", Target.class, SchemaDescription.class);
 
+  /** Returns those of the given conflicts that have a resolution. It exists from format 3. */
+  static final Endpoint<ConflictIds, ConflictIds> FIND_RESOLVED =
+      new Endpoint<>("verify/find-resolved", ConflictIds.class, ConflictIds.class);
+
   private ComparisonProtocol() {}
 
   /** A request that the local agent forwards. */
@@ -147,8 +151,9 @@ public final class ComparisonProtocol {
    *
    * @param checked whether the evictions that its changes cause or end are visible too
    * @param unproven the change IDs that may have been reused
+   * @param formatVersion 0 at an office of format 2
    */
-  public record Extension(boolean checked, VersionVector unproven) {}
+  public record Extension(boolean checked, VersionVector unproven, int formatVersion) {}
 
   /** The office's time budget allows the next background snapshot after {@code delayMillis}. */
   public record Closed(long delayMillis) {}
@@ -167,6 +172,8 @@ public final class ComparisonProtocol {
   public record Keys(Target target, List<String> keys) implements Request {}
 
   record Indexes(Target target, List<Integer> indexes) implements Request {}
+
+  record ConflictIds(Target target, List<Long> ids) implements Request {}
 
   record Digests(Map<String, List<HeadDigest>> byKey) {}
 

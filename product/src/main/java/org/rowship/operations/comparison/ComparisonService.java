@@ -99,6 +99,7 @@ public final class ComparisonService {
         (snapshot, request) ->
             new ComparisonProtocol.Texts(
                 snapshot.getQueries().formatKeys(snapshot.getConnection(), request.keys())));
+    serveSnapshot(ComparisonProtocol.FIND_RESOLVED, ResolvedLosers::findResolved);
     serveSnapshot(ComparisonProtocol.READ_HEADS, RepairService::readHeads);
   }
 

@@ -123,7 +123,9 @@ final class HeadQueries {
 
   /**
    * Each office deletes resolved losers at its own time, so they are left out once all know that
-   * they are resolved.
+   * they are resolved. While a resolved loser or its resolution is in transit, the loser also
+   * counts as a missing base, so the row is in transit for offices with the loser and for those
+   * without.
    */
   private String getRelation(String rowCondition, String sideCondition, String tombstoneCondition) {
     return """
@@ -136,6 +138,9 @@ final class HeadQueries {
         UNION ALL SELECT t.key, %6$s, t.row_values, 'LOSER', %14$s FROM rowship.conflict_entry t WHERE %5$s AND t.is_head AND %15$s
           AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = t.conflict_id AND (%9$s) IS NOT TRUE)
         UNION ALL SELECT t.key, t.origin, t.counter, 0, 'epoch', 0, 0, NULL, 'MISSING_BASE', %14$s
+          FROM rowship.conflict_entry t WHERE %5$s AND t.is_head AND %16$s
+            AND EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = t.conflict_id AND (%9$s))
+        UNION ALL SELECT t.key, t.origin, t.counter, 0, 'epoch', 0, 0, NULL, 'MISSING_BASE', %14$s
           FROM rowship.missing_base t WHERE %5$s AND %16$s) h
         """
         .formatted(
@@ -147,7 +152,9 @@ final class HeadQueries {
             ChangeRelation.STAMP,
             "t." + ChangeRelation.STAMP.replace(", ", ", t."),
             StoredChanges.IS_EVICTION,
-            isInTransit("r._origin", "r._origin_counter"),
+            isInTransit("r._origin", "r._origin_counter")
+                + " OR "
+                + isInTransit("t.origin", "t.counter"),
             new TombstoneTable(schemaVersion).getSubquery(),
             tombstoneCondition + " AND " + isInRange(KeyRange.Index.TOMBSTONES),
             visibleHash == null ? "NULL" : visibleHash,

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.verify.HeadDigest;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.comparison.ComparisonProtocol.Digests;
 import org.rowship.operations.comparison.ComparisonProtocol.ScanResult;
@@ -130,7 +131,8 @@ final class OfficeSnapshot {
         catalog.getTables().stream()
             .map(table -> new TableVersion(table.id(), table.name(), table.schemaVersion().id()))
             .toList(),
-        new ComparisonProtocol.Extension(checked.containsAll(versionVector), unproven));
+        new ComparisonProtocol.Extension(
+            checked.containsAll(versionVector), unproven, FormatVersion.CURRENT));
   }
 
   SchemaVersion getScannedSchemaVersion() {

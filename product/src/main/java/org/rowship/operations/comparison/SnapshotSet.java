@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -41,7 +43,8 @@ public final class SnapshotSet implements AutoCloseable {
   private final long snapshotId = ThreadLocalRandom.current().nextLong();
   private final ExecutorService executor = ThreadPools.createUnbounded("comparison");
   private final List<Problem> problems = new ArrayList<>();
-  private final List<Office> offices;
+  private final List<Office> offices = new ArrayList<>();
+  private final Set<Integer> addedIds = new HashSet<>();
   private volatile List<Office> openedOffices = List.of();
   private Duration budgetDelay = Duration.ZERO;
   private Map<Office, Snapshot> snapshots = Map.of();
@@ -52,10 +55,20 @@ public final class SnapshotSet implements AutoCloseable {
       ComparisonProtocol.Mode mode,
       Duration requestTimeout) {
     this.transport = transport;
-    this.offices = new ArrayList<>(offices);
+    addOffices(offices);
     this.mode = mode;
     this.requestTimeout = requestTimeout;
     executor.execute(this::renewLeases);
+  }
+
+  /**
+   * Adds those of {@code candidates} that were never in the set, and returns whether there are any.
+   */
+  public boolean addOffices(List<Office> candidates) {
+    List<Office> added =
+        candidates.stream().filter(office -> !addedIds.contains(office.id())).toList();
+    added.forEach(office -> addedIds.add(office.id()));
+    return offices.addAll(added);
   }
 
   /** Runs until the set is closed. A failed renewal shows in the office's next request. */
@@ -230,6 +243,19 @@ public final class SnapshotSet implements AutoCloseable {
   <Q extends Request, R> Map<Office, R> callAll(
       Endpoint<Q, R> endpoint, Function<Target, Q> request) throws InterruptedException {
     return callEach(offices, endpoint, request, requestTimeout);
+  }
+
+  <Q extends Request, R> Map<Office, R> callOfficesWithFormat(
+      int minVersion, Endpoint<Q, R> endpoint, Function<Target, Q> request)
+      throws InterruptedException {
+    List<Office> receivers = new ArrayList<>();
+    for (Office office : offices) {
+      ComparisonProtocol.Extension extension = getSnapshot(office).extension();
+      if (extension != null && extension.formatVersion() >= minVersion) {
+        receivers.add(office);
+      }
+    }
+    return callEach(receivers, endpoint, request, requestTimeout);
   }
 
   <R> Map<Office, R> callOffices(Collection<Office> receivers, Endpoint<Target, R> endpoint)

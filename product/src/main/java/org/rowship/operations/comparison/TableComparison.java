@@ -66,6 +66,13 @@ public final class TableComparison {
   /** Returns false if {@code consumer} stopped it before the last difference. */
   public boolean compareRows(int tableId, Consumer consumer)
       throws IOException, InterruptedException {
+    ResolvedLosers resolvedLosers = new ResolvedLosers(snapshots, tableId);
+    return compareHeads(
+        tableId, differences -> consumer.accept(resolvedLosers.filterDifferences(differences)));
+  }
+
+  private boolean compareHeads(int tableId, Consumer consumer)
+      throws IOException, InterruptedException {
     var inTransit = snapshots.getChangesInTransit();
     boolean isDetailed = snapshots.isExtended();
     for (ScanResult result :

@@ -76,7 +76,8 @@ public final class Verifier {
         before.repairedCopyCount(),
         false,
         after.problems(),
-        after.schemaDifferences());
+        after.schemaDifferences(),
+        after.officesWithUncomparedSchema());
   }
 
   private static VerifyReport compareCopies(
@@ -89,6 +90,11 @@ public final class Verifier {
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try (snapshots) {
       snapshots.openCurrentSnapshots(timeout);
+      // The backlog that it has waited for can hold new offices.
+      while (snapshots.addOffices(readOffices(new AdminClient(office)))) {
+        snapshots.closeSnapshots();
+        snapshots.openCurrentSnapshots(timeout);
+      }
       List<String> schemaDifferences = SchemaComparison.findDifferences(snapshots);
       List<TableVersion> versions = selectTables(snapshots);
       Repairer repairer =
@@ -112,7 +118,11 @@ public final class Verifier {
           repairer == null ? 0 : repairer.getRepairedCopyCount(),
           options != null && options.isDryRun(),
           snapshots.getProblems(),
-          schemaDifferences);
+          schemaDifferences,
+          snapshots.getOffices().stream()
+              .filter(other -> snapshots.getSnapshot(other).extension() == null)
+              .map(Office::name)
+              .toList());
     } finally {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }
@@ -141,13 +151,15 @@ public final class Verifier {
     AdminClient client = new AdminClient(office);
     return new SnapshotSet(
         Transport.createForCommand(client),
-        client.call(ComparisonProtocol.GET_NETWORK, new Json.Empty()).offices().stream()
-            .filter(isCompared)
-            .toList(),
+        readOffices(client).stream().filter(isCompared).toList(),
         ComparisonProtocol.Mode.FOREGROUND,
         Comparators.max(
             timeout,
             timeout.compareTo(DEFAULT_TIMEOUT) < 0 ? MIN_SCAN_TIMEOUT : DEFAULT_SCAN_TIMEOUT));
+  }
+
+  private static List<Office> readOffices(AdminClient client) throws IOException {
+    return client.call(ComparisonProtocol.GET_NETWORK, new Json.Empty()).offices();
   }
 
   private static @Nullable Office findSource(SnapshotSet snapshots, RepairOptions options) {

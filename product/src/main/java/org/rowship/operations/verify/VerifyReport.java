@@ -17,6 +17,7 @@ import org.rowship.platform.text.Units;
  * @param repairedCopyCount the rows that were or would be replaced, counted once for each office
  * @param problems why the other offices were not compared
  * @param schemaDifferences one sentence for each column, type, constraint or function that differs
+ * @param officesWithUncomparedSchema those with release 0.1.0, of which only the rows were compared
  */
 public record VerifyReport(
     boolean identical,
@@ -27,7 +28,8 @@ public record VerifyReport(
     long repairedCopyCount,
     boolean dryRun,
     List<Problem> problems,
-    List<String> schemaDifferences) {
+    List<String> schemaDifferences,
+    List<String> officesWithUncomparedSchema) {
   /**
    * The counts of one table.
    *
@@ -77,6 +79,13 @@ public record VerifyReport(
     schemaDifferences.forEach(difference -> appendLine(text, difference));
     problems.forEach(
         problem -> appendLine(text, problem.office() + " was not compared: " + problem.cause()));
+    officesWithUncomparedSchema.forEach(
+        office ->
+            appendLine(
+                text,
+                "The schema of "
+                    + office
+                    + " was not compared, because its agent or the local one has release 0.1.0."));
     if (repairedCopyCount > 0) {
       appendLine(
           text,

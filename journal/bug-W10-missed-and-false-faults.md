@@ -1,0 +1,22 @@
+# W10: `verify`, `status` and `doctor` missed faults, and reported false ones
+
+**Found by** the testers of operator tools, of histories and of leads.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A difference between correct copies, if a resolution overtook its loser or a second one was in transit | Each office omitted a resolved loser by its own resolution's stamp, and so hid that the key was in transit | While the loser or its resolution is in transit, it also counts as a missing base |
+| The same with `resolved_conflict_age = 0` | The loser was deleted, and a resolution does not name its key | `ResolvedLosers` asks each office for the resolutions of the differing losers |
+| "All 2 copies are identical", of 3 | The offices were read before the wait for the backlog | They are read again afterwards |
+| The schema of an office with 0.1.0 was skipped silently | That release cannot describe its schema | The report says so |
+| "Up to date" beside a stalled WAL sender | Only captured changes were measured | A warning if the sender is behind and has not advanced for 20 s |
+| Dropped event triggers were "enabled" | Only existing ones were read | They are compared with the installed scripts |
+
+**Rejected.** Keeping a loser until every office has its resolution: one offline office would then delay an erasure everywhere.
+
+**Tests.** `ChangesInTransitIT`, `HiddenFaultIT`, `MixedReleaseIT`.
+
+**Cost.** Two more queries in each health measurement, and one request for each page of differences with losers. Decoding a
+transaction for over 20 s also gives the warning.
+
+**Remainder.** If every compared office has either deleted a resolved loser or not yet applied it, nothing links its predecessor
+to a change in transit, and the row is reported until the loser arrives.
