@@ -4,11 +4,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.core.topology.Office;
-import org.rowship.core.version.CounterSet;
-import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.Deadline;
@@ -21,10 +18,6 @@ import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableRemover;
-import org.rowship.storage.catalog.TombstoneTable;
-import org.rowship.storage.log.Marks;
-import org.rowship.storage.log.VersionVectorStore;
-import org.rowship.storage.store.VisibleVersionVector;
 
 /**
  * Turns an office's database, or a restored copy of it, into a plain one. It contacts no office,
@@ -51,9 +44,9 @@ public final class Uninstaller {
       " FROM pg_stat_activity WHERE application_name = 'rowship-agent' AND datname = current_database()";
 
   private final Connection connection;
-  private final int officeId;
   private final Catalog catalog;
   private final List<Table> tables;
+  private final UnshippedEdits unshippedEdits;
 
   public record Report(String database, List<String> tables, long unshippedCount) {}
 
@@ -61,7 +54,7 @@ public final class Uninstaller {
   public Uninstaller(Connection connection) throws SQLException {
     this.connection = connection;
     Installer.requireSuperuser(connection);
-    officeId = LocalState.readOfficeId(connection);
+    int officeId = LocalState.readOfficeId(connection);
     if (officeId == Office.NONE) {
       throw new IllegalArgumentException(
           "Rowship is not installed in the database " + connection.getCatalog());
@@ -72,10 +65,17 @@ public final class Uninstaller {
     }
     catalog = CatalogReader.readCatalog(connection);
     tables = catalog.getUserTables();
+    unshippedEdits = new UnshippedEdits(connection, officeId, tables);
   }
 
   public Report uninstallSchema(boolean allowsUnshipped, boolean isDryRun)
       throws SQLException, InterruptedException {
+    if (!allowsUnshipped
+        && Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.adopted_row)")) {
+      throw new IllegalStateException(
+          "the database %s has rows that are set aside, whose edits may exist at no other office; run 'rowship office adopt' and 'rowship wait', or pass --force to put them back into its tables"
+              .formatted(connection.getCatalog()));
+    }
     Report report =
         new Report(
             connection.getCatalog(),
@@ -89,7 +89,7 @@ public final class Uninstaller {
     connection.setAutoCommit(false);
     TableLocks.lockTables(
         connection, report.tables().stream().map(n -> new TableConfig(n, false, null)).toList());
-    requireShipped(allowsUnshipped ? 0 : countUnshippedChanges());
+    requireShipped(allowsUnshipped ? 0 : unshippedEdits.countEdits());
     Sql.execute(connection, PREPARATION);
     FirstCopyGuard.removePolicies(connection);
     for (Table table : tables) {
@@ -107,7 +107,7 @@ public final class Uninstaller {
     for (Deadline deadline = Deadline.after(SHIPPING_TIMEOUT);
         ;
         Thread.sleep(POLL_INTERVAL.toMillis())) {
-      long changeCount = countUnshippedChanges();
+      long changeCount = unshippedEdits.countEdits();
       if (changeCount == 0
           || deadline.isExpired()
           || Sql.queryBoolean(connection, "SELECT count(*) = 0" + AGENT_BACKENDS)) {
@@ -122,42 +122,6 @@ public final class Uninstaller {
           "the database %s has %s unshipped edits; let its agent run until 'rowship wait' succeeds, or pass --force if it is a copy of an office that still has them"
               .formatted(connection.getCatalog(), changeCount));
     }
-  }
-
-  /** Counts this office's changes that no neighbor has acknowledged. */
-  private long countUnshippedChanges() throws SQLException {
-    List<Integer> peerIds =
-        Sql.queryInts(
-            connection, "SELECT id FROM rowship.office WHERE id <> ? AND NOT retired", officeId);
-    VersionVector unshipped =
-        VisibleVersionVector.readVersionVector(connection).filterOffice(officeId);
-    Marks marks = new Marks(connection);
-    VersionVector shipped = VersionVector.EMPTY;
-    for (int peerId : peerIds) {
-      shipped = shipped.union(marks.get(peerId).versionVector());
-    }
-    // Before any office has joined, the log starts after the rows that init found.
-    unshipped =
-        unshipped.subtract(
-            shipped.isEmpty() ? VersionVectorStore.LOG_START.read(connection) : shipped);
-    return peerIds.isEmpty() || unshipped.isEmpty() ? 0 : countEdits(unshipped);
-  }
-
-  /** Unused counters and changes of Rowship's own tables are no edits. */
-  private long countEdits(VersionVector changes) throws SQLException {
-    StringBuilder stamps = new StringBuilder("SELECT origin, counter FROM rowship.conflict_entry");
-    for (Table table : tables) {
-      stamps.append(
-          " UNION ALL SELECT _origin, _origin_counter FROM %s UNION ALL SELECT origin, counter FROM %s"
-              .formatted(table.name(), new TombstoneTable(table.schemaVersion()).getName()));
-    }
-    Map<Long, CounterSet> counters = changes.asMap();
-    return Sql.queryLong(
-        connection,
-        "SELECT count(*) FROM (%s) s JOIN unnest(?::int8[], ?::int8multirange[]) u (origin, counters) USING (origin) WHERE counter <@ counters"
-            .formatted(stamps),
-        counters.keySet().toArray(Long[]::new),
-        counters.values().stream().map(CounterSet::toString).toArray(String[]::new));
   }
 
   /** Takes the agent's lock. A running agent then finds no installation, and exits. */

@@ -5,9 +5,11 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.rowship.coordination.upgrade.SuperuserUpgrade;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.operations.status.DatabaseProbes;
+import org.rowship.platform.database.ScriptDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.text.Units;
 import org.rowship.storage.catalog.SchemaScripts;
@@ -16,6 +18,8 @@ import org.rowship.storage.catalog.StoredFormat;
 /** Checks what Rowship has installed in the database. */
 final class SchemaChecks {
   private static final long MAX_RETAINED_WAL_BYTES = 4_000_000_000L;
+
+  private static final Pattern EVENT_TRIGGER = Pattern.compile("(?m)^CREATE EVENT TRIGGER (\\w+)");
 
   private SchemaChecks() {}
 
@@ -31,6 +35,7 @@ final class SchemaChecks {
       checks.addAll(checkTables(connection));
       checks.addAll(MergeChecks.checkFunctions(connection));
       checks.add(checkEventTriggers(connection));
+      checks.add(checkUnadoptedRows(connection));
       checks.add(checkRetainedWal(connection));
     }
     return checks;
@@ -110,7 +115,41 @@ final class SchemaChecks {
                 row.getString(4)));
   }
 
+  private static Check checkUnadoptedRows(Connection connection) throws SQLException {
+    boolean hasRows = DatabaseProbes.hasUnadoptedRows(connection);
+    return Check.recommend(
+        "rows that are set aside",
+        !hasRows,
+        "none",
+        hasRows ? "some, whose edits may exist at no other office" : "none",
+        "run 'rowship office adopt'");
+  }
+
+  /** The triggers of a pending superuser script are left to {@link #checkUpgrade}. */
+  private static List<String> findMissingEventTriggers(Connection connection) throws SQLException {
+    List<String> names = new ArrayList<>();
+    for (String script : ScriptDirectory.listScripts(SchemaScripts.SUPERUSER)) {
+      if (SchemaScripts.isInstalled(connection, script)) {
+        EVENT_TRIGGER
+            .matcher(Sql.readScript(script))
+            .results()
+            .forEach(match -> names.add(match.group(1)));
+      }
+    }
+    names.removeAll(Sql.queryStrings(connection, "SELECT evtname FROM pg_event_trigger"));
+    return names;
+  }
+
   private static Check checkEventTriggers(Connection connection) throws SQLException {
+    List<String> missingNames = findMissingEventTriggers(connection);
+    if (!missingNames.isEmpty()) {
+      return Check.require(
+          "event triggers",
+          false,
+          "enabled",
+          "missing: " + String.join(", ", missingNames),
+          "run '%s', then 'rowship verify'".formatted(SuperuserUpgrade.COMMAND));
+    }
     List<String> names =
         Sql.queryStrings(
             connection,

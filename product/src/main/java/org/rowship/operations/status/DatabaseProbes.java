@@ -70,6 +70,31 @@ public final class DatabaseProbes {
     return causes;
   }
 
+  /** The cause names the WAL position, so its wait starts again whenever capture advances. */
+  static List<String> findCaptureWaits(Connection connection) throws SQLException {
+    return Sql.query(
+        connection,
+        """
+        SELECT w.sent_lsn::text, w.pid FROM pg_replication_slots r JOIN rowship.local_state s ON s.slot_name = r.slot_name
+          JOIN pg_stat_replication w ON w.pid = r.active_pid
+        WHERE w.sent_lsn < pg_current_wal_flush_lsn()
+        """,
+        row ->
+            "capture has not advanced beyond WAL position %s, so later edits are not shipped; it is reading a large transaction, or its WAL sender (process %s) is stalled"
+                .formatted(row.getString(1), row.getInt(2)));
+  }
+
+  /** Returns whether rows are set aside that no {@code rowship office adopt} has approved. */
+  public static boolean hasUnadoptedRows(Connection connection) throws SQLException {
+    // Rows that are set aside later have higher counters, and an approval covers all earlier ones.
+    return Sql.queryBoolean(
+        connection,
+        """
+        SELECT EXISTS (SELECT FROM (SELECT origin FROM rowship.adopted_row ORDER BY counter DESC LIMIT 1) a
+          WHERE origin NOT IN (TABLE rowship.approved_adoption))
+        """);
+  }
+
   static List<String> findMigrationWaits(Connection connection) throws SQLException {
     String cause = MigrationStore.readFailure(connection);
     return cause == null ? List.of() : List.of(cause);

@@ -22,6 +22,9 @@ public final class DelayText {
   /** Retiring cannot be undone, so it is suggested only after a longer outage than a holiday. */
   private static final Duration RETIREMENT_ADVICE_AGE = Duration.ofDays(7);
 
+  public static final String UNADOPTED_ROWS =
+      "its rows are set aside, and their edits may exist at no other office; run 'rowship office adopt' there";
+
   private static final Pattern COMMAND = Pattern.compile("run (SELECT|['\"]rowship)");
   private static final String DIAGNOSIS = "run 'rowship doctor' there";
 
@@ -66,7 +69,8 @@ public final class DelayText {
 
   static @Nullable String describeDatabaseFault(OfficeStatus office) {
     if (office.database() == DatabaseState.DOWN) {
-      return "its database is down, by its agent's last message; start PostgreSQL, or " + DIAGNOSIS;
+      return "its database is down, by its agent's last message; start PostgreSQL, and the agent if that has stopped since, or "
+          + DIAGNOSIS;
     }
     String symptom =
         office.health() == null
@@ -187,11 +191,13 @@ public final class DelayText {
                 seconds == null ? "unknown" : formatSeconds(seconds) + " ago",
                 link.lastError() == null ? "" : " (" + link.lastError() + ")");
     if (seconds != null && seconds < LONG_WAIT_SECONDS) {
-      return text + "; it reconnects by itself";
+      return text
+          + "; once the network, both agents and their databases are up, it reconnects by itself";
     }
     String farName = office.reachable() ? office.parent() : office.name();
     text +=
-        "; edits are kept on both sides. Check the network, and run 'rowship doctor' at " + farName;
+        "; edits are kept on both sides. Check the network, the agent and its database, and run 'rowship doctor' at "
+            + farName;
     if (seconds == null && office.release() == null) {
       return text + ", or 'rowship join' if it has never joined";
     } else if (seconds != null

@@ -42,6 +42,7 @@ final class HealthMonitor {
   private volatile @Nullable OfficeCredentials credentials;
   private volatile @Nullable MergeStatus merge;
   private volatile Map<String, Stopwatch> waitsByCause = Map.of();
+  private volatile boolean hasUnadoptedRows;
   private Duration nextMergeReadTime = Duration.ZERO;
 
   HealthMonitor(Replication replication) {
@@ -80,13 +81,16 @@ final class HealthMonitor {
                     new OfficeHealth.Wait(
                         wait.getValue().elapsed().toSeconds(),
                         ReportSampler.shortenText(wait.getKey())))
-            .toList());
+            .toList(),
+        hasUnadoptedRows);
   }
 
   private void measureDatabase(ConnectionPool pool, List<String> taskFailures) throws SQLException {
     List<String> causes = new ArrayList<>(taskFailures);
     tryQuery(pool, DatabaseProbes::findServerWaits).ifPresent(causes::addAll);
     tryQuery(pool, DatabaseProbes::findMigrationWaits).ifPresent(causes::addAll);
+    tryQuery(pool, DatabaseProbes::findCaptureWaits).ifPresent(causes::addAll);
+    hasUnadoptedRows = tryQuery(pool, DatabaseProbes::hasUnadoptedRows).orElse(hasUnadoptedRows);
     waitsByCause =
         Maps.toMap(causes, cause -> waitsByCause.getOrDefault(cause, Stopwatch.createStarted()));
     retainedWalBytes =

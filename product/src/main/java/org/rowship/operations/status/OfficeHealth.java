@@ -12,6 +12,7 @@ import org.rowship.operations.merge.MergeStatus;
  * @param certificateSecondsLeft until the office's certificate expires
  * @param authoritySecondsLeft until the authority's certificate expires
  * @param merge null except at the head office
+ * @param hasUnadoptedRows whether rows are set aside and wait for {@code rowship office adopt}
  */
 public record OfficeHealth(
     long sessionSeconds,
@@ -20,7 +21,8 @@ public record OfficeHealth(
     @Nullable Long certificateSecondsLeft,
     @Nullable Long authoritySecondsLeft,
     @Nullable MergeStatus merge,
-    List<Wait> waits) {
+    List<Wait> waits,
+    boolean hasUnadoptedRows) {
   static final int UNRESPONSIVE_SECONDS = 5;
 
   /** Work that does not proceed. {@code cause} is a sentence. */

@@ -108,6 +108,9 @@ final class ProblemFinder {
         .forEach(
             wait ->
                 addWarning("for " + DelayText.describeWait((double) wait.seconds(), wait.cause())));
+    if (health.hasUnadoptedRows()) {
+      addWarning(DelayText.UNADOPTED_ROWS);
+    }
     checkCertificate("its certificate", health.certificateSecondsLeft());
     checkCertificate("its authority's certificate", health.authoritySecondsLeft());
     MergeStatus merge = health.merge();

@@ -241,7 +241,8 @@ class TreeAnalyzerTest {
   private void setHealth(
       int officeId, long queryWaitSeconds, MergeStatus merge, OfficeHealth.Wait... waits) {
     healthByOffice.put(
-        officeId, new OfficeHealth(100, queryWaitSeconds, 0L, null, null, merge, List.of(waits)));
+        officeId,
+        new OfficeHealth(100, queryWaitSeconds, 0L, null, null, merge, List.of(waits), false));
   }
 
   private OfficeStatus analyzeOffice(int officeId) throws InterruptedException {
