@@ -59,6 +59,14 @@ class AddedRowTokensIT {
   @Test
   void holderRestoresTheRowsThatArriveAfterItsCall() throws Exception {
     west.execute("INSERT INTO fee SELECT id, 100 FROM generate_series(1, 700) id");
+    west.execute(
+        """
+        CREATE TABLE fee_note AS SELECT id FROM fee;
+        CREATE FUNCTION delete_notes() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN DELETE FROM public.fee_note WHERE id = OLD.id; RETURN NULL; END';
+        CREATE TRIGGER delete_notes AFTER DELETE ON fee FOR EACH ROW EXECUTE FUNCTION delete_notes();
+        ALTER TABLE fee ENABLE ALWAYS TRIGGER delete_notes
+        """);
     addTableWithoutWest("fee");
     waitUntilProtected("east", "fee");
     east.acquire("fee", formatKeys(IntStream.rangeClosed(1, 700).toArray()));
@@ -73,6 +81,8 @@ class AddedRowTokensIT {
           "SELECT string_agg(row_key ->> 'id', ' ') FROM rowship.conflict WHERE state = 'open' AND table_name ~ 'fee'",
           "2");
     }
+    assertThat(cluster.queryLong("west", "SELECT count(*) FROM fee_note WHERE id <> 2"))
+        .isEqualTo(699);
     head.execute("UPDATE fee SET price = 1 WHERE id = 1");
     head.assertRefused("UPDATE fee SET price = 1 WHERE id = 3", "east holds");
     east.execute("UPDATE fee SET price = 1 WHERE id = 3");

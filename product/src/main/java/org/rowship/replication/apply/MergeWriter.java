@@ -7,8 +7,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.conflict.RowHeads;
+import org.rowship.core.token.EmptyToken;
 import org.rowship.platform.database.RetryException;
 import org.rowship.replication.constraint.TransactionChecks;
+import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.ConflictStore;
 import org.rowship.storage.store.ConflictWriter;
@@ -18,6 +20,10 @@ import org.rowship.storage.store.TombstoneStore;
 final class MergeWriter {
   private final ApplyTransaction transaction;
   private final List<Change> deletes = new ArrayList<>();
+
+  /** The deletes by an {@link EmptyToken}, whose rows return. */
+  private final List<Change> removals = new ArrayList<>();
+
   private final List<Change> updates = new ArrayList<>();
   private final List<Change> inserts = new ArrayList<>();
   private final List<Change> tombstones = new ArrayList<>();
@@ -70,7 +76,9 @@ final class MergeWriter {
     if (winner.isDelete()) {
       tombstones.add(winner);
     }
-    if (stored != null && isInTable) {
+    if (stored != null && isInTable && EmptyToken.hidesRow(winner, stored)) {
+      removals.add(winner.withBase(stored.id()));
+    } else if (stored != null && isInTable) {
       (winner.isDelete() ? deletes : updates).add(winner.withBase(stored.id()));
     } else if (!winner.isDelete()) {
       inserts.add(winner);
@@ -83,12 +91,12 @@ final class MergeWriter {
       checks.evictCollisions(updates, true);
       checks.evictCollisions(inserts, false);
     }
-    for (List<Change> writes : List.of(deletes, updates, inserts)) {
+    for (List<Change> writes : List.of(deletes, removals, updates, inserts)) {
       checks.recordWrites(writes);
     }
-    for (Map.Entry<SchemaVersion, List<Change>> group :
-        transaction.groupBySchemaVersion(deletes).entrySet()) {
-      checkWritten(transaction.getRowStore(group.getKey()).deleteRows(group.getValue()));
+    deleteRows(deletes);
+    if (!removals.isEmpty()) {
+      InternalWrite.REMOVAL.runMarked(transaction.getConnection(), () -> deleteRows(removals));
     }
     for (Map.Entry<SchemaVersion, List<Change>> group :
         transaction.groupBySchemaVersion(tombstones).entrySet()) {
@@ -116,6 +124,13 @@ final class MergeWriter {
       transaction.getCatalog().getSchemaVersion(schemaVersion.tableId(), loser.schemaVersionId());
     }
     conflicts.writeDifferences(new ConflictStore(transaction.getConnection()), schemaVersion);
+  }
+
+  private void deleteRows(List<Change> changes) throws SQLException {
+    for (Map.Entry<SchemaVersion, List<Change>> group :
+        transaction.groupBySchemaVersion(changes).entrySet()) {
+      checkWritten(transaction.getRowStore(group.getKey()).deleteRows(group.getValue()));
+    }
   }
 
   private static void checkWritten(List<Change> skipped) throws RetryException {
