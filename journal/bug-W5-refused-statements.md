@@ -16,8 +16,5 @@
 
 - **An unchanged unique column in `SET` deadlocks with inserts of children.** With any `BEFORE UPDATE` row trigger, PostgreSQL
   chooses the row lock from the `SET` list, before it knows the values. The stamp needs that trigger. Not attempted.
-- **A token's holder cannot delete and insert its key in one statement.** The insert is captured first, and takes the key for
-  a new one. Deferring its guard until the delete is captured would also admit an insert that a trigger deletes, which gives
-  two writers unless the delete is proved older. Argued and not built.
 - **A restamp checks an orphan's unchanged foreign key.** PostgreSQL checks each foreign key of a row version of the current
   transaction. Skipping that is safe only if the replaced version had no queued check, which SQL cannot see. Not attempted.

@@ -43,6 +43,17 @@ BEGIN
   END IF;
 END $rowship$;
 
+-- Records a locked row that is about to lose its key. No transaction ID of the running transaction has a positive age.
+CREATE OR REPLACE FUNCTION rowship.record_removal_${suffix}(OLD record, writer_id xid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp ${key_settings} AS $rowship$
+BEGIN
+  IF OLD._token_holder = rowship.get_office_id() THEN
+    INSERT INTO rowship.removed_token VALUES (rowship.get_origin(), txid_current(),
+      CASE WHEN age(writer_id) > 0 OR OLD._origin <> rowship.get_origin() THEN 0 ELSE OLD._origin_counter END,
+      ${suffix}, sha256(${old_compact_key}));
+  END IF;
+END $rowship$;
+
 -- See rowship.lacks_hold_tokens.
 CREATE OR REPLACE FUNCTION rowship.lacks_tokens_${suffix}() RETURNS boolean LANGUAGE plpgsql STABLE ${key_settings} AS $rowship$
 BEGIN
@@ -53,4 +64,4 @@ END $rowship$;
 INSERT INTO rowship.table_token_lock VALUES (${suffix}) ON CONFLICT DO NOTHING;
 
 REVOKE ALL ON FUNCTION rowship.is_protected_${suffix}, rowship.find_token_${suffix}, rowship.list_token_keys_${suffix},
-  rowship.lacks_tokens_${suffix} FROM PUBLIC;
+  rowship.record_removal_${suffix}, rowship.lacks_tokens_${suffix} FROM PUBLIC;

@@ -39,6 +39,7 @@ DECLARE
   drawn_counter bigint;
   unused_result bigint;
 BEGIN
+  ${record_delete}
   -- OLD is null in an insert.
   IF ${is_same_key} THEN
     IF ${has_same_values} THEN
@@ -64,6 +65,7 @@ BEGIN
     ${position_guard}
     IF OLD._version IS NOT NULL THEN
       PERFORM rowship.check_key_update(TG_RELID);
+      ${record_removal}
     END IF;
     IF ${is_partitioned} AND OLD._version IS NOT NULL THEN
       unused_result := pg_catalog.setval('rowship.row_capture_owner', pg_catalog.txid_current());

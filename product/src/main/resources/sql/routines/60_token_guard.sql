@@ -108,6 +108,15 @@ BEGIN
   RETURN true;
 END $$;
 
+-- Returns whether this transaction has removed a row of its key that precedes the insert with insert_counter.
+-- The guards of that row then decide: the one of its removal, and that of its insert if this transaction made it.
+CREATE OR REPLACE FUNCTION rowship.replaces_held_row(table_id int, compact_key bytea, insert_counter bigint) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM rowship.removed_token r WHERE r.transaction_id = txid_current() AND r.key_hash = sha256(compact_key)
+    AND r.table_id = $1 AND r.origin = rowship.get_origin() AND r.counter < insert_counter);
+END $$;
+
 CREATE OR REPLACE FUNCTION rowship.describe_token_suspension() RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF rowship.is_retired() THEN
@@ -151,4 +160,5 @@ END $$;
 
 REVOKE ALL ON FUNCTION rowship.record_key_floor, rowship.is_retired, rowship.are_tokens_resumed, rowship.is_token_usable, rowship.find_home_office,
   rowship.get_first_holder(int, bigint), rowship.may_create_token, rowship.get_min_first_epoch,
-  rowship.may_insert_first_token, rowship.is_first_token_usable, rowship.describe_token_suspension, rowship.raise_token_error FROM PUBLIC;
+  rowship.may_insert_first_token, rowship.replaces_held_row,
+  rowship.is_first_token_usable, rowship.describe_token_suspension, rowship.raise_token_error FROM PUBLIC;

@@ -55,6 +55,40 @@ class TokenGuardIT {
   }
 
   @Test
+  void holderReplacesItsRowsInOneStatement() throws Exception {
+    for (String table : List.of("rate", "tariff")) {
+      head.execute("INSERT INTO %s VALUES (171, 1), (172, 1), (173, 1)".formatted(table));
+      depot.acquire(table, TokenClient.formatKeys(171, 172, 174));
+      cluster.waitUntilConverged();
+      String replace =
+          "WITH d AS (DELETE FROM %1$s WHERE id IN (%2$s) RETURNING id) INSERT INTO %1$s SELECT id + %3$s, 5 FROM d";
+      for (String level : List.of("READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE")) {
+        for (String ids : List.of("171", "171, 172")) {
+          depot.execute(
+              "BEGIN ISOLATION LEVEL %s; %2$s; %2$s; COMMIT"
+                  .formatted(level, replace.formatted(table, ids, 0)));
+        }
+      }
+      depot.execute(
+          "WITH u AS (UPDATE %1$s SET id = 174 WHERE id = 171 RETURNING id) INSERT INTO %1$s SELECT 171, 6 FROM u"
+              .formatted(table));
+      depot.assertRefused(replace.formatted(table, "172, 173", 0), "head holds");
+      depot.assertRefused(replace.formatted(table, "172", 10), "head holds");
+      cluster.waitUntilConverged();
+
+      String query =
+          "SELECT to_jsonb(t) - '_counter' - '_source' FROM %s t WHERE id BETWEEN 171 AND 174 ORDER BY id"
+              .formatted(table);
+      assertThat(cluster.queryStrings("head", query))
+          .hasSize(4)
+          .isEqualTo(cluster.queryStrings("depot-1", query));
+      head.assertRefused(replace.formatted(table, "171", 0), "depot-1 holds");
+      head.acquire(table, TokenClient.formatKeys(171, 172, 174));
+      head.execute("DELETE FROM %s WHERE id BETWEEN 171 AND 174".formatted(table));
+    }
+  }
+
+  @Test
   void refusesEachStatementAtEachIsolationLevel() {
     for (String level : List.of("READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE")) {
       for (String statement :

@@ -40,7 +40,8 @@ public final class CaptureMaintenance {
   /** Runs one pass on an auto-commit connection. */
   public void run(Connection connection) throws SQLException {
     rotateOutbox(connection);
-    Sql.execute(connection, "DELETE FROM rowship.claimed_delete");
+    Sql.execute(
+        connection, "DELETE FROM rowship.claimed_delete; DELETE FROM rowship.removed_token");
     for (int index = 0; index < OUTBOX_COUNT; index++) {
       if (++passCounts[index] % PASSES_PER_SWEEP == 0) {
         deleteCapturedRows(connection, "rowship.outbox_" + index);

@@ -31,7 +31,7 @@ public final class CaptureTriggers {
       """
       CREATE OR REPLACE TRIGGER "~rowship_restore" BEFORE UPDATE OF %3$s ON %1$s
         FOR EACH ROW EXECUTE FUNCTION rowship.restore_stamp();
-      CREATE OR REPLACE TRIGGER "~rowship_stamp" BEFORE INSERT OR UPDATE ON %1$s
+      CREATE OR REPLACE TRIGGER "~rowship_stamp" BEFORE INSERT OR UPDATE%4$s ON %1$s
         FOR EACH ROW EXECUTE FUNCTION rowship.stamp_%2$s();
       """;
 
@@ -111,7 +111,11 @@ public final class CaptureTriggers {
               script.append(SqlTemplate.render("capture/capture_function.sql", variables));
             });
     script.append(
-        STAMP_TRIGGERS.formatted(table.name(), table.id(), String.join(", ", StampColumns.NAMES)));
+        STAMP_TRIGGERS.formatted(
+            table.name(),
+            table.id(),
+            String.join(", ", StampColumns.NAMES),
+            table.token() ? " OR DELETE" : ""));
     members.forEach(member -> script.append(STATEMENT_TRIGGERS.formatted(member, table.id())));
     for (String prefix : CONSTRAINT_TRIGGER_PREFIXES) {
       variables.put("prefix", prefix);

@@ -27,7 +27,8 @@ public final class TokenSql {
   private static final String IS_INSERT_REFUSED =
       """
       CASE WHEN d.token_holder <> 0 THEN %s
-        WHEN n.token_holder <> 0 AND %s IS NOT TRUE THEN NOT rowship.may_insert_first_token(%s, n.home_key, n.token_epoch) END""";
+        WHEN n.token_holder <> 0 AND %s IS NOT TRUE THEN
+          CASE WHEN NOT rowship.may_insert_first_token(%s, n.home_key, n.token_epoch) THEN NOT %s END END""";
 
   private static final String INSERT_HOLDER =
       "coalesce(nullif(d.token_holder, 0), rowship.get_first_holder(%s, n.home_key))";
@@ -134,7 +135,10 @@ public final class TokenSql {
         table,
         pairs,
         IS_INSERT_REFUSED.formatted(
-            getTokenCheck(table, "d", "are_all_usable"), "may_create_all", table.id()),
+            getTokenCheck(table, "d", "are_all_usable"),
+            "may_create_all",
+            table.id(),
+            "rowship.replaces_held_row(%s, n.compact_key, n.counter)".formatted(table.id())),
         INSERT_HOLDER.formatted(table.id()),
         CHECK_FIRST_TOKENS.formatted(pairs, table.id()));
   }
@@ -147,7 +151,7 @@ public final class TokenSql {
         ? " WHERE CASE WHEN %s THEN rowship.raise_token_error(%s, n.key_json, %s) IS NULL ELSE true END"
             .formatted(
                 IS_INSERT_REFUSED.formatted(
-                    getTokenCheck(table, "d", "false"), "false", table.id()),
+                    getTokenCheck(table, "d", "false"), "false", table.id(), "false"),
                 Sql.quoteLiteral(table.name()),
                 INSERT_HOLDER.formatted(table.id()))
         : "";
@@ -184,7 +188,16 @@ public final class TokenSql {
       throws SQLException {
     if (!table.token()) {
       return Map.of(
-          "has_tokens", "false", "first_token_holder", "0::smallint", "first_token_epoch", "0");
+          "has_tokens",
+          "false",
+          "first_token_holder",
+          "0::smallint",
+          "first_token_epoch",
+          "0",
+          "record_removal",
+          "",
+          "record_delete",
+          "");
     }
     SchemaVersion schemaVersion = table.schemaVersion();
     Map<String, Object> variables = new HashMap<>(triggerVariables);
@@ -198,6 +211,7 @@ public final class TokenSql {
             ? "('x' || encode(substr(%s, 1, 8), 'hex'))::bit(64)::int8"
                 .formatted(new TombstoneTable(schemaVersion).compactImage("h.key"))
             : "NULL");
+    variables.put("old_compact_key", new TombstoneTable(schemaVersion).getCompactKey("OLD"));
     variables.put("token_query", getTokenQuery(schemaVersion));
     variables.put(
         "key_declarations",
@@ -207,7 +221,12 @@ public final class TokenSql {
 
     String isProtected =
         table.tokenCondition() == null ? "true" : "rowship.is_protected_" + table.id() + "(NEW)";
+    String recordRemoval = "PERFORM rowship.record_removal_" + table.id() + "(OLD, OLD.xmin);";
     return Map.of(
+        "record_removal",
+        recordRemoval,
+        "record_delete",
+        "IF pg_catalog.texteq(TG_OP, 'DELETE') THEN " + recordRemoval + " RETURN OLD; END IF;",
         "has_tokens",
         "true",
         "first_token_holder",
