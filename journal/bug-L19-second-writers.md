@@ -12,7 +12,7 @@
 **Rejected, not built.** Refusing the set-aside during a suspension: the suspension can wait for the migration that the row blocks.
 
 **Cost.** Not measured. Each insert of a protected key without a home office reads the table token twice more. A set-aside during a
-suspension also suspends the rows that the office has written since its start. After a table token's revocation, edits of that table's
+suspension also suspends the rows that the office has written since its start. After a table token's revocation, the head office's edits of that table's
 new keys wait for their bases like transfers. After a second one, the first versions of such rows rank last in a unique collision.
 
 ## What remains

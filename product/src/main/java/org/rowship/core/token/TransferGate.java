@@ -53,7 +53,17 @@ public final class TransferGate {
 
   /** Returns what the transfers in {@code changes}, which are of one channel, must follow. */
   public VersionVector findPredecessors(List<Change> changes) {
-    return getDeferred(changes.get(0).id().getOfficeId()).findPredecessors(changes);
+    return getDeferred(changes.get(0).id().getOfficeId()).findPredecessors(removeEdits(changes));
+  }
+
+  /** Only the manager revokes, so any other office's change that keeps its token is an edit. */
+  private List<Change> removeEdits(List<Change> changes) {
+    return changes.stream()
+        .filter(
+            change ->
+                change.id().getOfficeId() == managerId
+                    || change.id().getOfficeId() != change.stamp().tokenHolder())
+        .toList();
   }
 
   public boolean hasDeferredTransfers() {
@@ -65,7 +75,7 @@ public final class TransferGate {
     DeferredTransfers deferred = getDeferred(channel);
     deferred.removeApplied(applied);
     deferred.addWaitingTransfers(
-        changes.stream().filter(change -> !applied.contains(change.id())).toList(),
+        removeEdits(changes).stream().filter(change -> !applied.contains(change.id())).toList(),
         transfer -> hasBase(transfer, applied));
     List<Change> rest = changes.stream().filter(change -> !deferred.contains(change)).toList();
     if (rest.size() < changes.size()) {

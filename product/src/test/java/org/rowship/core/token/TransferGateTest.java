@@ -56,6 +56,15 @@ class TransferGateTest {
   }
 
   @Test
+  void editAfterARevocationWaitsForNoBase() {
+    Change grant = createGrant(1, 1, Stamp.REVOCATION_EPOCH_STEP + 3, 1);
+    Stamp stamp = new Stamp(new ChangeId(3L << 48, 1), 9, 0, 3, grant.stamp().tokenEpoch());
+    Change edit = new Change(grant.key(), 1, new byte[0], stamp, grant.id());
+    assertThat(gate.findPredecessors(List.of(edit))).isEqualTo(NONE);
+    assertThat(gate.findPredecessors(List.of(grant))).isEqualTo(RELEASE);
+  }
+
+  @Test
   void firstTokenOfAKeyIsNotDeferred() {
     List<Change> grants = List.of(createGrant(1, 1, 3, 1), createGrant(2, 2, 1, 1));
     assertThat(gate.deferTransfers(MANAGER_ID, grants, NONE)).isEqualTo(grants);
