@@ -109,6 +109,8 @@ class SecondWriterIT {
       cluster.waitUntilValue(
           office, "SELECT string_agg(price::text, ' ' ORDER BY id) FROM zone", "500 500 500 3");
     }
+    // The late row's token returns without a call.
+    Waits.waitUntilAsserted(() -> head.execute("UPDATE zone SET price = 4 WHERE id = 4"));
     new TokenClient(cluster, "hub-1").acquire("zone", formatKeys(5));
     cluster.execute("hub-1", "INSERT INTO zone VALUES (5, 1)");
     assertThat(cluster.queryLong("hub-1", "SELECT _token_epoch FROM zone WHERE id = 5"))

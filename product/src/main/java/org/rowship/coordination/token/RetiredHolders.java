@@ -10,6 +10,7 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Transfer;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
+import org.rowship.core.version.VersionVector;
 import org.rowship.storage.catalog.Table;
 
 /** Returns all tokens of retired offices to the manager, without waiting for a request. */
@@ -17,9 +18,14 @@ final class RetiredHolders {
   private static final int BATCH_SIZE = 2000;
   private static final Duration LOCK_TIMEOUT = Duration.ofMillis(100);
 
+  /** A revocation outranks the retired office's later edits, so a rescan waits for their end. */
+  private static final int RESCAN_DELAY_RUN_COUNT = 20;
+
   private final TokenContext context;
   private final EditRestorer restorer;
   private final Set<Integer> finishedIds = new HashSet<>();
+  private VersionVector retiredChanges = VersionVector.EMPTY;
+  private int runCountUntilRescan;
 
   RetiredHolders(TokenContext context, EditRestorer restorer) {
     this.restorer = restorer;
@@ -36,6 +42,7 @@ final class RetiredHolders {
   /** Runs at the head office, while its tokens are not suspended. */
   void returnTokens() throws SQLException {
     Set<Integer> retiredIds = getRetiredIds(context.replication().getTopology());
+    scheduleRescan(retiredIds);
     if (finishedIds.containsAll(retiredIds)) {
       return;
     }
@@ -48,6 +55,21 @@ final class RetiredHolders {
         finishedIds.addAll(retiredIds);
       }
     }
+  }
+
+  /** A hub can deliver a retired office's rows after the scan. */
+  private void scheduleRescan(Set<Integer> retiredIds) {
+    VersionVector applied =
+        context.replication().getAppliedVersionVector().filterOffices(retiredIds::contains);
+    if (!retiredChanges.containsAll(applied.filterOffices(finishedIds::contains))) {
+      runCountUntilRescan = RESCAN_DELAY_RUN_COUNT;
+    } else if (runCountUntilRescan > 0
+        && applied.containsAll(
+            context.replication().getLoggedVersionVector().filterOffices(retiredIds::contains))
+        && --runCountUntilRescan == 0) {
+      finishedIds.clear();
+    }
+    retiredChanges = applied;
   }
 
   /** Returns false if some rows were locked. */
