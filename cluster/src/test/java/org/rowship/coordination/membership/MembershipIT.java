@@ -107,6 +107,8 @@ class MembershipIT {
 
       cluster.runCommand("office", "retire", "depot-1").assertSuccess();
       cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id > 1000", 10000);
+      // A hub relays a change before it has applied it.
+      cluster.waitUntilValue("hub-1", "SELECT EXISTS (SELECT FROM item WHERE id > 1000)", "t");
       assertThat(
               cluster.queryStrings(
                   "hub-1",
