@@ -1,5 +1,7 @@
 package org.rowship.coordination.enrolment;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
@@ -7,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Objects;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
@@ -27,6 +30,10 @@ final class HeadEnrolmentService {
   private final Replication replication;
   private final OfficeDirectory directory;
   private final Registrar registrar;
+
+  /** The compressed template that is being sent for each invitation. */
+  private final Cache<BigInteger, byte[]> templates =
+      CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(5)).build();
 
   /** An invited office's request, with the serial number of the invitation that its parent saw. */
   record Redemption(BigInteger serialNumber, Enrolment.Request request) {}
@@ -151,8 +158,31 @@ final class HeadEnrolmentService {
         registrar
             .redeemInvitation(request.officeName(), redemption.serialNumber(), request.publicKey())
             .getEncoded();
+    Integer offset = request.schemaOffset();
+    if (offset != null && offset > 0) {
+      return new Enrolment(
+          certificate, List.of(), List.of(), null, getPart(redemption.serialNumber(), offset));
+    }
     SchemaTemplate schema = SchemaTemplate.read(directory, request.needsDump());
+    List<Office> offices = replication.getTopology().getActiveOffices();
+    if (offset == null) {
+      return new Enrolment(certificate, offices, schema.initialTables(), schema, null);
+    }
+    templates.put(redemption.serialNumber(), SchemaPart.compressTemplate(schema));
     return new Enrolment(
-        certificate, replication.getTopology().getActiveOffices(), schema.initialTables(), schema);
+        certificate, offices, schema.initialTables(), null, getPart(redemption.serialNumber(), 0));
+  }
+
+  private SchemaPart getPart(BigInteger serialNumber, int offset) {
+    byte[] compressed = templates.getIfPresent(serialNumber);
+    if (compressed == null) {
+      throw new IllegalArgumentException(
+          "the transfer of the schema was interrupted; run join again");
+    }
+    SchemaPart part = SchemaPart.copyPart(compressed, offset);
+    if (offset + part.content().length == part.totalBytes()) {
+      templates.invalidate(serialNumber);
+    }
+    return part;
   }
 }

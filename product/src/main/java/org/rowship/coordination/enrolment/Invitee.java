@@ -1,11 +1,13 @@
 package org.rowship.coordination.enrolment;
 
 import com.google.common.net.HostAndPort;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.NetworkConfig;
@@ -38,21 +40,41 @@ public final class Invitee {
     }
     PendingKey key = Json.decode(Files.readAllBytes(keyFile), PendingKey.class);
     OfficeCredentials invitationCredentials = invitation.getCredentials();
-    byte[] response =
-        EnrolmentClient.sendRequest(
-            invitationCredentials,
-            HostAndPort.fromString(invitation.parentAddress()),
-            invitation.parentId(),
-            Json.encode(
-                new Enrolment.Request(invitation.officeName(), key.publicKey(), needsDump)));
-    Enrolment enrolment = Json.decode(response, Enrolment.class);
+    Enrolment enrolment = sendRequest(invitation, key, needsDump, 0);
+    SchemaTemplate schema = enrolment.schema();
+    SchemaPart part = enrolment.schemaPart();
+    if (part != null) {
+      ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+      compressed.writeBytes(part.content());
+      while (compressed.size() < part.totalBytes()) {
+        part =
+            Objects.requireNonNull(
+                sendRequest(invitation, key, needsDump, compressed.size()).schemaPart());
+        compressed.writeBytes(part.content());
+      }
+      schema = SchemaPart.decompressTemplate(compressed.toByteArray());
+    }
     return new Result(
         new OfficeCredentials(
             Certificates.parsePrivateKey(key.privateKey()),
             Certificates.parseCertificate(enrolment.certificate()),
             invitationCredentials.authorityCertificate()),
         enrolment.createNetworkConfig(),
-        enrolment.schema());
+        schema);
+  }
+
+  private static Enrolment sendRequest(
+      Invitation invitation, PendingKey key, boolean needsDump, int schemaOffset)
+      throws IOException, GeneralSecurityException {
+    byte[] response =
+        EnrolmentClient.sendRequest(
+            invitation.getCredentials(),
+            HostAndPort.fromString(invitation.parentAddress()),
+            invitation.parentId(),
+            Json.encode(
+                new Enrolment.Request(
+                    invitation.officeName(), key.publicKey(), needsDump, schemaOffset)));
+    return Json.decode(response, Enrolment.class);
   }
 
   public static void deletePendingKey(Path tlsDirectory) throws IOException {
