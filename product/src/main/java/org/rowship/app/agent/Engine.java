@@ -118,6 +118,7 @@ final class Engine implements Replication {
     apply.start();
     LinkManager manager = new LinkManager(getLinkConfig(office.directory), office.topology, peers);
     tasks.<AutoCloseable>register(() -> manager.closeAfterFailure(tasks.getCloseCause()));
+    manager.setDialerListener(office.topology::recordDialer);
     links.complete(manager);
     LogWiring.start(office, peers);
     CaptureWiring.start(office, segmentWriter);

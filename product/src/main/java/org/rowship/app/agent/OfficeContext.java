@@ -3,6 +3,7 @@ package org.rowship.app.agent;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import org.rowship.coordination.membership.TreeFile;
 import org.rowship.coordination.recovery.Halt;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.ConnectionPool;
@@ -63,8 +64,6 @@ final class OfficeContext {
     pool = new ConnectionPool(database, tasks);
     scheduler = new JobScheduler(pool, tasks);
     Halt.checkAbsent(claimConnection);
-    topology = new TopologyCache(officeId, directory.getNetwork().topology());
-    topology.refresh(claimConnection);
     LogRetention.deleteAbandonedChunks(claimConnection, officeId);
     ShadowCleaner.completeRestoredExchange(claimConnection);
     catalogs = new CatalogCache(claimConnection);
@@ -72,6 +71,13 @@ final class OfficeContext {
     applied =
         new AppliedVersionVector(
             VersionVectorStore.APPLIED.read(claimConnection), LocalState.hasRows(claimConnection));
+    topology =
+        new TopologyCache(
+            officeId,
+            directory.getNetwork().topology(),
+            new TreeFile(
+                directory.getTreeFile(), officeId, peerId -> marks.get(peerId).versionVector()));
+    topology.refresh(claimConnection, applied.get());
     log =
         new SegmentLog(
             new PostgresSegmentStore(claimConnection),

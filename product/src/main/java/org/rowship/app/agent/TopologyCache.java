@@ -2,28 +2,43 @@ package org.rowship.app.agent;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.OfficeTable;
+import org.rowship.coordination.membership.TreeFile;
 import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
+import org.rowship.core.version.VersionVector;
 
 /**
  * The tree in {@code rowship.office}, or the configured one until that table has rows. A parent
- * that this office has found overrides the stored one until a move of this office arrives.
+ * that this office has found, and a child whose row it has lost, override it until their changes
+ * arrive.
  */
 final class TopologyCache implements Supplier<Topology> {
   private final int officeId;
-  private List<Office> storedOffices;
-  private int foundParentId = Office.NONE;
+  private final Topology configured;
+  private final TreeFile treeFile;
+  private final Set<Office> returnedChildren = new HashSet<>();
+  private Topology stored;
+  private List<Office> lostRows = List.of();
+  private @Nullable Office foundParent;
   private volatile Topology topology;
   private volatile Set<Integer> lateEditorIds = Set.of();
 
-  TopologyCache(int officeId, Topology configured) {
+  TopologyCache(int officeId, Topology configured, TreeFile treeFile) {
     this.officeId = officeId;
-    storedOffices = configured.offices();
+    this.configured = configured;
+    this.treeFile = treeFile;
+    stored = configured;
     topology = configured;
   }
 
@@ -37,36 +52,82 @@ final class TopologyCache implements Supplier<Topology> {
     return lateEditorIds.contains(retiredId);
   }
 
-  synchronized void setFoundParent(int parentId) {
-    foundParentId = parentId;
+  /** Returns the offices as the files name them, whose addresses can be newer than the tree's. */
+  synchronized List<Office> listFileOffices() {
+    return Stream.concat(lostRows.stream(), configured.offices().stream()).toList();
+  }
+
+  /** Only the ID, name and address of {@code parent} count. */
+  synchronized void setFoundParent(Office parent) {
+    foundParent = parent;
     updateTopology();
   }
 
-  synchronized void refresh(Connection connection) throws SQLException {
-    List<Office> offices = OfficeTable.readOffices(connection);
-    if (!offices.isEmpty() && !offices.equals(storedOffices)) {
-      if (new Topology(offices).getParentId(officeId)
-          != new Topology(storedOffices).getParentId(officeId)) {
-        foundParentId = Office.NONE;
+  /** Makes {@code peerId} a child if its lost row says so. */
+  synchronized void recordDialer(int peerId) {
+    for (Office row : lostRows) {
+      if (row.id() == peerId && row.parentId() == officeId && !row.retired()) {
+        returnedChildren.add(row);
+        updateTopology();
       }
-      storedOffices = offices;
-      updateTopology();
     }
+  }
+
+  /** One thread calls this. The others never wait for its queries. */
+  void refresh(Connection connection, VersionVector applied) throws SQLException {
+    List<Office> newLostRows = treeFile.saveRows(connection, applied);
+    List<Office> offices = OfficeTable.readOffices(connection);
+    setRows(offices, newLostRows);
     if (offices.stream().anyMatch(Office::retired)) {
       lateEditorIds = OfficeTable.readLateEditorIds(connection);
     }
   }
 
+  private synchronized void setRows(List<Office> offices, List<Office> newLostRows) {
+    lostRows = newLostRows;
+    boolean hasChanged = returnedChildren.retainAll(lostRows);
+    if (!offices.isEmpty() && !offices.equals(stored.offices())) {
+      Topology next = new Topology(offices);
+      if (next.getParentId(officeId) != stored.getParentId(officeId)
+          || !Objects.equals(getParentAddress(next), getParentAddress(stored))) {
+        foundParent = null;
+      }
+      stored = next;
+      hasChanged = true;
+    }
+    if (hasChanged) {
+      updateTopology();
+    }
+  }
+
+  private @Nullable String getParentAddress(Topology tree) {
+    Office parent = tree.findOffice(tree.getParentId(officeId));
+    return parent == null ? null : parent.address();
+  }
+
   private void updateTopology() {
-    topology =
-        MembershipRules.repairTree(
-            new Topology(
-                storedOffices.stream()
-                    .map(
-                        office ->
-                            office.id() == officeId && foundParentId != Office.NONE
-                                ? office.withParent(foundParentId)
-                                : office)
-                    .toList()));
+    Map<Integer, Office> offices = new LinkedHashMap<>();
+    stored.offices().forEach(office -> offices.put(office.id(), office));
+    for (Office child : returnedChildren) {
+      offices.merge(child.id(), child, (row, unused) -> row.retired() ? row : child);
+    }
+    Office parent = foundParent;
+    if (parent != null) {
+      Office row = stored.findOffice(parent.id());
+      int grandparentId =
+          row == null || MembershipRules.getPathToRoot(stored, row.id()).contains(officeId)
+              ? stored.getHead().id()
+              : row.parentId();
+      offices.put(
+          parent.id(),
+          new Office(
+              parent.id(),
+              parent.name(),
+              grandparentId,
+              parent.address(),
+              row != null && row.retired()));
+      offices.computeIfPresent(officeId, (id, office) -> office.withParent(parent.id()));
+    }
+    topology = MembershipRules.repairTree(new Topology(List.copyOf(offices.values())));
   }
 }

@@ -1,6 +1,7 @@
 package org.rowship.coordination.membership;
 
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -28,13 +29,19 @@ public final class OfficeTable {
     return Sql.query(
         connection,
         "SELECT id, name, parent_id, address, retired FROM rowship.office ORDER BY id",
-        row ->
-            new Office(
-                row.getInt(1),
-                row.getString(2),
-                row.getInt(3),
-                row.getString(4),
-                row.getBoolean(5)));
+        OfficeTable::readOffice);
+  }
+
+  static List<TreeFile.Row> readStampedRows(Connection connection) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT id, name, parent_id, address, retired, _origin, _origin_counter FROM rowship.office",
+        row -> new TreeFile.Row(readOffice(row), row.getLong(6), row.getLong(7)));
+  }
+
+  private static Office readOffice(ResultSet row) throws SQLException {
+    return new Office(
+        row.getInt(1), row.getString(2), row.getInt(3), row.getString(4), row.getBoolean(5));
   }
 
   public static List<OfficeMove> readMoves(Connection connection) throws SQLException {

@@ -1,16 +1,20 @@
 package org.rowship.coordination.membership;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntConsumer;
-import org.rowship.core.topology.MembershipRules;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.platform.link.AdmissionProbe;
@@ -27,8 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the new parent of an office that was moved but cannot learn of it through the tree. While
- * the head office is unreachable, it asks other offices whether they admit it. The known parent is
- * dialed all the while.
+ * the head office is unreachable, it asks other offices whether they admit it, and then the parents
+ * that they name. The known parent is dialed all the while.
  */
 public final class ParentFinder {
   public static final Endpoint<Boolean, Boolean> PING =
@@ -47,7 +51,8 @@ public final class ParentFinder {
   private final Replication replication;
   private final Rpc rpc;
   private final LinkConfig config;
-  private final IntConsumer onParentFound;
+  private final Supplier<List<Office>> fileOffices;
+  private final Consumer<Office> onParentFound;
   private final AtomicBoolean isRetired = new AtomicBoolean();
   private Deadline nextPing = Deadline.now();
   private int searchCount;
@@ -57,7 +62,9 @@ public final class ParentFinder {
       Router router,
       Rpc rpc,
       LinkConfig config,
-      IntConsumer onParentFound) {
+      Supplier<List<Office>> fileOffices,
+      Consumer<Office> onParentFound) {
+    this.fileOffices = fileOffices;
     this.replication = replication;
     this.rpc = rpc;
     this.config = config;
@@ -113,12 +120,30 @@ public final class ParentFinder {
   }
 
   private void searchParent() throws InterruptedException {
-    for (Office candidate : listCandidates(replication.getTopology())) {
-      if (isAdmittedBy(candidate)) {
+    Topology topology = replication.getTopology();
+    Office parent = topology.findOffice(topology.getParentId(config.officeId()));
+    Deque<Office> candidates = new ArrayDeque<>(listCandidates(topology));
+    Set<String> probedEndpoints = new HashSet<>();
+    String parentEndpoint = parent == null ? "" : getEndpoint(parent);
+    if (replication.isParentConnected()) {
+      probedEndpoints.add(parentEndpoint);
+    }
+    for (Office candidate = candidates.poll(); candidate != null; candidate = candidates.poll()) {
+      Office member = topology.findOffice(candidate.id());
+      if (candidate.id() == config.officeId()
+          || candidate.retired()
+          || (member != null && member.retired())
+          || !probedEndpoints.add(getEndpoint(candidate))) {
+        continue;
+      }
+      AdmissionProbe.Result result = probeOffice(candidate);
+      if (result.referral() != null) {
+        candidates.addFirst(result.referral());
+      } else if (result.isAdmitted() && !getEndpoint(candidate).equals(parentEndpoint)) {
         LOG.info(
             "{} admits this office as its child, and is now dialed as the parent",
             candidate.name());
-        onParentFound.accept(candidate.id());
+        onParentFound.accept(candidate);
         searchCount = 0;
         return;
       }
@@ -126,27 +151,32 @@ public final class ParentFinder {
     searchCount++;
   }
 
+  private static String getEndpoint(Office office) {
+    return office.id() + "@" + office.address();
+  }
+
   /** A socket ignores interrupts, so the probe has its own thread and cannot delay a restart. */
-  private boolean isAdmittedBy(Office candidate) throws InterruptedException {
-    CompletableFuture<Boolean> result =
+  private AdmissionProbe.Result probeOffice(Office candidate) throws InterruptedException {
+    CompletableFuture<AdmissionProbe.Result> result =
         CompletableFuture.supplyAsync(
-            () -> AdmissionProbe.isAdmittedBy(config, candidate), ThreadPools.getBackgroundPool());
+            () -> AdmissionProbe.probeOffice(config, candidate), ThreadPools.getBackgroundPool());
     try {
       return result.get(MIN_INTERVAL.toMillis() * MAX_INTERVAL_FACTOR, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
-      return false;
+      return AdmissionProbe.Result.NO_ANSWER;
     }
   }
 
   /** Returns each office that has children, and in rotation a few of the others. */
   private List<Office> listCandidates(Topology topology) {
+    List<Office> offices = new ArrayList<>(topology.offices());
+    offices.addAll(fileOffices.get());
+    Set<String> endpoints = new HashSet<>();
     List<Office> candidates = new ArrayList<>();
     List<Office> childless = new ArrayList<>();
-    for (Office office : topology.getActiveOffices()) {
-      if (office.address() != null
-          && office.id() != topology.getParentId(config.officeId())
-          && !MembershipRules.getPathToRoot(topology, office.id()).contains(config.officeId())) {
-        (topology.offices().stream().anyMatch(child -> child.parentId() == office.id())
+    for (Office office : offices) {
+      if (office.address() != null && endpoints.add(getEndpoint(office)) && !office.retired()) {
+        (offices.stream().anyMatch(child -> child.parentId() == office.id())
                 ? candidates
                 : childless)
             .add(office);

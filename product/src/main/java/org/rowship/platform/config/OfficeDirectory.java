@@ -9,6 +9,7 @@ import org.rowship.platform.database.Database;
 public final class OfficeDirectory {
   private static final String SETTINGS_FILE = "office.yaml";
   private static final String NETWORK_FILE = "network.yaml";
+  private static final String TREE_FILE = "tree.json";
 
   private final Path path;
   private final OfficeSettings settings;
@@ -41,6 +42,7 @@ public final class OfficeDirectory {
   public static OfficeDirectory write(Path path, OfficeSettings settings, NetworkConfig network)
       throws IOException {
     Files.createDirectories(path);
+    Files.deleteIfExists(path.resolve(TREE_FILE));
     network.write(path.resolve(NETWORK_FILE));
     settings.write(path.resolve(SETTINGS_FILE));
     return open(path);
@@ -52,6 +54,11 @@ public final class OfficeDirectory {
 
   public Path getTlsDirectory() {
     return getTlsDirectory(path);
+  }
+
+  /** Returns the agent's copy of {@code rowship.office}. */
+  public Path getTreeFile() {
+    return path.resolve(TREE_FILE);
   }
 
   public Path getPath() {

@@ -1,12 +1,14 @@
 package org.rowship.platform.link;
 
 import com.google.common.net.HostAndPort;
+import io.netty.buffer.Unpooled;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.platform.pki.Certificates;
 import org.rowship.platform.pki.OfficeCredentials;
@@ -17,10 +19,18 @@ public final class AdmissionProbe {
 
   private AdmissionProbe() {}
 
-  /** Returns false also if {@code candidate} cannot be reached. */
-  public static boolean isAdmittedBy(LinkConfig config, Office candidate) {
+  /**
+   * The answer of a candidate.
+   *
+   * @param referral the parent that it names as it refuses this office
+   */
+  public record Result(boolean isAdmitted, @Nullable Office referral) {
+    public static final Result NO_ANSWER = new Result(false, null);
+  }
+
+  public static Result probeOffice(LinkConfig config, Office candidate) {
     if (candidate.address() == null) {
-      return false;
+      return Result.NO_ANSWER;
     }
     HostAndPort address = HostAndPort.fromString(candidate.address());
     InetSocketAddress proxy = config.socksProxy();
@@ -39,12 +49,16 @@ public final class AdmissionProbe {
                   .getSocketFactory()
                   .createSocket(socket, address.getHost(), address.getPort(), true);
       DataInputStream input = new DataInputStream(tls.getInputStream());
-      input.skipNBytes(Integer.BYTES);
-      return input.readByte() == Frames.HELLO
-          && Certificates.getOfficeId(Certificates.getPeerCertificate(tls.getSession()))
-              == candidate.id();
+      int payloadLength = input.readInt() - 1;
+      byte type = input.readByte();
+      if (type == Frames.CLOSE && payloadLength >= 0 && payloadLength <= Link.MAX_FRAME_BYTES) {
+        String reason = Frames.decodeClose(Unpooled.wrappedBuffer(input.readNBytes(payloadLength)));
+        return new Result(false, ParentReferral.parseReferral(reason));
+      }
+      int certifiedId = Certificates.getOfficeId(Certificates.getPeerCertificate(tls.getSession()));
+      return new Result(type == Frames.HELLO && certifiedId == candidate.id(), null);
     } catch (IOException e) {
-      return false;
+      return Result.NO_ANSWER;
     }
   }
 }

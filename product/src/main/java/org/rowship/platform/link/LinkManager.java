@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
@@ -76,6 +77,14 @@ public final class LinkManager implements AutoCloseable {
   /** Sets the handler of connections that authenticate with an invitation. */
   public void setEnrolmentHandler(EnrolmentHandler handler) {
     registry.setEnrolmentHandler(handler);
+  }
+
+  /**
+   * {@code listener} gets the ID of each office that dials this one, before its admission is
+   * decided.
+   */
+  public void setDialerListener(IntConsumer listener) {
+    registry.setDialerListener(listener);
   }
 
   /** Without a handler, a child's newer link always replaces its older one. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
@@ -33,6 +34,8 @@ final class LinkRegistry {
           CompletableFuture.failedFuture(
               new IllegalStateException("the agent is starting; try again"));
 
+  private volatile IntConsumer dialerListener = peerId -> {};
+
   LinkRegistry(int officeId, Supplier<Topology> topology, LinkAcceptor acceptor) {
     this.officeId = officeId;
     this.topology = topology;
@@ -49,6 +52,10 @@ final class LinkRegistry {
 
   void setEnrolmentHandler(EnrolmentHandler handler) {
     enrolmentHandler = handler;
+  }
+
+  void setDialerListener(IntConsumer listener) {
+    dialerListener = listener;
   }
 
   @Nullable Connection findLink(int peerId) {
@@ -78,6 +85,9 @@ final class LinkRegistry {
    * retired office that may hand over its edits.
    */
   boolean checkAdmission(Connection connection) {
+    if (!connection.isDialed() && !connection.isOpen()) {
+      dialerListener.accept(connection.getPeerId());
+    }
     Topology current = topology.get();
     int childId = connection.isDialed() ? officeId : connection.getPeerId();
     int parentId = connection.isDialed() ? connection.getPeerId() : officeId;
@@ -96,7 +106,11 @@ final class LinkRegistry {
     } else if (child.retired() || parent.retired()) {
       connection.closeNow((child.retired() ? child : parent).name() + " is retired");
     } else if (child.parentId() != parentId) {
-      connection.closeNow(child.name() + " is not a child of " + parent.name());
+      connection.closeNow(
+          child.name()
+              + " is not a child of "
+              + parent.name()
+              + ParentReferral.formatReferral(current.findOffice(child.parentId())));
     }
     return !connection.isClosed();
   }

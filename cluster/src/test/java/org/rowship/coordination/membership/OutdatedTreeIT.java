@@ -1,0 +1,96 @@
+package org.rowship.coordination.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.rowship.cluster.PortRange;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.testing.TestCluster;
+
+/** An office reconnects although its database has an outdated tree. */
+class OutdatedTreeIT {
+  private static final String PAIR = "head: {id: 1}\nhub-1: {id: 2, parent: head}";
+
+  @Test
+  void oldDiskFindsItsParentsNewAddressThroughAnotherOffice() throws Exception {
+    try (TestCluster cluster = startCluster(TestCluster.CHAIN)) {
+      Path disk = cluster.copyDisk("depot-1");
+      cluster.start("depot-1", ProcessKind.BOTH);
+      changeAddress(cluster, "hub-1");
+      cluster.restoreDisk("depot-1", disk);
+      cluster.start("depot-1", ProcessKind.BOTH);
+      assertReplicates(cluster, "depot-1", "head");
+    }
+  }
+
+  @Test
+  void restoredDatabaseFindsItsOnlyNeighborsNewAddress() throws Exception {
+    try (TestCluster cluster = startCluster(PAIR)) {
+      Backups backups = new Backups(cluster, "hub-1");
+      Path backup = backups.createBaseBackup();
+      changeAddress(cluster, "head");
+      backups.restoreBaseBackup(backup);
+      cluster.start("hub-1", ProcessKind.BOTH);
+      assertReplicates(cluster, "hub-1", "head");
+    }
+  }
+
+  @Test
+  void hubFindsItsFormerChildAndTheRestoredHeadOfficeAdmitsThatChild() throws Exception {
+    try (TestCluster cluster = startCluster(TestCluster.CHAIN)) {
+      Backups backups = new Backups(cluster, "head");
+      Path backup = backups.createBaseBackup();
+      cluster.kill("hub-1", ProcessKind.AGENT);
+      cluster.runCommand("office", "move", "depot-1", "--parent", "head").assertSuccess();
+      cluster.runCommand("office", "move", "hub-1", "--parent", "depot-1").assertSuccess();
+      assertReplicates(cluster, "head", "depot-1");
+      cluster.start("hub-1", ProcessKind.AGENT);
+      assertReplicates(cluster, "hub-1", "head");
+      cluster.waitUntilConverged();
+
+      backups.restoreBaseBackup(backup);
+      cluster.start("head", ProcessKind.BOTH);
+      assertReplicates(cluster, "depot-1", "head");
+      cluster.waitUntilValue("head", "SELECT parent_id FROM rowship.office WHERE id = 2", 3);
+      cluster.waitUntilConverged();
+    }
+  }
+
+  private static TestCluster startCluster(String offices) throws Exception {
+    TestCluster cluster =
+        new TestCluster(offices, "item: {}", "CREATE TABLE item (office text PRIMARY KEY)").start();
+    // The cluster's proxy forwards only to the original ports.
+    String leaf = Iterables.getLast(cluster.getOfficeNames());
+    Path file = cluster.getOffice(leaf).getDirectory().resolve("office.yaml");
+    Files.writeString(file, Files.readString(file).replaceFirst("(?m)^socks_proxy:.*$", ""));
+    cluster.kill(leaf, ProcessKind.AGENT);
+    cluster.start(leaf, ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    return cluster;
+  }
+
+  private static void changeAddress(TestCluster cluster, String office) throws Exception {
+    String address = "127.0.0.1:" + PortRange.reservePorts(1);
+    cluster.executeAsAdmin(
+        "head",
+        "UPDATE rowship.office SET address = '%s' WHERE name = '%s'".formatted(address, office));
+    cluster.waitUntilConverged();
+    Path file = cluster.getOffice(office).getDirectory().resolve("office.yaml");
+    Files.writeString(
+        file, Files.readString(file).replaceFirst("(?m)^listen:.*$", "listen: " + address));
+    assertThat(file).content().contains(address);
+    cluster.kill(office, ProcessKind.AGENT);
+    cluster.start(office, ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+  }
+
+  private static void assertReplicates(TestCluster cluster, String origin, String destination)
+      throws Exception {
+    cluster.execute(origin, "INSERT INTO item VALUES ('" + origin + "')");
+    cluster.waitUntilValue(
+        destination, "SELECT count(*) FROM item WHERE office = '" + origin + "'", 1);
+  }
+}
