@@ -69,13 +69,19 @@ class TokenHistoryIT {
   }
 
   @Test
-  void grantDoesNotWaitBehindACollisionWithAnotherOfficesBacklog() throws Exception {
+  void grantBehindACollisionWithAnotherOfficesBacklogHidesNoRow() throws Exception {
     try (Connection unused = blockHubChannelAtDepot()) {
       hub.execute("UPDATE note SET label = NULL");
       cluster.waitUntilValue("head", "SELECT count(label) FROM note", 0);
       head.execute("INSERT INTO note VALUES (3, 0, 'dock')");
-      // The collision alone would wait for a minute.
-      depot.execute(createCall("truck", formatKeys(7), "50 s"));
+      depot.assertFailure(createCall("truck", formatKeys(7), "5 s"), "RS002", "timed out");
+      assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM rowship.violation")).isZero();
+      // The collision stops waiting after a minute without progress.
+      depot.execute(createCall("truck", formatKeys(7), "105 s"));
+      assertThat(
+              cluster.queryString(
+                  "depot-1", "SELECT state FROM rowship.conflict WHERE kind = 'unique_violation'"))
+          .isEqualTo("provisional");
     }
     cluster.waitUntilConverged();
     assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM note")).isEqualTo(3);

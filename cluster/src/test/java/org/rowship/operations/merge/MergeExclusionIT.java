@@ -55,7 +55,8 @@ class MergeExclusionIT {
     String countRows = "SELECT count(*) FROM rowship.replaced_row";
     try (Connection head = cluster.connectAsAdmin("head");
         Connection depot = cluster.connectAsAdmin("depot")) {
-      for (int expectedCount : List.of(1, 0)) {
+      // The merge replicates the replaced winner and the conflict's entry.
+      for (int expectedCount : List.of(2, 0)) {
         ConflictRetention.deleteResolvedConflicts(head);
         cluster.waitUntilConverged();
         assertThat(Sql.query(depot, countRows, row -> row.getInt(1)))
