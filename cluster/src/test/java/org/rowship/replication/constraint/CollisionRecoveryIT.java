@@ -83,6 +83,36 @@ class CollisionRecoveryIT {
   }
 
   @Test
+  void rowThatATriggerSkipsOrModifiesStaysEvicted() throws Exception {
+    String insert =
+        "INSERT INTO parcel SELECT %s + n, 'return' || n, n FROM generate_series(1, 4) n";
+    editConcurrently(cluster, insert.formatted(900), insert.formatted(905));
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(
+          office,
+          """
+          CREATE FUNCTION alter_parcel() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            CASE NEW.id WHEN 901 THEN RETURN NULL; WHEN 902 THEN NEW.weight := 9; WHEN 903 THEN NEW.id := 900; ELSE END CASE;
+            RETURN NEW;
+          END $$;
+          CREATE TRIGGER alter_parcel BEFORE INSERT ON parcel FOR EACH ROW EXECUTE FUNCTION alter_parcel();
+          ALTER TABLE parcel ENABLE REPLICA TRIGGER alter_parcel""");
+    }
+    cluster.execute("head", "DELETE FROM parcel WHERE id BETWEEN 906 AND 909");
+    cluster.waitUntilConverged();
+    assertParcels(900, "904");
+    assertEverywhere(
+        cluster, "SELECT count(*) FROM rowship.conflict WHERE return_error LIKE '%trigger%'", "3");
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(office, "DROP TRIGGER alter_parcel ON parcel");
+    }
+    for (String office : cluster.getOfficeNames()) {
+      cluster.waitUntilValue(
+          office, "SELECT sum(weight) FROM parcel WHERE id BETWEEN 901 AND 904", 10);
+    }
+  }
+
+  @Test
   void evictsByADomainOverAnEnum() throws Exception {
     editConcurrently(
         cluster, "INSERT INTO roster VALUES (1, 'late')", "INSERT INTO roster VALUES (2, 'late')");

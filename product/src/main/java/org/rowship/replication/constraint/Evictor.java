@@ -41,6 +41,8 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
         WHERE NOT o.retired AND o.id <> rowship.get_office_id() AND r.format_version < 3)
       """;
 
+  private static final String TRIGGERED_DATA_CHANGE = "27000";
+
   private final Connection connection;
   private final TableConstraints table;
   private final DependencyVector dependencyVector;
@@ -136,8 +138,19 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
     violations.deleteEntries(changes);
     violations.requeueMerges(changes);
     rows.appendRows(changes, change -> new Arrival(0, 0));
+    checkReturned(changes);
     if (!table.foreignKeys().isEmpty() || table.hasDeferrableIndex()) {
       checks.addRows(changes, dependencyVector);
+    }
+  }
+
+  /** A replica trigger can skip, modify or delete a returning row, which has no other copy. */
+  private void checkReturned(List<Change> changes) throws SQLException {
+    if (!rows.findDifferentRows(changes).isEmpty()) {
+      throw new SQLException(
+          "an ENABLE ALWAYS or ENABLE REPLICA trigger skipped or modified a returning row of %s; make it an ordinary trigger"
+              .formatted(table.schemaVersion().tableName()),
+          TRIGGERED_DATA_CHANGE);
     }
   }
 

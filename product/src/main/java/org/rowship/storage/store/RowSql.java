@@ -54,6 +54,27 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
     return String.join(" AND ", comparisons);
   }
 
+  /**
+   * Returns the condition that {@code t} has the change ID and values of {@code u}. Both sides are
+   * printed here, because the origin's server can have another text form.
+   */
+  String getRowMatch() {
+    List<String> items = new ArrayList<>();
+    for (Column column : schemaVersion.valueColumns()) {
+      items.add(
+          "(%s)::%s AS %s"
+              .formatted(
+                  column.fromWire("u.v" + items.size()),
+                  column.declaredType(),
+                  column.getQuotedName()));
+    }
+    return "(t._origin, t._origin_counter) = (u.origin, u.counter) AND %s = (SELECT %s FROM (SELECT %s) c)"
+        .formatted(
+            schemaVersion.getValuesImage("t"),
+            schemaVersion.getValuesImage("c"),
+            String.join(", ", items));
+  }
+
   String getInsert(@Nullable ChangeRelation relation) {
     Map<String, String> values = getInsertValues();
     return "INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE SELECT %s%s"

@@ -223,6 +223,16 @@ public final class RowStore {
             + " AND t._origin = u.origin AND t._origin_counter = u.counter");
   }
 
+  /** Returns the changes whose rows are not stored with their IDs and values. */
+  public List<Change> findDifferentRows(List<Change> changes) throws SQLException {
+    ChangeRelation relation = ChangeRelation.ofRows(schemaVersion, changes).withId();
+    return findSkipped(
+        changes,
+        relation,
+        "SELECT array_agg(u.n) FROM %s, LATERAL (SELECT * FROM %s OFFSET 0) t WHERE %s"
+            .formatted(relation.toSql(), getLookup(false), rowSql.getRowMatch()));
+  }
+
   /** Deletes rows. The caller writes their tombstones. */
   public List<Change> deleteRows(List<Change> changes) throws SQLException {
     if (changes.isEmpty()) {
