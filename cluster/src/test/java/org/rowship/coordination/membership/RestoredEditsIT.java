@@ -209,6 +209,28 @@ class RestoredEditsIT {
     cluster.waitUntilConverged();
   }
 
+  @Test
+  void shipsRestoredTransactionsOfUnknownOrderTogether() throws Exception {
+    cluster.kill(DEPOT, ProcessKind.AGENT);
+    try (Connection second = cluster.connect(DEPOT)) {
+      Sql.execute(
+          second,
+          "BEGIN; INSERT INTO item SELECT i, repeat(md5(i::text), 30) FROM generate_series(5001, 8000) i");
+      cluster.execute(DEPOT, "INSERT INTO item VALUES (5000, 'first commit')");
+      Sql.execute(second, "COMMIT");
+    }
+    Backups backups = new Backups(cluster, DEPOT);
+    backups.restoreDump(backups.createDump());
+    try (Connection blocker = cluster.connect(HUB)) {
+      Sql.execute(blocker, "BEGIN; INSERT INTO item VALUES (5000, 'rolled back')");
+      cluster.start(DEPOT, ProcessKind.AGENT);
+      cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id >= 5000", 3001);
+      waitUntilBlocked(HUB, "item", 1);
+      assertThat(cluster.queryLong(HUB, "SELECT count(*) FROM item WHERE id >= 5000")).isZero();
+    }
+    cluster.waitUntilConverged();
+  }
+
   private static <T> FutureTask<T> startTask(Callable<T> body) {
     FutureTask<T> task = new FutureTask<>(body);
     new Thread(task).start();

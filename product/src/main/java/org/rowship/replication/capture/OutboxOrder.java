@@ -58,12 +58,14 @@ public final class OutboxOrder {
 
   /**
    * Selects, in order, each outbox row that meets {@code condition}, followed by the last counter
-   * of its transaction.
+   * of its transaction, and by whether the order of its origin's transactions is uncertain.
    */
   static String getRowQuery(String condition) {
     return """
-        SELECT record_send(o) || int8send(last_counter)
-        FROM rowship.outbox o JOIN (%s) t USING (origin, transaction_id)
+        SELECT record_send(o) || int8send(last_counter) || boolsend(is_uncertain)
+        FROM rowship.outbox o JOIN (
+          SELECT *, min(run_index) OVER w < max(run_index) OVER w AS is_uncertain FROM (%s) t WINDOW w AS (PARTITION BY origin)
+        ) t USING (origin, transaction_id)
         WHERE table_id <> 0 ORDER BY %s, counter
         """
         .formatted(getTransactionQuery(CHANGES.formatted(condition)), SORT_KEY);

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.CopyReader;
@@ -106,7 +107,8 @@ final class OutboxRecovery {
   private void captureRows(ConnectionPool pool, Connection connection, String condition)
       throws SQLException, InterruptedException {
     VersionVector captured = log.getLogged();
-    long previousCounter = 0;
+    ChangeId previousId = ChangeId.NONE;
+    boolean isUncertain = false;
     boolean isFlushed = false;
     try (CopyReader reader = new CopyReader(connection, OutboxOrder.getRowQuery(condition))) {
       for (byte[] image = reader.read(); image != null; image = reader.read()) {
@@ -115,17 +117,33 @@ final class OutboxRecovery {
           pool.run(LogFlusher::flushWal);
           isFlushed = true;
         }
-        long lastCounter = ByteBuffer.wrap(image).getLong(image.length - Long.BYTES);
-        if (lastCounter != previousCounter) {
-          assembler.commitTransaction();
-          previousCounter = lastCounter;
-        }
         Change change = StoredChanges.decodeRecord(image);
+        ChangeId lastId =
+            new ChangeId(
+                change.id().origin(),
+                ByteBuffer.wrap(image).getLong(image.length - Long.BYTES - 1));
+        if (!lastId.equals(previousId)) {
+          endTransaction(isUncertain, lastId.origin() != previousId.origin());
+          previousId = lastId;
+          isUncertain = image[image.length - 1] != 0;
+        }
         if (!captured.contains(change.id())) {
           assembler.addChange(change);
         }
       }
     }
-    assembler.commitTransaction();
+    endTransaction(isUncertain, /* endsOrigin= */ true);
+  }
+
+  private void endTransaction(boolean isUncertain, boolean endsOrigin)
+      throws SQLException, InterruptedException {
+    if (isUncertain) {
+      assembler.joinTransaction();
+    } else {
+      assembler.commitTransaction();
+    }
+    if (endsOrigin) {
+      assembler.appendJoined();
+    }
   }
 }

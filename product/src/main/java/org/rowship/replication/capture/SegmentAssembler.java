@@ -53,6 +53,12 @@ final class SegmentAssembler {
 
   private long committedBytes;
 
+  /** Transactions that will be one segment: its full blocks, and then the unencoded rest. */
+  private @Nullable LargeTransaction joinedBlocks;
+
+  private final List<Change> joined = new ArrayList<>();
+  private long joinedBytes;
+
   SegmentAssembler(
       int officeId,
       LogWriter writer,
@@ -94,8 +100,75 @@ final class SegmentAssembler {
     }
   }
 
+  /**
+   * Commits a transaction whose order among the other joined ones is unknown. They become visible
+   * together, except that a migration starts a segment. They must have one origin.
+   */
+  void joinTransaction() throws SQLException, InterruptedException {
+    LargeTransaction large = largeTransaction;
+    if (large != null) {
+      if (!transaction.isEmpty()) {
+        writeLargeBlock();
+      }
+      largeTransaction = null;
+      if (large.getTableIds().contains(Change.MIGRATION_TABLE_ID)) {
+        appendJoined();
+      }
+      Segment segment = finishSorted(large);
+      ChunkReader.forEachBlock(store, segment, this::addJoined);
+      deletePayload(requireNonNull(segment.chunkedPayload()));
+    } else if (!transaction.isEmpty()) {
+      sortSmallTransaction();
+      if (Change.containsMigration(transaction)) {
+        appendJoined();
+      }
+      addJoined(transaction);
+      transaction.clear();
+      transactionBytes = 0;
+    }
+  }
+
+  /** Ends the segment of the joined transactions, if there are any. */
+  void appendJoined() throws InterruptedException {
+    LargeTransaction blocks = joinedBlocks;
+    if (blocks != null) {
+      blocks.writeBlock(joined);
+      appendLargeSegment(blocks, blocks.finish());
+    } else if (!joined.isEmpty()) {
+      synchronized (this) {
+        flush();
+        committed.addAll(joined);
+        flush();
+      }
+    }
+    joinedBlocks = null;
+    joined.clear();
+    joinedBytes = 0;
+  }
+
+  private void addJoined(List<Change> changes) throws InterruptedException {
+    long byteCount = Change.sumByteCounts(changes);
+    if (!joined.isEmpty() && byteCount > 0 && joinedBytes + byteCount > BlockCodec.TARGET_BYTES) {
+      if (joinedBlocks == null) {
+        joinedBlocks = createLargeTransaction();
+      }
+      joinedBlocks.writeBlock(joined);
+      joined.clear();
+      joinedBytes = 0;
+    }
+    joined.addAll(changes);
+    joinedBytes += byteCount;
+  }
+
   void commitLargeTransaction(LargeTransaction large) throws SQLException, InterruptedException {
-    Segment segment = large.isUnsorted() ? sortLargeTransaction(large.finish()) : large.finish();
+    appendLargeSegment(large, finishSorted(large));
+  }
+
+  private Segment finishSorted(LargeTransaction large) throws SQLException, InterruptedException {
+    return large.isUnsorted() ? sortLargeTransaction(large.finish()) : large.finish();
+  }
+
+  private void appendLargeSegment(LargeTransaction large, Segment segment) {
     boolean isConstrained = large.getTableIds().stream().anyMatch(constraints::isConstrained);
     appendAfterCommitted(List.of(segment.withDependencyVector(getDependencyVector(isConstrained))));
   }

@@ -1,0 +1,28 @@
+# Commit order broke after a restore
+
+**Found by** the tester of known bugs.
+
+## A dump's uncaptured transactions
+
+A reader at the head office saw the second commit without the first.
+
+**Cause.** A dump has no commit timestamps, so the transactions were ordered by their last writes. Both commit orders give the same
+dump, so the order cannot be recovered.
+
+**Fix.** If the timestamps of an origin's uncaptured transactions are missing or contradict each other, `SegmentAssembler` joins
+them into one segment, which becomes visible at once. Each is still sorted by itself, and a migration still starts a segment.
+
+**Test.** `RestoredEditsIT.shipsRestoredTransactionsOfUnknownOrderTogether`.
+
+**Cost.** Such a backlog is one large transaction. A replica trigger can still see the wrong order within it.
+
+## Open: a transaction that was open in a fragmented backup
+
+With over 4,096 counter gaps, the restored office closes them without proof. It gets its later commits back first, and the hidden
+transaction by anti-entropy. No fix was built; these were considered:
+
+| Option | Obstacle |
+|---|---|
+| Keep the gaps open until the neighbors have answered | Their number is unbounded, and each hello and segment would carry them |
+| Omit the closed gaps from the hello | The log and apply would drop the returning changes as known. It needs version vectors that can shrink |
+| Hold the returning changes until the comparison ends | Each such restore would wait for a scan of all tables |
