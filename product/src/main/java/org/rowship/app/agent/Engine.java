@@ -12,6 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.LateEditSession;
+import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
@@ -51,6 +52,7 @@ final class Engine implements Replication {
   private final OfficeContext office;
   private final ApplyWiring apply;
   final SnapshotWiring snapshots;
+  final HistoryGuard historyGuard;
   private final TokenWiring tokens;
   private final SegmentWriter segmentWriter;
   private final LocalOffice local;
@@ -72,6 +74,7 @@ final class Engine implements Replication {
     segmentWriter =
         new SegmentWriter(
             office.officeId, office.log, office.writer, office.pool, unlogged, apply.constraints);
+    historyGuard = EntropyWiring.createHistoryGuard(office, this);
     local =
         new LocalOffice(
             office.origin,
@@ -84,7 +87,7 @@ final class Engine implements Replication {
             unlogged::recordHello,
             snapshots.sender,
             snapshots.receiver,
-            EntropyWiring.createHistoryGuard(office, this),
+            historyGuard,
             Ticker.systemTicker());
     peers =
         new Peers(

@@ -36,6 +36,7 @@ final class EntropyWiring {
   }
 
   static void start(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin) {
+    engine.historyGuard.startSampleExchange(engine, rpc);
     new ComparisonService(
             office.database,
             engine,

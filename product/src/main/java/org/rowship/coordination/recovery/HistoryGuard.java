@@ -3,7 +3,9 @@ package org.rowship.coordination.recovery;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.rowship.core.segment.Mark;
@@ -15,6 +17,8 @@ import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.HistoryCheck;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.replication.snapshot.OutgoingSnapshots;
@@ -35,6 +39,9 @@ public final class HistoryGuard implements HistoryCheck {
   private final SampleSelector samples;
   private final Supplier<CompletableFuture<?>> captureCommitted;
 
+  /** What each rebuilt neighbor had acknowledged before its empty hello reset its mark. */
+  private final Map<Integer, VersionVector> formerMarks = new ConcurrentHashMap<>();
+
   public HistoryGuard(
       long origin,
       SegmentLog log,
@@ -46,6 +53,11 @@ public final class HistoryGuard implements HistoryCheck {
     this.pool = pool;
     samples = new SampleSelector(log, pool);
     this.captureCommitted = captureCommitted;
+  }
+
+  /** Lets this office and the others ask each other for samples. */
+  public void startSampleExchange(Replication replication, Rpc rpc) {
+    samples.startExchange(replication, rpc);
   }
 
   @Override
@@ -72,6 +84,9 @@ public final class HistoryGuard implements HistoryCheck {
   public void checkHello(int peerId, Message.Hello hello, Mark mark)
       throws SQLException, InterruptedException, ExecutionException {
     checkFormat1Verdicts(peerId, hello, mark);
+    if (!hello.hasRows()) {
+      formerMarks.merge(peerId, mark.versionVector().filterOffice(officeId), VersionVector::union);
+    }
     VersionVector claimed = hello.logged().filterOffice(officeId);
     if (!log.getLogged().containsAll(claimed.filterOrigin(origin))) {
       // A snapshot transfer includes rows that are not captured yet.
@@ -108,6 +123,17 @@ public final class HistoryGuard implements HistoryCheck {
     }
   }
 
+  @Override
+  public void checkFirstCopy(int peerId, VersionVector received) {
+    if (!formerMarks
+        .getOrDefault(peerId, VersionVector.EMPTY)
+        .containsAll(received.filterOffice(officeId))) {
+      throw new LinkException(
+          "office %d has got this office's changes with its first copy; reconnecting to compare them"
+              .formatted(peerId));
+    }
+  }
+
   /** Returns whether the peer has yet to learn that this office needs samples. */
   private synchronized boolean recordUnprovenChanges(
       UnprovenHistory history, VersionVector claimed, Mark mark, HistoryProof proof)
@@ -121,18 +147,13 @@ public final class HistoryGuard implements HistoryCheck {
             .union(OwnHistory.DISCARDED.readChanges(connection))
             .intersect(claimed)
             .subtract(readDeliveredChanges(connection, history.peerId(), mark))
+            .subtract(formerMarks.getOrDefault(history.peerId(), VersionVector.EMPTY))
             .subtract(OwnHistory.CHECKED.readChanges(connection))
             .union(history.withdrawRequests(proof::hasMatchIn))
             .subtract(proof.getProvenChanges());
     VersionVector own = log.getLogged().filterOffice(officeId);
-    // Otherwise nothing suggests a step back in time, and the peer's samples or the comparison
-    // decide.
-    VersionVector lost = claimed.subtract(own);
     history.recordChanges(
-        unproven
-            .filterOrigins(earlier -> !lost.getCounters(earlier).isEmpty())
-            .union(unproven.intersect(OwnHistory.DISCARDED.readChanges(connection))),
-        /* needsStaging= */ true);
+        selectStagedChanges(history, unproven, claimed.subtract(own)), /* needsStaging= */ true);
     history.recordChanges(unproven, /* needsStaging= */ false);
     if (!own.containsAll(claimed)) {
       // This peer has the history that went on, so the other neighbors can prove nothing more.
@@ -143,6 +164,28 @@ public final class HistoryGuard implements HistoryCheck {
     connection.commit();
     connection.setAutoCommit(true);
     return !requested.containsAll(unproven);
+  }
+
+  /**
+   * A retired office gets no snapshot that could replace its changes. An earlier incarnation that
+   * lacks nothing that the head office has counts as a cold backup, and is only compared.
+   */
+  private VersionVector selectStagedChanges(
+      UnprovenHistory history, VersionVector unproven, VersionVector lost) throws SQLException {
+    Connection connection = history.connection();
+    if (unproven.isEmpty()
+        || Sql.queryBoolean(connection, "SELECT is_called FROM rowship.retirement")) {
+      return VersionVector.EMPTY;
+    }
+    boolean isPeerHead =
+        Sql.queryBoolean(
+            connection,
+            "SELECT EXISTS (SELECT FROM rowship.office WHERE id = ? AND parent_id = 0)",
+            history.peerId());
+    return unproven
+        .filterOrigins(
+            other -> !isPeerHead || other == origin || !lost.getCounters(other).isEmpty())
+        .union(unproven.intersect(OwnHistory.DISCARDED.readChanges(connection)));
   }
 
   /** After a move, the new neighbor has got this office's changes through the others. */

@@ -6,7 +6,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.segment.Segment;
@@ -17,6 +19,8 @@ import org.rowship.core.version.CounterBlocks;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.routing.Rpc;
+import org.rowship.replication.progress.Replication;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.storage.log.SegmentLog;
 
@@ -35,10 +39,24 @@ final class SampleSelector {
 
   private final SegmentLog log;
   private final ConnectionPool pool;
+  private final CompletableFuture<RemoteSamples> remote = new CompletableFuture<>();
 
   SampleSelector(SegmentLog log, ConnectionPool pool) {
     this.log = log;
     this.pool = pool;
+  }
+
+  void startExchange(Replication replication, Rpc rpc) {
+    remote.complete(new RemoteSamples(replication, rpc, this::findLoggedSamples));
+  }
+
+  private List<History.Sample> findLoggedSamples(int channel, VersionVector candidates)
+      throws SQLException {
+    List<History.Sample> samples = findSamples(channel, candidates);
+    pool.call(connection -> SampleArchive.readSamples(connection, channel)).stream()
+        .filter(sample -> candidates.contains(sample.id()))
+        .forEach(samples::add);
+    return samples;
   }
 
   List<History.Sample> selectSamples(int peerId) throws SQLException {
@@ -60,7 +78,8 @@ final class SampleSelector {
    * restarted. It cannot check the newest samples, so the link is reopened with ones that it can. A
    * peer asks for the same by naming its own origins among its samples.
    */
-  void prepareOlderSamples(int peerId, Message.Hello hello) throws SQLException {
+  void prepareOlderSamples(int peerId, Message.Hello hello)
+      throws SQLException, InterruptedException, ExecutionException {
     VersionVector known = log.getLogged().filterOffice(peerId);
     Set<Long> origins = new HashSet<>(known.subtract(hello.logged()).asMap().keySet());
     origins.remove(hello.origin());
@@ -89,6 +108,7 @@ final class SampleSelector {
     if (!unsampled.isEmpty()) {
       samples.addAll(
           pool.call(connection -> HistorySamples.findStoredSamples(connection, unsampled)));
+      samples.addAll(remote.get().requestSamples(peerId, unsampled.intersect(log.getLogStart())));
     }
     olderSamples.put(
         peerId,

@@ -5,6 +5,7 @@ import java.util.concurrent.ExecutionException;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
+import org.rowship.core.version.VersionVector;
 
 /** Detects, in a handshake, an office that was cloned or rolled back. */
 public interface HistoryCheck {
@@ -22,4 +23,10 @@ public interface HistoryCheck {
    */
   void checkHello(int peerId, Message.Hello hello, Mark mark)
       throws SQLException, InterruptedException, ExecutionException;
+
+  /**
+   * Throws {@link LinkException} if the handshake must be repeated, because a peer whose hello had
+   * no rows has {@code received} this office's changes from another office.
+   */
+  default void checkFirstCopy(int peerId, VersionVector received) {}
 }

@@ -278,6 +278,9 @@ public final class PeerSession implements LinkListener {
   }
 
   private void recordProgress(Message.Progress progress, Shipper shipper) {
+    if (!peerHasRows && !shipper.hasSentSnapshot()) {
+      local.historyCheck().checkFirstCopy(link.getPeerId(), progress.logged());
+    }
     peerLogged = peerLogged.union(progress.logged());
     shipper.recordStated(progress.logged());
     markTracker.recordFlushed(peerLogged.subtract(progress.unflushed()));

@@ -59,6 +59,7 @@ final class Shipper {
    */
   private @Nullable Long incompletePayloadId;
 
+  private boolean hasSentSnapshot;
   private int lastTurn;
   private long deadlineNanos;
 
@@ -105,7 +106,12 @@ final class Shipper {
     return log.getLogStart().union(withheld).subtract(peerVersionVector.toVersionVector());
   }
 
+  boolean hasSentSnapshot() {
+    return hasSentSnapshot;
+  }
+
   void startSnapshot(SnapshotHeader header) {
+    hasSentSnapshot = true;
     boolean isGrowth =
         incompletePayloadId != null && incompletePayloadId == header.chunkedPayload().id();
     frames.write(
