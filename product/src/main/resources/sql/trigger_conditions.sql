@@ -2,6 +2,7 @@
 -- or removes it unless "is_replicated". PostgreSQL has no other way to suppress an ENABLE ALWAYS trigger without a lock.
 DECLARE
   replaced record;
+  own_path text := current_setting('search_path');
 BEGIN
   -- The statements below fire the event trigger that runs this block.
   PERFORM set_config('rowship.is_replacing_triggers', 'on', true);
@@ -11,7 +12,11 @@ BEGIN
       FROM (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) tree (relid)
         JOIN pg_trigger g ON tgrelid = relid AND NOT tgisinternal JOIN pg_proc p ON p.oid = tgfoid
       WHERE pronamespace::regnamespace::text NOT IN ('rowship', 'rowship_shadow'))
-    SELECT g.tgname, g.tgrelid::regclass, concat(
+    SELECT g.tgname, g.tgrelid::regclass,
+      ARRAY(SELECT refobjid FROM pg_depend WHERE (classid, objid) = ('pg_trigger'::regclass, g.oid)) AS dependencies,
+      -- IS DISTINCT FROM, NULLIF and CASE cannot qualify their operator.
+      (SELECT string_agg(DISTINCT oprnamespace::regnamespace::text, ', ') FROM pg_depend JOIN pg_operator o ON o.oid = refobjid
+        WHERE (classid, objid, refclassid) = ('pg_trigger'::regclass, g.oid, 'pg_operator'::regclass)) AS operator_schemas, concat(
       CASE WHEN tgconstraint = 0 THEN 'CREATE OR REPLACE' ELSE format('DROP TRIGGER %I ON %s; CREATE', tgname, tgrelid::regclass) END, part[1],
       CASE WHEN new_argument IS NULL THEN own_suffix
         WHEN starts_with(own_suffix, 'WHEN') THEN format('WHEN (NOT rowship.skips_trigger(%s) AND %s', new_argument, substr(own_suffix, 7))
@@ -35,10 +40,20 @@ BEGIN
     WHERE tgparentid = 0 AND old_argument IS DISTINCT FROM new_argument
   LOOP
     BEGIN
+      PERFORM set_config('search_path', concat_ws(', ', 'pg_catalog', replaced.operator_schemas, 'pg_temp'), true);
       EXECUTE replaced.script;
+      PERFORM pg_catalog.set_config('search_path', own_path, true);
+      IF EXISTS (SELECT FROM pg_trigger g JOIN pg_depend ON (classid, objid) = ('pg_trigger'::regclass, g.oid)
+        WHERE (g.tgrelid, g.tgname) = (replaced.tgrelid, replaced.tgname) AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+          AND refobjid <> ALL (replaced.dependencies || 'rowship.skips_trigger'::regproc::oid)) THEN
+        RAISE ambiguous_function USING MESSAGE = 'its text names another function or operator now';
+      END IF;
     EXCEPTION WHEN insufficient_privilege THEN
       RAISE WARNING 'cannot change the WHEN clause of the trigger % on %: %', replaced.tgname, replaced.tgrelid, SQLERRM
         USING HINT = 'Repeat its ALTER TABLE ... ENABLE statement as a superuser.';
+    WHEN ambiguous_function OR undefined_function THEN
+      RAISE WARNING 'cannot change the WHEN clause of the trigger % on %: %', replaced.tgname, replaced.tgrelid, SQLERRM
+        USING HINT = 'Add NOT rowship.is_internal_write() to that clause.';
     END;
   END LOOP;
   PERFORM set_config('rowship.is_replacing_triggers', '', true);

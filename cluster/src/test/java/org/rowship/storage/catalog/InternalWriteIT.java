@@ -94,6 +94,27 @@ class InternalWriteIT {
   }
 
   @Test
+  void conditionKeepsAnOperatorThatItsTextCannotQualify() throws Exception {
+    String definition = "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgname = 'recoded'";
+    cluster.executeAsAdmin("depot", "CREATE EXTENSION hstore; CREATE EXTENSION citext");
+    cluster.execute(
+        "depot",
+        """
+        CREATE TRIGGER recoded AFTER UPDATE ON parcel FOR EACH ROW
+          WHEN (hstore('code', OLD.code) IS DISTINCT FROM hstore('code', NEW.code) AND OLD.code::citext IS DISTINCT FROM NEW.code::citext)
+          EXECUTE FUNCTION record_change();
+        ALTER TABLE parcel ENABLE ALWAYS TRIGGER recoded
+        """);
+    assertThat(cluster.queryString("depot", definition)).contains("rowship.skips_trigger");
+    cluster.execute(
+        "depot",
+        "INSERT INTO parcel VALUES (21, 'a'); UPDATE parcel SET code = 'A'; UPDATE parcel SET code = 'b'");
+    cluster.execute("depot", "DROP TRIGGER recoded ON parcel");
+    assertThat(cluster.queryString("depot", AUDIT)).isEqualTo("INSERT UPDATE UPDATE UPDATE");
+    cluster.waitUntilConverged();
+  }
+
+  @Test
   void tokenTransferIsHidden() throws Exception {
     cluster.execute("head", "CALL rowship.acquire_token('rate', '{\"id\": 1}', '100s')");
     cluster.execute("head", "INSERT INTO rate VALUES (1, 0)");
