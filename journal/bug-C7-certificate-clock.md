@@ -5,3 +5,7 @@ not valid for 35 days. After the clock's correction no renewal was due, and one 
 
 `CertificateRenewer` now also renews a certificate that is not yet valid, and accepts the earlier expiry then.
 `EnrolmentIT.headOfficeRenewsACertificateThatItIssuedUnderAWrongClock` shows it. There is no cost.
+
+The tester of the operator's tools then broke that fix: a head office that started 4 years behind issued itself a certificate that was
+expired after the correction, and the next check was an hour later. Only a failed renewal now delays the next check, so the
+certificate is read every 5 s. `EnrolmentIT.runningHeadOfficeRenewsACertificateThatHasBecomeDue` shows it.

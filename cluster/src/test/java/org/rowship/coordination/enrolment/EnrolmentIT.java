@@ -25,6 +25,7 @@ import org.rowship.platform.pki.CertificateAuthority;
 import org.rowship.platform.pki.OfficeCredentials;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 class EnrolmentIT {
   private static final String SCHEMA = "CREATE TABLE item (id int PRIMARY KEY)";
@@ -182,6 +183,26 @@ class EnrolmentIT {
 
     cluster.execute("depot-1", "INSERT INTO item VALUES (400)");
     cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id = 400", 1);
+  }
+
+  @Test
+  void runningHeadOfficeRenewsACertificateThatHasBecomeDue() throws Exception {
+    // The agent's first check finds nothing to renew.
+    Thread.sleep(CertificateRenewer.CHECK_INTERVAL.multipliedBy(2).toMillis());
+    OfficeCredentials original = OfficeCredentials.read(getTlsDirectory("head"));
+    var old =
+        CertificateAuthority.open(
+                EnrolmentService.getAuthorityDirectory(cluster.getOffice("head").getDirectory()))
+            .certifyKey(
+                1,
+                original.certificate().getPublicKey(),
+                Instant.now().minus(Duration.ofDays(100)));
+    new OfficeCredentials(original.privateKey(), old, original.authorityCertificate())
+        .write(getTlsDirectory("head"));
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(OfficeCredentials.read(getTlsDirectory("head")).certificate().getNotAfter())
+                .isAfter(old.getNotAfter()));
   }
 
   @Test

@@ -24,7 +24,7 @@ final class CertificateRenewer {
   private static final Logger LOG = LoggerFactory.getLogger(CertificateRenewer.class);
   private static final Duration RENEWAL_AGE = Duration.ofDays(90);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration IDLE_INTERVAL = Duration.ofHours(1);
+  private static final Duration RETRY_INTERVAL = Duration.ofHours(1);
 
   private final Path tlsDirectory;
   private final Rpc rpc;
@@ -42,12 +42,14 @@ final class CertificateRenewer {
     }
     try {
       OfficeCredentials current = OfficeCredentials.read(tlsDirectory);
-      Instant issuedAt =
-          current.certificate().getNotAfter().toInstant().minus(Certificates.OFFICE_LIFETIME);
-      if (Instant.now().isAfter(issuedAt.plus(RENEWAL_AGE)) || isNotYetValid(current)) {
+      if (isDue(current)) {
         byte[] response =
             rpc.call(headId, ENDPOINT, current.certificate().getEncoded(), CALL_TIMEOUT);
         installCertificate(current, Certificates.parseCertificate(response));
+        current = OfficeCredentials.read(tlsDirectory);
+      }
+      if (!isDue(current)) {
+        return; // A clock step can make it due at any time.
       }
     } catch (IOException | GeneralSecurityException e) {
       if (e instanceof RpcException failure && failure.isTimeout()) {
@@ -55,7 +57,13 @@ final class CertificateRenewer {
       }
       LOG.warn("Cannot renew this office's certificate: {}", e.getMessage());
     }
-    nextCheck = Deadline.after(IDLE_INTERVAL);
+    nextCheck = Deadline.after(RETRY_INTERVAL);
+  }
+
+  private static boolean isDue(OfficeCredentials credentials) {
+    Instant issuedAt =
+        credentials.certificate().getNotAfter().toInstant().minus(Certificates.OFFICE_LIFETIME);
+    return Instant.now().isAfter(issuedAt.plus(RENEWAL_AGE)) || isNotYetValid(credentials);
   }
 
   /** The head office renews its own certificate by its own clock, which may have been ahead. */
