@@ -8,7 +8,7 @@ BEGIN
   PERFORM set_config('rowship.is_replacing_triggers', 'on', true);
   FOR replaced IN
     WITH member AS (
-      SELECT g.*, pg_get_triggerdef(g.oid) AS definition, g.tgenabled IN ('A', 'R') AS is_replica
+      SELECT g.*, pg_get_triggerdef(g.oid) AS definition, g.tgenabled IN ('A', 'R') AS is_replica, lower(prosrc) AS body
       FROM (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) tree (relid)
         JOIN pg_trigger g ON tgrelid = relid AND NOT tgisinternal JOIN pg_proc p ON p.oid = tgfoid
       WHERE pronamespace::regnamespace::text NOT IN ('rowship', 'rowship_shadow'))
@@ -34,7 +34,13 @@ BEGIN
         FROM member c WHERE c.oid = g.oid OR c.tgname = g.tgname AND c.tgparentid <> 0
           AND g.tgrelid IN (SELECT relid FROM pg_partition_ancestors(c.tgrelid))) family (has_replica, restore_modes),
       -- The bits of tgtype are 4 for INSERT, 8 for DELETE and 16 for UPDATE.
-      LATERAL (SELECT EXISTS (SELECT FROM member i WHERE i.tgfoid = g.tgfoid AND i.is_replica AND i.tgtype & 4 <> 0)) i (sees_inserts),
+      LATERAL (SELECT bool_or(i.tgfoid = g.tgfoid), regexp_split_to_array(string_agg(i.body, ' '), '\W+')
+        FROM member i WHERE i.is_replica AND i.tgtype & 4 <> 0) inserters (has_same_function, names),
+      -- Another function undoes this one's work if it names each table that this one writes and each routine that it calls.
+      LATERAL (SELECT (has_same_function OR bool_and(target[1] = ANY (names))) IS TRUE
+        FROM regexp_matches(g.body, '\m(?:delete\s+from|update|into|perform|call)\s+(?:only\s+)?(?:[\w"]+\.)?"?(\w+)', 'g') target
+        WHERE target[1] IN (SELECT lower(relname) FROM pg_class
+          UNION ALL SELECT lower(proname) FROM pg_proc WHERE pronamespace <> 'pg_catalog'::regnamespace)) i (sees_inserts),
       LATERAL (SELECT CASE WHEN is_replicated AND has_replica AND strpos(own_suffix, 'rowship.is_internal_write()') = 0
         AND (tgtype & 16 <> 0 OR tgtype & 8 <> 0 AND NOT sees_inserts) THEN sees_inserts::text END) n (new_argument)
     WHERE tgparentid = 0 AND old_argument IS DISTINCT FROM new_argument

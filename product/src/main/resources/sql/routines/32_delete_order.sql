@@ -17,7 +17,7 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.mark_delete(setting_name text) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   stored pg_catalog.text := pg_catalog.current_setting(setting_name, true);
-  marks bigint[] := CASE WHEN pg_catalog.textne(stored, '') THEN stored ELSE '{NULL}' END;
+  marks bigint[] := CASE WHEN pg_catalog.textne(stored, '') THEN stored::pg_catalog.int8[] ELSE ARRAY[NULL::pg_catalog.int8] END;
   depth_index int := pg_catalog.int4pl(pg_catalog.pg_trigger_depth(), 1);
 BEGIN
   IF marks[depth_index] IS NULL THEN

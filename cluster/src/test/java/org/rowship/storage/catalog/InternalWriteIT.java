@@ -67,6 +67,40 @@ class InternalWriteIT {
   }
 
   @Test
+  void separateFunctionsForOneLocalTableBothSeeAnEviction() throws Exception {
+    cluster.execute(
+        "depot",
+        """
+        CREATE TABLE parcel_copy (id int PRIMARY KEY);
+        CREATE FUNCTION insert_copy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.parcel_copy VALUES (NEW.id); RETURN NULL; END';
+        CREATE FUNCTION delete_copy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM public.parcel_copy WHERE id = OLD.id; RETURN NULL; END';
+        CREATE TRIGGER insert_copy AFTER INSERT ON parcel FOR EACH ROW EXECUTE FUNCTION insert_copy();
+        CREATE TRIGGER delete_copy AFTER DELETE ON parcel FOR EACH ROW EXECUTE FUNCTION delete_copy();
+        ALTER TABLE parcel ENABLE ALWAYS TRIGGER delete_copy; ALTER TABLE parcel ENABLE ALWAYS TRIGGER insert_copy
+        """);
+    try {
+      cluster.cutLink("depot");
+      cluster.execute("depot", "INSERT INTO parcel VALUES (31, 'a')");
+      cluster.execute("head", "INSERT INTO parcel VALUES (32, 'b'); UPDATE parcel SET code = 'a'");
+      cluster.healLink("depot");
+      cluster.waitUntilValue("depot", "SELECT string_agg(id::text, ' ') FROM parcel", "32");
+      assertThat(cluster.queryStrings("depot", "TABLE parcel_copy")).containsExactly("32");
+      cluster.execute("head", "UPDATE parcel SET code = 'c' WHERE id = 32");
+      cluster.waitUntilValue("depot", "SELECT count(*) FROM parcel JOIN parcel_copy USING (id)", 2);
+    } finally {
+      cluster.execute("depot", "DROP FUNCTION insert_copy, delete_copy CASCADE");
+    }
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void deleteIsCapturedWithoutArrayNulls() throws Exception {
+    cluster.execute("head", "INSERT INTO parcel VALUES (41)");
+    cluster.execute("head", "SET array_nulls = off; DELETE FROM parcel");
+    cluster.waitUntilValue("depot", AUDIT, "INSERT DELETE");
+  }
+
+  @Test
   void emptyingTheTablesForAnAdoptionKeepsLocalRows() throws Exception {
     cluster.execute("depot", "INSERT INTO parcel VALUES (5); INSERT INTO note VALUES (5)");
     try (Connection admin =
