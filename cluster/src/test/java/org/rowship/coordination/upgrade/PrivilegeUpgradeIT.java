@@ -142,11 +142,25 @@ class PrivilegeUpgradeIT {
 
   @Test
   @Order(3)
-  void deferredRowsNeedThePrivilegeAndKeepTheSizeLimit() {
+  void deferredRowsNeedThePrivilegeAndKeepTheSizeLimit() throws SQLException {
     assertThatThrownBy(PrivilegeUpgradeIT::forgeReplacedRow)
         .hasMessageContaining("needs SELECT and UPDATE");
-    assertThatThrownBy(() -> cluster.execute(HEAD, KEEP_LOSER.formatted(2)))
-        .hasMessageContaining("Rowship replicates at most");
+    try (Connection admin = cluster.connectAsAdmin(HEAD)) {
+      admin.setAutoCommit(false);
+      Sql.execute(admin, KEEP_LOSER.formatted(2));
+      assertThat(
+              Sql.queryLong(
+                  admin,
+                  "SELECT length(replaced_row ->> 'content') FROM rowship.conflict WHERE row_key = '{\"id\": 2}'"))
+          .isEqualTo(34_000_002);
+      assertThat(
+              Sql.queryLong(
+                  admin,
+                  "SELECT count(*) FROM rowship.format1_replaced_row WHERE NOT rowship.is_publishable(row_values)"))
+          .as("only the row that 0.2.0 has deferred exceeds the limit")
+          .isOne();
+      admin.rollback();
+    }
   }
 
   @Test

@@ -319,6 +319,8 @@ final class GuardIT {
             "get_server_time_zone public definer",
             "get_server_setting public definer",
             "pin_extension_function agent definer",
+            "synchronize_database_properties agent definer",
+            "list_exported_snapshots agent definer",
             "restore_publication agent definer",
             "lock_published_tables definer",
             "exchange_files agent definer",
