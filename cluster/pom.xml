@@ -89,6 +89,26 @@
               </target>
             </configuration>
           </execution>
+          <execution>
+            <id>known-issues</id>
+            <phase>verify</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <skip>${skipTests}</skip>
+              <target>
+                <property environment="env"/>
+                <property name="env.ROWSHIP_PYTHON" value="/usr/bin/python3"/>
+                <exec executable="${env.ROWSHIP_PYTHON}" dir="${root.directory}" failonerror="true">
+                  <arg line="-B -m doctest known_issues/results.py"/>
+                </exec>
+                <exec executable="${env.ROWSHIP_PYTHON}" dir="${root.directory}" failonerror="true">
+                  <arg line="-B -m known_issues"/>
+                </exec>
+              </target>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

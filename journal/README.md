@@ -94,3 +94,93 @@ and *witness* for history sample.
 - [Speed review](speed-review.md): faults that the asynchronous log and pipelining had introduced.
 - [Unflushed state](unflushed-state.md): reports that a crash could have made untrue.
 - [Final review of 0.1.0](final-review.md): faults in that release's last changes.
+
+## Bugs
+
+An ID names the class: L for lost data, S for security, C for crashes and stops, W for wrong answers, T for stalls and X for tests.
+
+- [L1](bug-L1-provisional-eviction.md): an insert destroyed a provisionally evicted row.
+- [L2](bug-L2-internal-writes.md): Rowship's own writes fired replica triggers.
+- [L3](bug-L3-row-type-layout.md): a table exchange corrupted stored values of the table's row type.
+- [L4](bug-L4-nested-order.md): a trigger's changes arrived before the statement that fired it.
+- [L5](bug-L5-token-deletes-row.md): a token call deleted a row that the head office had not received.
+- [L6](bug-L6-trigger-takes-token.md): an insert whose trigger deleted the row took the token.
+- [L7](bug-L7-sequence-ranges.md): sequences gave two offices the same key.
+- [L8](bug-L8-keys-after-restore.md): keys repeated after a restore.
+- [L9](bug-L9-users-settings.md): users' expressions ran under another DateStyle or search path.
+- [L10](bug-L10-dropped-loser-values.md): DROP COLUMN destroyed the values of open losers.
+- [L11](bug-L11-bulk-resolution.md): the console's bulk resolution overwrote later edits.
+- [L12](bug-L12-unlogged-replaced-rows.md): a resolution replaced rows that no log kept.
+- [L13](bug-L13-unshipped-edits.md): checks passed while saved edits existed at only one office.
+- [L14](bug-L14-recovery-discards.md): `office recover` discarded relayed changes and resolutions.
+- [L15](bug-L15-incomplete-handover.md): a retired office handed over too little, or too much.
+- [L16](bug-L16-unsafe-repairs.md): repairs spread damage or reverted edits, and a snapshot omitted commits.
+- [L17](bug-L17-subscription-trigger.md): a write by a subscription's trigger never replicated.
+- [L18](bug-L18-migration-reads-missing-rows.md): a migration copied no rows at an office that awaited a snapshot.
+- [L19](bug-L19-second-writers.md): a key had two writers after a restore, a retirement or a reuse.
+- [L20](bug-L20-history-without-samples.md): a memory rollback lost edits, and a restore made false conflicts.
+- [L21](bug-L21-migration-differs-by-office.md): a migration acted differently at each office.
+- [L21](bug-L21-text-casts.md): a user's cast or a text form changed a value at other offices.
+- [L22](bug-L22-extension-table.md): a dump lost the saved rows of an extension's table.
+- [L23](bug-L23-adopted-row-loses.md): an adopted row lost to a change that must lose.
+- [L24](bug-L24-call-shares-transaction.md): a token call left its last transaction open.
+- [L25](bug-L25-stale-plan-constant.md): a COPY that waited for DDL left a stale answer in its session's plans.
+- [L27](bug-L27-dump-during-rewrite.md): a dump that started during a rewriting migration had an empty table.
+- [L28](bug-L28-restored-prepared-transaction.md): a prepared transaction in a restored backup was applied twice.
+- [L29](bug-L29-snapshot-before-table-token.md): a snapshot from before the upgrade ignored the table token.
+- [L30](bug-L30-skipped-return.md): a replica trigger destroyed a returning row.
+- [L40](bug-L40-empty-token-cascade.md): a token call without a write deleted local rows.
+- [S1](bug-S1-join-text.md): `join` ran users' text as SQL.
+- [S2](bug-S2-code-as-the-agent.md): an ordinary role ran code as the agent's role.
+- [S3](bug-S3-guard-escalation.md): the agent's role, and so any table's owner, became a superuser.
+- [S4](bug-S4-invalid-token-key.md): a token request with a null key stopped the other offices.
+- [S5](bug-S5-deferred-replaced-rows.md): any role could forge the conflict log, and a large row stopped the agent.
+- [S6](bug-S6-lost-privileges.md): a first copy, `join` or the fix script lost row security or a privilege.
+- [S7](bug-S7-disclosed-values.md): the status views and a token error disclosed values and keys.
+- [S8](bug-S8-any-role-blocks-the-agent.md): any role could block the agent, or skip guarded triggers.
+- [S9](bug-S9-erasure.md): the erasure runbook left the data.
+- [C1](bug-C1-unbounded-reads.md): reads without a byte limit exhausted the heap at each start.
+- [C2](bug-C2-sort-memory.md): capture's sort exhausted the heap at each start.
+- [C3](bug-C3-migrations-that-fail-elsewhere.md): the head office accepted migrations that no other office could run.
+- [C4](bug-C4-endless-exchange.md): a first copy or an exchange never ended.
+- [C5](bug-C5-rows-that-block.md): one valid row blocked a channel, or all constraint checks.
+- [C6](bug-C6-lost-migration.md): a migration did not arrive while an office was invited or ran 0.1.0.
+- [C7](bug-C7-certificate-clock.md): one start with a wrong clock disconnected the head office.
+- [C7](bug-C7-outdated-tree.md): a restored, recovered or moved office never reconnected.
+- [C8](bug-C8-false-halts-and-restarts.md): a false clone, and restarts beside `NOTIFY`.
+- [C8](bug-C8-lock-timeout-exit.md): the agent exited if DDL started while it built a snapshot.
+- [C8](bug-C8-outbox-recovery.md): faults during a slot's replacement hung or halted the agent.
+- [C9](bug-C9-set-aside.md): `conflict set-aside` failed or removed valid rows.
+- [C10](bug-C10-long-history.md): no office could join after 4 MB of migrations.
+- [C11](bug-C11-broken-token-condition.md): a migration could break a token_condition.
+- [C13](bug-C13-restricted-search-path.md): a migration of an older PostgreSQL blocked offices with version 17.
+- [C15](bug-C15-database-properties.md): after the restore of a dump, the next migration blocked.
+- [C16](bug-C16-keep-database-password.md): `join --keep-database` locked out the running agent.
+- [C18](bug-C18-trigger-condition-operator.md): a replica trigger's `WHEN` clause stopped the upgrade.
+- [C19](bug-C19-trigger-pair.md): an evicted row never returned beside two trigger functions.
+- [C26](bug-C26-edits-after-revocation.md): an edit after a revocation could stop its office's channel.
+- [W1](bug-W1-trigger-reads-stale-row.md): a replica trigger read stale rows.
+- [W2](bug-W2-merge-hides-row.md): a merge in place hid an existing row from writers.
+- [W3](bug-W3-false-receipts.md): receipts confirmed what the destination lacked, and denied what it had.
+- [W4](bug-W4-reads-before-first-copy.md): readers saw empty tables before a first copy.
+- [W5](bug-W5-holder-replaces-row.md): a holder could not delete and insert its key in one statement.
+- [W5](bug-W5-refused-statements.md): valid statements were refused.
+- [W6](bug-W6-resolutions.md): a resolution did not do what it reported.
+- [W7](bug-W7-false-and-missing-reports.md): false conflicts, and orphans that were not reported.
+- [W8](bug-W8-collision-winner.md): an invitation or a token call changed a collision's winner.
+- [W9](bug-W9-commit-order-after-restore.md): commit order broke after a restore.
+- [W10](bug-W10-missed-and-false-faults.md): `verify`, `status` and `doctor` missed faults, and reported false ones.
+- [W11](bug-W11-holds.md): a hold did not hold its tokens.
+- [W12](bug-W12-lastval.md): lastval() returned a counter's offset.
+- [W13](bug-W13-console-previews.md): the console showed false previews, values and causes.
+- [W15](bug-W15-flyway-repeatable.md): the Flyway recipe recorded a repeatable migration that ran nowhere.
+- [W16](bug-W16-receipt-of-format-1.md): a head office with 0.1.0 confirmed no receipt of a depot.
+- [W17](bug-W17-setval-outside-range.md): Django's `loaddata` fails on a key's sequence (open).
+- [W19](bug-W19-array-nulls.md): each delete failed under `array_nulls = off`.
+- [W26](bug-W26-late-retired-holder.md): a late row kept its retired holder.
+- [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
+- [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
+- [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.
+- [T5](bug-T5-table-token-starvation.md): overlapping inserts kept the table token.
+- [T6](bug-T6-clock-step-waits.md): calls outlasted their timeout after a backward clock step.
+- [X1](bug-X1-port-reservation.md): a local cluster failed with "Address already in use".

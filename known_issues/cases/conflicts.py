@@ -1,0 +1,47 @@
+"""Cases for the apply path, constraints between rows, resolutions, merges and `conflict set-aside`."""
+
+import sys
+import time
+
+from harness import DEPOT_A, DEPOT_B, Cluster, assert_equal, register_case, run_cases, wait_until
+
+PARCEL_SCHEMA = "CREATE TABLE parcel (id bigint PRIMARY KEY, code text UNIQUE, weight int);"
+
+
+def run_trigger_behind_successor(is_delayed):
+    with Cluster(PARCEL_SCHEMA, ["parcel"], seed="INSERT INTO parcel VALUES (1, 'A', 1), (9, 'L', 1)") as cluster:
+        cluster.run_sql(DEPOT_B, "CREATE TABLE audit (position serial, operation text, parcel_id bigint, weight int)",
+                        "GRANT ALL ON audit, audit_position_seq TO PUBLIC", """
+            CREATE FUNCTION audit_parcel() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+              INSERT INTO public.audit (operation, parcel_id, weight) VALUES (TG_OP, coalesce(NEW.id, OLD.id), NEW.weight); RETURN NULL; END $$""",
+            "CREATE TRIGGER audit_parcel AFTER INSERT OR UPDATE OR DELETE ON parcel FOR EACH ROW EXECUTE FUNCTION audit_parcel()",
+            "ALTER TABLE parcel ENABLE REPLICA TRIGGER audit_parcel")
+        with cluster.open_connection(DEPOT_B) as locker:
+            locker.cursor().execute(f"BEGIN; SELECT FROM parcel WHERE id = {9 if is_delayed else 0} FOR UPDATE")
+            cluster.run_sql(DEPOT_A, "UPDATE parcel SET weight = 2 WHERE id = 9", "UPDATE parcel SET weight = 20 WHERE id = 1",
+                            "INSERT INTO parcel VALUES (2, 'B', 7)")
+            wait_until(lambda: cluster.get_value("head", "SELECT count(*) FROM parcel WHERE id = 2"), "parcel 2 at head")
+            time.sleep(2)
+            cluster.run_sql("head", "UPDATE parcel SET weight = 30 WHERE id = 1", "DELETE FROM parcel WHERE id = 2")
+            time.sleep(3)
+            locker.cursor().execute("COMMIT")
+        cluster.assert_converged()
+        cluster.assert_no_conflicts()
+        assert_equal(cluster.run_sql(DEPOT_B, "SELECT operation, parcel_id, weight FROM audit WHERE parcel_id < 9 ORDER BY parcel_id, position"),
+                     [("UPDATE", 1, 20), ("UPDATE", 1, 30), ("INSERT", 2, 7), ("DELETE", 2, None)], "trigger calls")
+
+
+@register_case
+def check_trigger_behind_successor():
+    """A replica trigger fires for each non-concurrent change, also if another office's successor arrives first."""
+    return run_trigger_behind_successor(True)
+
+
+@register_case
+def check_trigger_behind_successor_control():
+    """A replica trigger fires for each change of a row that two offices edit in turn."""
+    return run_trigger_behind_successor(False)
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases(sys.argv[1:]))

@@ -1,0 +1,529 @@
+"""Cases for restores, first copies and tokens."""
+
+import concurrent.futures
+import contextlib
+import io
+import json
+import re
+import shutil
+import subprocess
+import sys
+import time
+import urllib.parse
+import urllib.request
+import psycopg2
+
+from harness import (
+    DEPOT_A, ITEM_SCHEMA, CheckFailed, Cluster, ScenarioNotExercised, assert_equal, assert_exercised, assert_true,
+    build_random_text_sql, find_free_ports, format_line, register_case, run_cases, run_writers, wait_until)
+
+HUB_A, HUB_B = "hub-1", "hub-2"
+TWO_OFFICES, THREE_OFFICES = ("head", HUB_A), ("head", HUB_A, DEPOT_A)
+REPLICA_TRIGGER_SQL = """
+CREATE FUNCTION observe_item() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE TRIGGER observe_item AFTER INSERT OR UPDATE OR DELETE ON item FOR EACH ROW EXECUTE FUNCTION observe_item();
+ALTER TABLE item ENABLE REPLICA TRIGGER observe_item;"""
+
+
+class SmallCluster(Cluster):
+    """A cluster of only the given offices."""
+
+    def __init__(self, offices, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self.offices = list(offices)
+
+
+def build_seed_sql(row_count):
+    return f"INSERT INTO item SELECT g, 'seed' FROM generate_series(1, {row_count}) g;"
+
+
+def stop_agent(cluster, office):
+    cluster.run_command("cluster", "kill", office, "--process", "agent")
+
+
+def start_agent(cluster, office):
+    cluster.run_command("cluster", "start", office, "--process", "agent")
+
+
+def restart_office(cluster, office):
+    cluster.run_command("cluster", "kill", office)
+    cluster.run_command("cluster", "start", office)
+
+
+def destroy_office(cluster, office):
+    cluster.run_command("cluster", "kill", office)
+    shutil.rmtree(cluster.directory / office)
+
+
+def restore_data_directory(cluster, office, backup_directory):
+    """Replaces the data directory of office, and leaves its processes stopped."""
+    cluster.run_command("cluster", "kill", office)
+    shutil.rmtree(cluster.get_data_directory(office))
+    backup_directory.rename(cluster.get_data_directory(office))
+
+
+def update_items(cluster, office, value, keys):
+    """Commits one transaction for each key."""
+    cluster.run_sql(office, *[f"UPDATE item SET value = '{value}' WHERE id = {key}" for key in keys])
+
+
+def get_item_value(cluster, office, key):
+    return try_get_value(cluster, office, f"SELECT (SELECT value FROM item WHERE id = {key})")
+
+
+def get_status_problems(cluster, office):
+    status = json.loads(cluster.run_command("status", "--json", "--office", office, check=False).stdout or '{"problems": []}')
+    return format_line([problem["message"] for problem in status["problems"]], 700)
+
+
+def poll_condition(predicate, timeout_seconds):
+    """Returns whether predicate became true. It is for steps that a correct build may skip or postpone."""
+    try:
+        return bool(wait_until(predicate, "an optional step", timeout_seconds))
+    except CheckFailed:
+        return False
+
+
+def require_condition(predicate, subject, timeout_seconds=40):
+    return wait_until(predicate, subject, timeout_seconds, ScenarioNotExercised)
+
+
+def try_get_value(cluster, office, query, is_admin=False):
+    """Returns None if the query fails, as it does before the first copy and during crash recovery."""
+    with contextlib.suppress(psycopg2.Error):
+        return cluster.get_value(office, query, is_admin)
+    return None
+
+
+def has_first_copy(cluster, office):
+    return try_get_value(cluster, office, "SELECT count(*) > 0 FROM item")
+
+
+def insert_padding(cluster, office):
+    """Writes 12 MB of incompressible data in 6 transactions, because retention deletes at least 4 MB at a time."""
+    cluster.run_sql(office, *[f"INSERT INTO item (value) SELECT {build_random_text_sql(8192, f'g + {batch * 500}')} "
+                              "FROM generate_series(1, 500) g" for batch in range(6)])
+
+
+def get_port(cluster, office):
+    return urllib.parse.urlsplit(cluster.urls[office]["url"]).port
+
+
+def create_base_backup(cluster, office, name):
+    data_directory = cluster.create_server_directory(name)
+    cluster.run_client_program("pg_basebackup", cluster.urls[office]["admin_url"], "-D", data_directory, "--checkpoint=fast", "--no-sync")
+    subprocess.run(["chown", "-R", f"{cluster.server_owner.st_uid}:{cluster.server_owner.st_gid}", data_directory], check=True)
+    return data_directory
+
+
+def start_server_on_port(cluster, data_directory, port, primary_url=None):
+    """Starts a primary, or with primary_url a physical standby."""
+    settings = f"port = {port}\n"
+    if primary_url:
+        settings += f"primary_conninfo = '{primary_url}'\n"
+        cluster.run_server_program("touch", data_directory / "standby.signal")
+    (data_directory / "postgresql.auto.conf").write_text(settings)
+    cluster.start_server(data_directory, cluster.postgres_bin)
+
+
+def start_standby(cluster, office):
+    """Starts a physical standby of office, which run_sql reaches under the name "standby"."""
+    data_directory, (port,) = create_base_backup(cluster, office, "standby"), find_free_ports(1)
+    start_server_on_port(cluster, data_directory, port, cluster.urls[office]["admin_url"])
+    cluster.urls["standby"] = {key: url.replace(f":{get_port(cluster, office)}/", f":{port}/") for key, url in cluster.urls[office].items()}
+    return data_directory
+
+
+def wait_for_standby(cluster, office):
+    lsn = cluster.get_value(office, "SELECT pg_current_wal_flush_lsn()", is_admin=True)
+    require_condition(lambda: cluster.get_value("standby", f"SELECT pg_last_wal_replay_lsn() >= '{lsn}'", is_admin=True),
+                      f"the replay of LSN {lsn} at the standby")
+
+
+def assert_refused_or_complete(read_row_count, expected_count, subject):
+    try:
+        row_count = read_row_count()
+    except psycopg2.Error as error:
+        assert_equal(error.pgcode, "55000", f"the SQLSTATE of {subject}")
+        return f"{subject} was refused with 55000"
+    assert_equal(row_count, expected_count, f"the row count of {subject}")
+    return f"{subject} returned all rows"
+
+
+def run_copy_to_in_old_transaction(source):
+    with SmallCluster(("head",), ITEM_SCHEMA, ["item"], build_seed_sql(100)) as cluster:
+        cluster.join_office(HUB_A, admin_sql=REPLICA_TRIGGER_SQL)
+        with cluster.open_connection(HUB_A) as connection:
+            cursor, output = connection.cursor(), io.StringIO()
+            cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            cluster.start_added_agent(HUB_A)
+            require_condition(lambda: has_first_copy(cluster, HUB_A), "the first copy at hub-1", 60)
+            poll_condition(lambda: not cluster.get_value(HUB_A, "SELECT relrowsecurity FROM pg_class WHERE oid = 'item'::regclass"), 20)
+            return assert_refused_or_complete(lambda: cursor.copy_expert(f"COPY {source} TO STDOUT", output) or output.getvalue().count("\n"),
+                                              100, f"COPY {source} TO in a transaction that began before the first copy")
+
+
+@register_case
+def check_copy_to_in_old_transaction():
+    """`COPY table TO` in a transaction that began before an in-place first copy fails with 55000, instead of returning no rows."""
+    return run_copy_to_in_old_transaction("item")
+
+
+@register_case
+def check_copy_to_in_old_transaction_control():
+    """The same with `COPY (query) TO`."""
+    return run_copy_to_in_old_transaction("(SELECT * FROM item)")
+
+
+def run_copy_from_after_first_copy(row_count):
+    with SmallCluster(("head",), ITEM_SCHEMA, ["item"], build_seed_sql(row_count)) as cluster:
+        cluster.join_office(HUB_A)
+        cluster.start_added_agent(HUB_A)
+        with cluster.open_connection(HUB_A) as reader, cluster.open_connection(HUB_A) as writer:
+
+            def begin_report():
+                try:
+                    reader.cursor().execute("BEGIN; SELECT count(*) FROM item")
+                    return True
+                except psycopg2.Error:
+                    reader.cursor().execute("ROLLBACK")
+                    return False
+
+            # The report's transaction begins as soon as the office has its rows, and stays open.
+            deadline = time.monotonic() + 60
+            while not begin_report():
+                assert_exercised(time.monotonic() < deadline, "hub-1 has no first copy after 60 s")
+                time.sleep(0.002)
+            errors = []
+            for key in range(-20, 0):
+                try:
+                    writer.cursor().copy_expert("COPY item (id, value) FROM STDIN", io.StringIO(f"{key}\tcopied\n"))
+                except psycopg2.Error as error:
+                    errors.append(f"{error.pgcode} {format_line(error)}")
+                time.sleep(0.5)
+        assert_true(not errors, f"{len(errors)} of 20 COPY FROM statements in the 10 s after the first copy failed: {errors[:1]}")
+        return "20 COPY FROM statements succeeded"
+
+
+@register_case
+def check_copy_from_after_first_copy():
+    """`COPY FROM` works as soon as queries do after a first copy of 1,000 rows, which is in place, also beside an open reader."""
+    return run_copy_from_after_first_copy(row_count=1000)
+
+
+@register_case
+def check_copy_from_after_first_copy_control():
+    """The same, with 100,000 rows, which are copied by a table exchange."""
+    return run_copy_from_after_first_copy(row_count=100_000)
+
+
+def run_fragmented_backup(upsert_count):
+    schema = ITEM_SCHEMA + "CREATE TABLE total (id bigint PRIMARY KEY, amount int NOT NULL DEFAULT 0);"
+    with SmallCluster(TWO_OFFICES, schema, ["item", "total"], build_seed_sql(3)) as cluster:
+        stop_agent(cluster, HUB_A)
+        update_items(cluster, HUB_A, "before backup", [3])
+        with cluster.open_connection(HUB_A) as connection:
+            connection.cursor().execute("BEGIN; UPDATE item SET value = 'open in backup' WHERE id = 1")
+            # Each updated row of an upsert leaves a counter gap.
+            cluster.run_sql(HUB_A, *["INSERT INTO total SELECT generate_series(1, 100) ON CONFLICT (id) DO UPDATE SET amount = total.amount + 1"]
+                            * upsert_count)
+            backup_directory = create_base_backup(cluster, HUB_A, "backup")
+            start_agent(cluster, HUB_A)
+            require_condition(lambda: cluster.get_value("head", "SELECT max(amount) FROM total") == upsert_count - 1, "the upserts at head")
+            connection.cursor().execute("COMMIT")
+        cluster.assert_converged()
+        update_items(cluster, HUB_A, "later commit", [2])
+        cluster.assert_converged()
+        stop_agent(cluster, "head")
+        restore_data_directory(cluster, HUB_A, backup_directory)
+        cluster.run_command("cluster", "start", HUB_A)
+        # The restored agent closes the gaps of its earlier incarnation while it is offline.
+        time.sleep(8)
+        start_agent(cluster, "head")
+        state = require_condition(lambda: (values := try_get_value(cluster, HUB_A, "SELECT array_agg(value ORDER BY id) FROM item"))
+                                  and values[1] == "later commit" and values, "the later commit at hub-1", 60)
+        start_time = time.monotonic()
+        is_repaired = poll_condition(lambda: get_item_value(cluster, HUB_A, 1) == "open in backup", 90)
+        assert_true(state[0] == "open in backup", f"hub-1 showed the later commit without the earlier one: {state}; "
+                                                  f"repaired: {is_repaired}, after {time.monotonic() - start_time:.0f} s")
+        return "hub-1 got both commits in order"
+
+
+@register_case
+def check_fragmented_backup_commit_order():
+    """A restored office gets back, in commit order, a transaction that was open in a backup with 10,000 counter gaps."""
+    return run_fragmented_backup(upsert_count=101)
+
+
+@register_case
+def check_fragmented_backup_commit_order_control():
+    """The same, with 1,000 counter gaps."""
+    return run_fragmented_backup(upsert_count=11)
+
+
+def run_loser_behind_destroyed_base(is_unrelated_offline):
+    with SmallCluster((*THREE_OFFICES, HUB_B), ITEM_SCHEMA, ["item"], build_seed_sql(1)) as cluster:
+        stop_agent(cluster, HUB_B)
+        stop_agent(cluster, "head")
+        update_items(cluster, "head", "head edit", [1])
+        insert_padding(cluster, DEPOT_A)
+        for value in ("depot edit 1", "depot edit 2"):
+            update_items(cluster, DEPOT_A, value, [1])
+        require_condition(lambda: get_item_value(cluster, HUB_A, 1) == "depot edit 2", "the edits of depot-1 at hub-1")
+        update_items(cluster, HUB_A, "hub edit", [1])
+        # The hub's edit overtakes its base, which is behind the depot's backlog.
+        cluster.slow_link(HUB_A, 1)
+        start_agent(cluster, "head")
+        require_condition(lambda: get_item_value(cluster, "head", 1) == "hub edit", "the edit of hub-1 at head")
+        for office in (HUB_A, DEPOT_A):
+            destroy_office(cluster, office)
+        assert_exercised(cluster.get_value("head", "SELECT count(*) FROM item") < 3001, "head has the whole backlog")
+        cluster.heal_link(HUB_A)
+        for office in (HUB_A, DEPOT_A):
+            cluster.run_command("cluster", "start", office)
+        if not is_unrelated_offline:
+            start_agent(cluster, HUB_B)
+        loser_query = "SELECT count(*) FROM rowship.conflict WHERE losing_row->>'value' = 'head edit'"
+        start_time = time.monotonic()
+        if not poll_condition(lambda: cluster.get_value("head", loser_query), 90):
+            problems = get_status_problems(cluster, "head")
+            start_agent(cluster, HUB_B)
+            is_reported = poll_condition(lambda: cluster.get_value("head", loser_query), 60)
+            raise CheckFailed(f"the concurrent edit of head is in neither its table nor its conflict log 90 s after the rebuilds; "
+                              f"reported once hub-2 was back: {is_reported}; status: {problems}")
+        return f"the loser was reported {time.monotonic() - start_time:.0f} s after the rebuilds"
+
+
+@register_case
+def check_loser_behind_destroyed_base():
+    """An edit that lost to a successor of destroyed changes is reported, also while an unrelated office is offline."""
+    return run_loser_behind_destroyed_base(is_unrelated_offline=True)
+
+
+@register_case
+def check_loser_behind_destroyed_base_control():
+    """The same, with the unrelated office online."""
+    return run_loser_behind_destroyed_base(is_unrelated_offline=False)
+
+
+ACQUIRE_FIRST_ITEM_SQL = """CALL rowship.acquire_token('item', '{{"id": 1}}', '{}')""".format
+
+
+def run_reboot_with_offline_child(is_child_offline):
+    with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(1), token_tables=["item"]) as cluster:
+        cluster.run_sql(HUB_A, ACQUIRE_FIRST_ITEM_SQL("30s"), "UPDATE item SET value = 'before reboot'")
+        cluster.assert_converged()
+        if is_child_offline:
+            stop_agent(cluster, DEPOT_A)
+        restart_office(cluster, HUB_A)
+        require_condition(lambda: cluster.get_value(HUB_A, "SELECT rowship.wait_until_reached('head', '5s')"), "the link of hub-1")
+        error = cluster.try_sql(HUB_A, ACQUIRE_FIRST_ITEM_SQL("30s")) or cluster.try_sql(HUB_A, "UPDATE item SET value = 'after reboot'")
+        assert_true(not error, f"the holder hub-1 is connected to head, but cannot write its row: {format_line(error)}")
+        return "the holder wrote its row"
+
+
+@register_case
+def check_reboot_with_offline_child():
+    """A rebooted hub that reaches head can use its own token while one of its depots is offline."""
+    return run_reboot_with_offline_child(is_child_offline=True)
+
+
+@register_case
+def check_reboot_with_offline_child_control():
+    """The same, with the depot online."""
+    return run_reboot_with_offline_child(is_child_offline=False)
+
+
+def run_restamped_orphan(is_orphan):
+    schema = """CREATE TABLE parent (id bigint PRIMARY KEY);
+                CREATE TABLE child (id bigint PRIMARY KEY, parent_id bigint REFERENCES parent);"""
+    with SmallCluster(TWO_OFFICES, schema, ["parent", "child"], "INSERT INTO parent VALUES (1), (2);") as cluster:
+        stop_agent(cluster, HUB_A)
+        cluster.run_sql(HUB_A, "INSERT INTO child VALUES (1, 1), (2, 2)")
+        if is_orphan:
+            cluster.run_sql("head", "DELETE FROM parent WHERE id = 2")
+        start_agent(cluster, HUB_A)
+        cluster.assert_converged()
+        statement = "UPDATE {} SET id = id - 1"
+        plain_error = cluster.try_sql(HUB_A, """
+            CREATE TABLE plain_parent (id bigint PRIMARY KEY); INSERT INTO plain_parent SELECT id FROM parent;
+            CREATE TABLE plain_child (id bigint PRIMARY KEY, parent_id bigint); INSERT INTO plain_child SELECT id, parent_id FROM child ORDER BY id;
+            ALTER TABLE plain_child ADD FOREIGN KEY (parent_id) REFERENCES plain_parent NOT VALID""") \
+            or cluster.try_sql(HUB_A, statement.format("plain_child"))
+        assert_exercised(not plain_error, f"a plain table refuses the statement too: {plain_error}")
+        error = cluster.try_sql(HUB_A, statement.format("child"))
+        assert_true(not error, f"a plain table accepts the statement, but the replicated one raises {error and error.pgcode}: {format_line(error)}")
+        cluster.assert_converged()
+        cluster.assert_rows("SELECT id, parent_id FROM child ORDER BY id", [(0, 1), (1, 2)])
+        return "the statement was accepted and replicated"
+
+
+@register_case
+def check_restamped_orphan():
+    """A statement that gives an orphan a key that it has just freed is accepted, as on a plain table."""
+    return run_restamped_orphan(is_orphan=True)
+
+
+@register_case
+def check_restamped_orphan_control():
+    """The same, with the parent row present."""
+    return run_restamped_orphan(is_orphan=False)
+
+
+def run_returning_version(is_deleted_before):
+    with SmallCluster(("head",), ITEM_SCHEMA, ["item"], build_seed_sql(20) if is_deleted_before else "") as cluster:
+        cluster.run_sql("head", "DELETE FROM item")
+        returned = {key: cluster.get_value("head", f"INSERT INTO item VALUES ({key}, 'new') RETURNING _version") for key in range(1, 21)}
+        stored = dict(cluster.run_sql("head", "SELECT id, _version FROM item"))
+        differences = [(key, returned[key], stored[key]) for key in returned if returned[key] != stored[key]]
+        assert_true(not differences, f"{len(differences)} of 20 inserts returned another version; (id, returned, stored): {differences[:2]}")
+        return "20 inserts returned the stored version"
+
+
+@register_case
+def check_returning_version():
+    """`INSERT ... RETURNING _version` returns the stored version for a key that was deleted before."""
+    return run_returning_version(is_deleted_before=True)
+
+
+@register_case
+def check_returning_version_control():
+    """The same for new keys."""
+    return run_returning_version(is_deleted_before=False)
+
+
+def run_retired_office_log(is_retired):
+    with SmallCluster(TWO_OFFICES, ITEM_SCHEMA, ["item"]) as cluster:
+        cluster.run_sql(HUB_A, "UPDATE rowship.retention SET recent_log_bytes = 0, recent_log_age = '0'", is_admin=True)
+        stop_agent(cluster, HUB_A)
+        insert_padding(cluster, HUB_A)
+        if is_retired:
+            cluster.run_command("office", "retire", HUB_A)
+        start_agent(cluster, HUB_A)
+        require_condition(lambda: cluster.get_value("head", "SELECT count(*) FROM item") == 3000, "the rows of hub-1 at head", 60)
+        size_query = ("SELECT (SELECT coalesce(sum(pg_column_size(s.*)), 0) FROM rowship.segment s) "
+                      "+ (SELECT coalesce(sum(pg_column_size(p.*)), 0) FROM rowship.part p)")
+        is_deleted = poll_condition(lambda: cluster.get_value(HUB_A, size_query, is_admin=True) < 5_000_000 or time.sleep(1), 90)
+        byte_count = cluster.get_value(HUB_A, size_query, is_admin=True)
+        assert_true(is_deleted, f"hub-1 keeps {byte_count} bytes of segments 90 s after head applied them, with a retention of 0")
+        return f"hub-1 keeps {byte_count} bytes of segments"
+
+
+@register_case
+def check_retired_office_log():
+    """A retired office deletes the segments that it has handed over, according to rowship.retention."""
+    return run_retired_office_log(is_retired=True)
+
+
+@register_case
+def check_retired_office_log_control():
+    """The same at an active office."""
+    return run_retired_office_log(is_retired=False)
+
+
+def prepare_snapshot_transfer(cluster):
+    """Stops the agent of depot-1, and updates all rows in segments that hub-1 then deletes."""
+    cluster.run_sql(HUB_A, "UPDATE rowship.retention SET recent_log_bytes = 0, max_log_bytes = 0", is_admin=True)
+    stop_agent(cluster, DEPOT_A)
+    cluster.run_sql("head", *[f"UPDATE item SET value = md5(id::text) || md5((-id)::text) WHERE id % 10 = {digit}" for digit in range(10)])
+    require_condition(lambda: not cluster.get_value(HUB_A, "SELECT count(*) FROM item WHERE value = 'seed'") or time.sleep(0.5),
+                      "the updates at hub-1", 180)
+    update_end = cluster.get_value(HUB_A, "SELECT now()")
+    insert_padding(cluster, "head")
+    require_condition(lambda: cluster.get_value(
+        HUB_A, f"SELECT count(*) = 0 FROM rowship.segment WHERE lane = 1 AND logged_at < '{update_end}'", is_admin=True),
+        "the deletion of the updates' segments at hub-1", 90)
+
+
+def has_caught_up(cluster):
+    return get_item_value(cluster, DEPOT_A, 9) not in (None, "seed") or time.sleep(0.3)
+
+
+def get_merge_log(cluster):
+    return format_line([line for line in cluster.read_agent_log(DEPOT_A).splitlines() if re.search("in place|exchange", line)][-2:], 500)
+
+
+def run_writer_during_merge(has_replica_trigger):
+    row_count, wait_seconds = 600_000, []
+
+    def update_row(cursor, writer_index):
+        start_time = time.monotonic()
+        cursor.execute("UPDATE item SET value = 'local' WHERE id = %s", [10 + len(wait_seconds) * 7919 % (row_count - 10)])
+        wait_seconds.append(time.monotonic() - start_time)
+
+    with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(row_count)) as cluster:
+        if has_replica_trigger:
+            cluster.run_sql(DEPOT_A, REPLICA_TRIGGER_SQL, is_admin=True)
+        prepare_snapshot_transfer(cluster)
+        with run_writers(cluster, [DEPOT_A], update_row, 0.05):
+            start_agent(cluster, DEPOT_A)
+            wait_until(lambda: has_caught_up(cluster), "the catch-up of depot-1", 240)
+        detail = f"the longest of {len(wait_seconds)} single-row updates at depot-1 took {max(wait_seconds):.1f} s; {get_merge_log(cluster)}"
+        # docs/locks.md gives 5 s as the longest wait during a table exchange.
+        assert_true(max(wait_seconds) <= 5, detail)
+        return detail
+
+
+@register_case
+def check_writer_during_merge():
+    """A local writer waits at most 5 s while an office with a replica trigger merges a snapshot of 600,000 rows."""
+    return run_writer_during_merge(has_replica_trigger=True)
+
+
+@register_case
+def check_writer_during_merge_control():
+    """The same, without the replica trigger."""
+    return run_writer_during_merge(has_replica_trigger=False)
+
+
+def insert_local_item(cursor, writer_index):
+    cursor.execute("INSERT INTO item (value) VALUES ('local')")
+
+
+def run_standby_reader(has_savepoint):
+    with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(60_000)) as cluster:
+        prepare_snapshot_transfer(cluster)
+        start_standby(cluster, DEPOT_A)
+        wait_for_standby(cluster, DEPOT_A)
+        count_query = "SELECT count(*) FROM item WHERE value = 'seed'"
+        outcomes = []
+
+        def read_twice():
+            """Reads in overlapping transactions, so that one begins after the exchange's mark and spans the exchange."""
+            with contextlib.suppress(psycopg2.Error), cluster.open_connection("standby") as connection:
+                cursor = connection.cursor()
+                cursor.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT report; {count_query}")
+                first_count = cursor.fetchone()[0]
+                if has_savepoint:
+                    cursor.execute("ROLLBACK TO SAVEPOINT report")
+                time.sleep(3)
+                cursor.execute(count_query)
+                outcomes.append((first_count, cursor.fetchone()[0]))
+
+        with run_writers(cluster, [DEPOT_A], insert_local_item, 0.5), concurrent.futures.ThreadPoolExecutor(40) as executor:
+            start_agent(cluster, DEPOT_A)
+            deadline = time.monotonic() + 120
+            while (0, 0) not in outcomes:
+                assert_exercised(time.monotonic() < deadline, f"the standby lacks the snapshot after 120 s; {get_merge_log(cluster)}")
+                executor.submit(read_twice)
+                time.sleep(0.3)
+        changed = [counts for counts in outcomes if counts[0] != counts[1]]
+        assert_true(not changed, f"{len(changed)} of {len(outcomes)} REPEATABLE READ transactions at the standby got two counts, such as "
+                                 f"{changed[:1]}; {get_merge_log(cluster)}")
+        return f"{len(outcomes)} transactions got the same count twice; {get_merge_log(cluster)}"
+
+
+@register_case
+def check_standby_repeatable_read():
+    """A REPEATABLE READ transaction on a standby that rolls back to a savepoint reads the same rows across a table exchange, or fails."""
+    return run_standby_reader(has_savepoint=True)
+
+
+@register_case
+def check_standby_repeatable_read_control():
+    """The same, without the rollback to the savepoint."""
+    return run_standby_reader(has_savepoint=False)
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases(sys.argv[1:]))

@@ -1,0 +1,77 @@
+"""Cases for the remainders of fixes."""
+
+import subprocess
+import sys
+import psycopg2
+
+from harness import ITEM_SCHEMA, assert_equal, assert_true, register_case, run_cases
+from operator_tools import SmallCluster
+
+HUB = "hub-1"
+PAIR = ["head", HUB]
+
+
+def is_accepted(cluster, office, statement):
+    try:
+        cluster.run_sql(office, statement)
+    except psycopg2.Error:
+        return False
+    return True
+
+
+@register_case
+def check_file_copy_repeats_sequence():
+    """A sequence in a restored file copy gives no saved key before the agent starts."""
+    insert = "INSERT INTO item VALUES (nextval('item_id_seq')) RETURNING id"
+    with SmallCluster(PAIR, "CREATE TABLE item (id bigserial PRIMARY KEY);", ["item"]) as cluster:
+        cluster.assert_converged()
+        data_directory, backup_directory = cluster.get_data_directory(HUB), cluster.root / "backup"
+        cluster.run_command("cluster", "kill", HUB)
+        subprocess.run(["cp", "-a", data_directory, backup_directory], check=True)
+        cluster.run_command("cluster", "start", HUB, "--process", "database")
+        saved_key = cluster.get_value(HUB, insert)
+        cluster.run_command("cluster", "start", HUB)
+        cluster.assert_converged()
+        cluster.run_command("cluster", "kill", HUB)
+        data_directory.rename(cluster.root / "replaced")
+        backup_directory.rename(data_directory)
+        cluster.run_command("cluster", "start", HUB, "--process", "database")
+        assert_true(cluster.get_value(HUB, insert) != saved_key, f"the key {saved_key} was issued twice")
+
+
+@register_case
+def check_retired_holder_keeps_writing():
+    """A row has one writer after its offline holder is retired."""
+    with SmallCluster(PAIR, ITEM_SCHEMA, ["item"], "INSERT INTO item VALUES (1);", ["item"]) as cluster:
+        acquisition = """CALL rowship.acquire_token('item', '{"id": 1}', '2 min')"""
+        cluster.run_sql(HUB, acquisition)
+        cluster.run_command("cluster", "kill", HUB, "--process", "agent")
+        cluster.run_command("office", "retire", HUB)
+        is_accepted(cluster, "head", acquisition)
+        writers = [office for office in PAIR if is_accepted(cluster, office, f"UPDATE item SET value = '{office}'")]
+        assert_equal(writers, ["head"], "offices that can write the row")
+
+
+@register_case
+def check_removed_table_keeps_offline_edit():
+    """An offline office's edit reaches the head office after `table remove --allow-offline`."""
+    with SmallCluster(PAIR, ITEM_SCHEMA + "CREATE TABLE note (id int PRIMARY KEY);", ["item", "note"]) as cluster:
+        cluster.assert_converged()
+        cluster.run_command("cluster", "kill", HUB, "--process", "agent")
+        cluster.run_sql(HUB, "INSERT INTO note VALUES (1)")
+        cluster.run_command("table", "remove", "note", "--allow-offline", "--assume-current")
+        cluster.run_command("cluster", "start", HUB)
+        cluster.assert_converged()
+        cluster.assert_rows("SELECT id FROM note", [(1,)])
+
+
+@register_case
+def check_advisory_lock_delays_next_key():
+    """A session cannot block next_key() by taking its advisory lock."""
+    with SmallCluster(PAIR, ITEM_SCHEMA, ["item"]) as cluster, cluster.open_connection("head") as connection:
+        connection.cursor().execute("SELECT pg_advisory_lock('rowship.key_counter'::regclass::int, 0)")
+        assert_true(is_accepted(cluster, "head", "SET lock_timeout = '1s'; SELECT rowship.next_key()"), "next_key() waited for the lock")
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases(sys.argv[1:]))

@@ -1,0 +1,138 @@
+"""Cases for extensions, subscribers and standbys."""
+
+import subprocess
+import sys
+import time
+
+from harness import assert_equal, assert_true, build_random_text_sql, format_line, register_case, run_cases, run_writers
+from reports_support import (
+    HEAD, HUB, Refused, add_tables, create_cluster, create_extensions, create_other_database, poll_condition,
+    run_at_all_offices, start_standby)
+
+
+def run_decoding_case(creates_publication):
+    schema = "CREATE TABLE payment (id bigint PRIMARY KEY, amount numeric NOT NULL, payee text NOT NULL);"
+    with create_cluster(schema, ["payment"]) as cluster:
+        if creates_publication:
+            cluster.run_sql(HEAD, "CREATE PUBLICATION warehouse FOR TABLE payment", is_admin=True)
+        cluster.run_sql(HEAD, "SELECT pg_create_logical_replication_slot('warehouse', 'test_decoding')", is_admin=True)
+        cluster.run_sql(HUB, "INSERT INTO payment VALUES (1, 70, 'carrier'); DELETE FROM payment WHERE id = 1")
+        cluster.assert_converged()
+        inserts = [data for (data,) in cluster.run_sql(
+            HEAD, "SELECT data FROM pg_logical_slot_get_changes('warehouse', NULL, NULL) WHERE data LIKE 'table public.payment: INSERT%'", is_admin=True)]
+        assert_equal([data[:100] for data in inserts if "amount[numeric]:70 payee[text]:'carrier'" not in data], [],
+                     "decoded inserts that no application made")
+        return f"{len(inserts)} decoded inserts"
+
+
+@register_case
+def check_decoded_filler_row():
+    """A logical slot without a publication receives only rows that an application wrote."""
+    return run_decoding_case(False)
+
+
+@register_case
+def check_decoded_filler_row_control():
+    """That slot receives only rows that an application wrote if a publication includes the table."""
+    return run_decoding_case(True)
+
+
+def run_text_form_case(type_name, value_sql, query, extension=None):
+    with create_cluster() as cluster:
+        if extension:
+            create_extensions(cluster, extension)
+        run_at_all_offices(cluster, f"CREATE TABLE sample (id int PRIMARY KEY, value {type_name})")
+        try:
+            add_tables(cluster, "sample")
+        except Refused as refusal:
+            assert_true(type_name in str(refusal), f"the refusal does not name {type_name}: {refusal}")
+            return f"refused: {refusal}"
+        if error := cluster.try_sql(HUB, f"INSERT INTO sample SELECT 1, {value_sql}"):
+            assert_true(type_name in str(error), f"the error does not name {type_name}: {error}")
+            return f"refused: {format_line(error)}"
+        cluster.assert_converged()
+        exit_code = cluster.run_command("verify", check=False).returncode
+        assert_equal(cluster.run_sql(HEAD, query), cluster.run_sql(HUB, query), f"{query} at head, with verify exiting with {exit_code}")
+        return "both offices have the same value"
+
+
+@register_case
+def check_rounded_text_form():
+    """A tdigest, whose text form has six decimals, has the same percentiles at all offices."""
+    return run_text_form_case("tdigest", "tdigest(g / 7e6, 100) FROM generate_series(1, 100) g", "SELECT tdigest_percentile(value, 0.02) FROM sample", "tdigest")
+
+
+@register_case
+def check_rounded_text_form_control():
+    """A tdigest of integers has the same percentiles at all offices."""
+    return run_text_form_case("tdigest", "tdigest(g, 100) FROM generate_series(1, 10) g", "SELECT tdigest_percentile(value, 0.02) FROM sample", "tdigest")
+
+
+def run_standby_dump_case(written_table):
+    def insert_row(cursor, writer_index):
+        cursor.execute(f"INSERT INTO {written_table} VALUES (rowship.next_key(), {build_random_text_sql(4096, 'random()')})")
+
+    with create_cluster() as cluster:
+        cluster.run_sql(HUB, "CREATE TABLE archive (id bigint PRIMARY KEY, value text)",
+                        "INSERT INTO archive SELECT g, md5(g::text) FROM generate_series(1, 100000) g")
+        # The default delay of 30 s only makes the case slower.
+        start_standby(cluster, HUB, "hot_standby_feedback = on\nmax_standby_streaming_delay = 5s\n")
+        waiting_query = "SELECT relation::regclass::text FROM pg_locks WHERE NOT granted"
+        with run_writers(cluster, [HUB], insert_row, 0.02):
+            # The unread pipe makes the dump last 45 s, as that of a large database does.
+            dump = subprocess.Popen([cluster.postgres_bin / "pg_dump", cluster.urls["standby"]["admin_url"]], stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+            locked_tables = set()
+            for _ in range(45):
+                time.sleep(1)
+                locked_tables.update(name for (name,) in cluster.run_sql("standby", waiting_query))
+            error_text = dump.communicate()[1].decode()
+        assert_true(dump.returncode == 0, f"pg_dump exited with {dump.returncode} after replay had waited for {locked_tables}: {format_line(error_text, 200)}")
+        return "the dump completed"
+
+
+@register_case
+def check_standby_dump_cancelled():
+    """With hot_standby_feedback, a dump of 45 s from a standby completes while the application inserts into a replicated table."""
+    return run_standby_dump_case("bulk")
+
+
+@register_case
+def check_standby_dump_cancelled_control():
+    """That dump completes while the application inserts into a local table."""
+    return run_standby_dump_case("archive")
+
+
+def run_subscriber_case(column_list):
+    with create_cluster("CREATE TABLE invoice (id bigint PRIMARY KEY, amount int);") as cluster:
+        create_other_database(cluster, HEAD, "warehouse")
+        cluster.run_sql(HEAD, f"CREATE PUBLICATION warehouse FOR TABLE invoice {column_list}",
+                        "SELECT pg_create_logical_replication_slot('warehouse', 'pgoutput')", is_admin=True)
+        cluster.run_sql("warehouse", "CREATE TABLE invoice (id bigint PRIMARY KEY, amount int)",
+                        f"CREATE SUBSCRIPTION warehouse CONNECTION '{cluster.urls[HEAD]['admin_url']}' PUBLICATION warehouse "
+                        "WITH (create_slot = false, copy_data = false)", is_admin=True)
+        try:
+            output = add_tables(cluster, "invoice")
+        except Refused as refusal:
+            output = str(refusal)
+        cluster.run_sql(HEAD, "INSERT INTO invoice VALUES (1, 70)")
+        if poll_condition(lambda: cluster.run_sql("warehouse", "TABLE invoice", is_admin=True), 15):
+            return "the subscriber has the row"
+        error_count = cluster.get_value("warehouse", "SELECT apply_error_count FROM pg_stat_subscription_stats")
+        assert_true("warehouse" in output, f"the subscriber lacks the row after {error_count} apply errors, and table add printed only: {output}")
+        return "table add warned about the publication"
+
+
+@register_case
+def check_existing_subscriber():
+    """After `table add`, an existing subscriber of the table still gets its rows, or the command has named the publication."""
+    return run_subscriber_case("")
+
+
+@register_case
+def check_existing_subscriber_control():
+    """After `table add`, the subscriber of a publication with a column list still gets its rows."""
+    return run_subscriber_case("(id, amount)")
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases(sys.argv[1:]))

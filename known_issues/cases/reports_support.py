@@ -1,0 +1,81 @@
+"""Functions for the cases of reports.py."""
+
+import subprocess
+import urllib.parse
+
+from harness import Cluster, ScenarioNotExercised, assert_exercised, find_free_ports, wait_until
+
+HEAD, HUB, DEPOT = "head", "hub-1", "depot-1"
+BULK_SCHEMA = "CREATE TABLE bulk (id bigint PRIMARY KEY, value text);"
+
+
+class Refused(Exception):
+    """Rowship refused a set-up step."""
+
+
+def create_cluster(schema="", tables=(), seed="", offices=(HEAD, HUB), **options):
+    """Returns a cluster of offices that also replicates the table bulk."""
+    cluster = Cluster(BULK_SCHEMA + schema, ["bulk", *tables], seed, **options)
+    cluster.offices = list(offices)
+    return cluster
+
+
+def get_application_role(cluster):
+    return urllib.parse.urlsplit(cluster.urls[HEAD]["url"]).username
+
+
+def get_port(cluster, office):
+    return urllib.parse.urlsplit(cluster.urls[office]["url"]).port
+
+
+def get_output(result):
+    return result.stdout + result.stderr
+
+
+def run_at_all_offices(cluster, *statements, is_admin=False):
+    for office in cluster.offices:
+        cluster.run_sql(office, *statements, is_admin=is_admin)
+
+
+def create_extensions(cluster, *names):
+    for name in names:
+        assert_exercised(cluster.run_sql(HEAD, f"SELECT 1 FROM pg_available_extensions WHERE name = '{name}'"),
+                         f"the extension {name} is not installed")
+        run_at_all_offices(cluster, f"CREATE EXTENSION {name} CASCADE", is_admin=True)
+
+
+def add_tables(cluster, *tables):
+    """Runs `rowship table add`, and returns its output. Raises Refused if it exits with a non-zero status."""
+    result = cluster.run_command("table", "add", *tables, check=False)
+    if result.returncode != 0:
+        raise Refused(get_output(result))
+    cluster.tables += tables
+    cluster.assert_converged()
+    return get_output(result)
+
+
+def poll_condition(predicate, timeout_seconds):
+    """Returns whether predicate became true within timeout_seconds."""
+    try:
+        return bool(wait_until(predicate, "a condition", timeout_seconds, ScenarioNotExercised))
+    except ScenarioNotExercised:
+        return False
+
+
+def start_standby(cluster, office, extra_settings=""):
+    """Starts a physical standby of office, which run_sql reaches under the name "standby". Returns its data directory."""
+    data_directory, (port,) = cluster.create_server_directory("standby"), find_free_ports(1)
+    cluster.run_client_program("pg_basebackup", cluster.urls[office]["admin_url"], "-D", data_directory, "--checkpoint=fast", "--no-sync")
+    (data_directory / "standby.signal").touch()
+    (data_directory / "postgresql.auto.conf").write_text(
+        f"port = {port}\nprimary_conninfo = '{cluster.urls[office]['admin_url']}'\n{extra_settings}")
+    subprocess.run(["chown", "-R", f"{cluster.server_owner.st_uid}:{cluster.server_owner.st_gid}", data_directory], check=True)
+    cluster.start_server(data_directory, cluster.postgres_bin)
+    cluster.urls["standby"] = {key: url.replace(f":{get_port(cluster, office)}/", f":{port}/") for key, url in cluster.urls[office].items()}
+    return data_directory
+
+
+def create_other_database(cluster, office, name):
+    """Creates a database on the server of office, which run_sql reaches under name."""
+    cluster.run_sql(office, f"CREATE DATABASE {name} OWNER {get_application_role(cluster)}", is_admin=True)
+    cluster.urls[name] = {key: f"{url.rsplit('/', 1)[0]}/{name}" for key, url in cluster.urls[office].items()}
