@@ -62,7 +62,8 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
       ON relname = substring(pg_get_expr(adbin, adrelid) FROM '([^''".]+)"?''::text\)::regclass')
     WHERE adbin::text ~ (':funcid ' || 'nextval'::regproc::oid || ' ')),
   unlinked AS (
-    SELECT s.oid, attrelid, attname, type, is_unbounded, is_bound, is_bound OR starts_with(s.relname, u.relname || '_') AS is_named
+    SELECT s.oid, attrelid, attname, type, is_unbounded, is_bound, is_bound OR starts_with(s.relname, u.relname || '_') AS is_named,
+      is_identifier, lower(s.relname) = lower(u.relname || '_seq') AS has_table_name
     FROM candidate s, unique_column u, LATERAL (
       SELECT lower(s.relname) = lower(u.relname || '_' || attname || '_seq')
         -- Of a composite key, only a number that is its identifier or its only one.
@@ -80,7 +81,10 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   FROM candidate JOIN link USING (oid) JOIN unique_column USING (attrelid, attnum)
   UNION ALL
   SELECT oid, attrelid, attname, is_unbounded AND CASE WHEN is_named THEN type = ANY ('{int2,int4,int8}'::regtype[])
-    ELSE type = 'int8'::regtype AND NOT bool_or(type = ANY ('{int2,int4}'::regtype[])) OVER (PARTITION BY oid) END, is_bound
+    ELSE type = 'int8'::regtype AND NOT bool_or(type = ANY ('{int2,int4}'::regtype[])) OVER (PARTITION BY oid) END,
+    -- In a key such as (depot, number), the other column can keep the offices' numbers apart. A date cannot.
+    is_bound AND (is_identifier OR NOT has_table_name OR NOT EXISTS (SELECT FROM unique_column o JOIN pg_type t ON t.oid = o.type
+      WHERE o.attrelid = unlinked.attrelid AND o.attname <> unlinked.attname AND NOT o.is_identifier AND typcategory <> 'D'))
   FROM unlinked WHERE is_named OR oid NOT IN (SELECT oid FROM unlinked WHERE is_named
     -- An AFTER trigger that names none of the tables numbers local rows.
     UNION SELECT s.oid FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid AND pronamespace <> 'rowship'::regnamespace

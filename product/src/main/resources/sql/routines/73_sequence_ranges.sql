@@ -89,7 +89,8 @@ BEGIN
 END $$;
 
 -- Returns whether a restored sequence has given key before it was advanced, which this function does.
-CREATE OR REPLACE FUNCTION rowship.is_stale_key(key bigint) RETURNS boolean
+-- A column that no sequence feeds only refers to an existing key.
+CREATE OR REPLACE FUNCTION rowship.is_stale_key(key bigint, key_table regclass, key_column name) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF key >> 44 <> rowship.get_office_id() << 7 OR NOT rowship.is_slot_missing()
@@ -97,7 +98,11 @@ BEGIN
     RETURN false;
   END IF;
   PERFORM rowship.advance_sequence_ranges();
-  RETURN key & ((1::int8 << 44) - 1) < pg_sequence_last_value('rowship.range_clock');
+  IF key & ((1::int8 << 44) - 1) >= pg_sequence_last_value('rowship.range_clock') THEN
+    RETURN false;
+  END IF;
+  RETURN EXISTS (SELECT FROM rowship.get_key_sequences(ARRAY(SELECT relation FROM rowship.replicated_table WHERE definition IS NOT NULL))
+    WHERE relation = key_table AND column_name = key_column);
 END $$;
 
 REVOKE ALL ON FUNCTION rowship.assign_sequence_range, rowship.advance_sequence_ranges, rowship.assign_bound_ranges,

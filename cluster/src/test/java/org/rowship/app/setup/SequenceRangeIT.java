@@ -33,13 +33,14 @@ final class SequenceRangeIT {
   static final TestCluster cluster =
       new TestCluster(
           OFFICES,
-          KEY_TABLES + "\nquote: {}\nwaybill: {}\nclient: {}\nparcel: {}",
+          KEY_TABLES + "\nquote: {}\nwaybill: {}\nclient: {}\nparcel: {}\nparcel_line: {}",
           KEY_SCHEMA
               + """
               CREATE TABLE quote (id bigserial PRIMARY KEY);
               CREATE TABLE waybill (number text PRIMARY KEY DEFAULT 'WB-' || nextval('quote_id_seq'));
               CREATE TABLE client (id bigserial PRIMARY KEY);
               CREATE TABLE parcel (id bigserial PRIMARY KEY, note text);
+              CREATE TABLE parcel_line (parcel_id bigint REFERENCES parcel, number int, PRIMARY KEY (parcel_id, number));
               CREATE TABLE gate_event (gate text, passed_at timestamptz, details json)
               """);
 
@@ -161,6 +162,7 @@ final class SequenceRangeIT {
         .extracting("SQLState")
         .isEqualTo("40001");
     cluster.execute("depot", insert.formatted("after restore"));
+    cluster.execute("depot", "INSERT INTO parcel_line SELECT min(id), 1 FROM parcel");
     cluster.execute(
         "depot", "INSERT INTO parcel SELECT id, note FROM parcel ON CONFLICT DO NOTHING");
     cluster.start("depot", AGENT);
@@ -196,8 +198,14 @@ final class SequenceRangeIT {
   @Test
   void upgradeAssignsTheMissingRanges() throws Exception {
     try (TestCluster released =
-        new TestCluster(OFFICES, KEY_TABLES, KEY_SCHEMA).startReleased(ReleasedVersion.FORMAT_2)) {
+        new TestCluster(
+                OFFICES,
+                KEY_TABLES + "\ninvoice: {}",
+                KEY_SCHEMA
+                    + "CREATE SEQUENCE invoice_seq; CREATE TABLE invoice (depot text, number bigint, PRIMARY KEY (depot, number))")
+            .startReleased(ReleasedVersion.FORMAT_2)) {
       released.upgradeAllOffices();
+      assertThat(released.queryLong("depot", "SELECT nextval('invoice_seq')")).isOne();
       assertRanges(released, "shipment_id_seq", "scan_seq");
     }
   }
