@@ -46,8 +46,14 @@ class RebuiltParentHistoryIT {
   @Test
   void keepsEditUnderReusedIdOfWhichNoOfficeHasASample() throws Exception {
     String definition = HaltIT.pinOrigin(cluster, DEPOT);
+    long sharedCounter =
+        cluster.queryLong(
+            DEPOT, "UPDATE item SET name = 'shared' WHERE id = 10 RETURNING _origin_counter");
+    cluster.waitUntilConverged();
     Path snapshot = cluster.copyDisk(DEPOT);
-    cluster.start(DEPOT, ProcessKind.BOTH);
+    // A crash skips counters, and their closed gap would tell the histories apart.
+    HaltIT.rollBackDatabase(cluster, DEPOT, snapshot, sharedCounter + 1);
+    cluster.start(DEPOT, ProcessKind.AGENT);
     long counter =
         cluster.queryLong(
             DEPOT, "UPDATE item SET name = 'first' WHERE id = 3 RETURNING _origin_counter");
