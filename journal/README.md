@@ -176,11 +176,15 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W15](bug-W15-flyway-repeatable.md): the Flyway recipe recorded a repeatable migration that ran nowhere.
 - [W16](bug-W16-receipt-of-format-1.md): a head office with 0.1.0 confirmed no receipt of a depot.
 - [W17](bug-W17-setval-outside-range.md): Django's `loaddata` fails on a key's sequence (open).
+- [W18](bug-W18-renumbered-composite-key.md): the upgrade renumbered each office's own invoices.
 - [W19](bug-W19-array-nulls.md): each delete failed under `array_nulls = off`.
 - [W26](bug-W26-late-retired-holder.md): a late row kept its retired holder.
+- [W35](bug-W35-reference-after-restore.md): after a restore, a reference to an existing key was refused.
 - [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
 - [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.
 - [T5](bug-T5-table-token-starvation.md): overlapping inserts kept the table token.
 - [T6](bug-T6-clock-step-waits.md): calls outlasted their timeout after a backward clock step.
 - [X1](bug-X1-port-reservation.md): a local cluster failed with "Address already in use".
+
+[experiments/unfinished](experiments/unfinished) has fixes that the whole suite has not run. Those for C14 and W4 fail their own tests.

@@ -1,7 +1,9 @@
 """Migrations, `table add` and upgrades."""
 
 import sys
+import re
 import time
+from pathlib import Path
 
 from harness import ITEM_SCHEMA, ROWSHIP, assert_equal, register_case, run_cases
 from operator_tools import BRANCH, SmallCluster, poll_condition

@@ -112,6 +112,8 @@ class ChangesInTransitIT {
           "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'rowship.migration_column'::regclass AND NOT granted)",
           "t");
       atEast.rollback();
+      // The verification must not end before the membership has arrived.
+      cluster.waitUntilValue("east", "SELECT count(*) FROM rowship.office WHERE id = 9", 1);
     }
     try {
       assertThat(verification.get().problems())
