@@ -23,6 +23,7 @@ import org.rowship.storage.catalog.SchemaScripts;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
+import org.rowship.storage.store.SurplusTombstones;
 
 /**
  * Converts a database of format 1 or 2 while applications write. One transaction replaces the
@@ -98,6 +99,8 @@ public final class DatabaseUpgrade {
           LockBackoff.DEADLOCK_SAFE_TIMEOUT, () -> CaptureUpgrade.prepareTable(connection, table));
       runTransaction(MAX_TABLE_LOCK_TIMEOUT, () -> upgradeTable(table));
     }
+    runTransaction(
+        LockBackoff.DEADLOCK_SAFE_TIMEOUT, () -> SurplusTombstones.deleteTombstones(connection));
     runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::finishUpgrade);
     reportProgress("is complete");
   }

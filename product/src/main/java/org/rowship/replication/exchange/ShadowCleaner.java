@@ -6,6 +6,7 @@ import java.util.List;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.constraint.ShadowConstraints;
+import org.rowship.storage.store.SurplusTombstones;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,7 @@ public final class ShadowCleaner {
   public static void completeRestoredExchange(Connection connection) throws SQLException {
     if (Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.exchanged_snapshot)")) {
       ShadowConstraints.queueOrphanChecks(connection, tableId -> true);
+      SurplusTombstones.deleteTombstones(connection);
       Sql.execute(
           connection,
           """
