@@ -1,6 +1,7 @@
 package org.rowship.coordination.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -22,19 +23,15 @@ final class FirstCopyMigrationIT {
           .withSeed("INSERT INTO item VALUES (1), (2)");
 
   @Test
-  void fillsNoMaterializedViewFromEmptyTables() throws Exception {
+  void leavesMaterializedViewsUnpopulated() throws Exception {
     migrateBeforeFirstCopy(
         """
         REFRESH MATERIALIZED VIEW item_count;
         CREATE MATERIALIZED VIEW double_count AS SELECT 2 * count FROM item_count;
         ALTER TABLE note ADD body text
         """);
-    // The first copy can overtake the migration, which then reads all rows.
-    if (cluster.queryLong(
-            "depot-1", "SELECT relispopulated::int FROM pg_class WHERE relname = 'double_count'")
-        == 1) {
-      assertThat(cluster.queryLong("depot-1", "TABLE double_count")).isEqualTo(4);
-    }
+    assertThatThrownBy(() -> cluster.execute("depot-1", "TABLE double_count"))
+        .hasMessageContaining("has not been populated");
     cluster.execute("depot-1", "REFRESH MATERIALIZED VIEW item_count");
     assertThat(cluster.queryLong("depot-1", "TABLE item_count")).isEqualTo(2);
   }
@@ -46,6 +43,8 @@ final class FirstCopyMigrationIT {
   }
 
   private static void migrateBeforeFirstCopy(String script) throws Exception {
+    // A stored snapshot precedes the migration, so the depot could merge it first.
+    cluster.waitUntilValue("head", "SELECT count(*) FROM rowship.outgoing_state", 0);
     cluster.deleteDisk("depot-1");
     cluster.start("depot-1", ProcessKind.DATABASE);
     assertThat(cluster.getOffice("depot-1").hasRows()).isFalse();
