@@ -5,6 +5,8 @@ import java.sql.SQLException;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.rowship.core.shipping.Message;
+import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.exchange.ExchangeConditions;
 
 /** Merges snapshots into the replicated tables, and knows what a merge would cost their users. */
@@ -54,8 +56,18 @@ public final class PostgresSnapshotTarget implements SnapshotTarget {
     return merger;
   }
 
+  /** Takes an auto-commit connection, and keeps the last result while a table is locked. */
   public void checkExchangeConditions(Connection connection) throws SQLException {
-    canExchange = ExchangeConditions.isExchangePossible(connection);
+    Sql.execute(connection, "BEGIN; SET LOCAL lock_timeout = 200");
+    try {
+      canExchange = ExchangeConditions.isExchangePossible(connection);
+    } catch (SQLException e) {
+      // A timeout that fires as the lock is granted can be reported as a cancellation.
+      if (!SqlStates.isLockFailure(e) && !SqlStates.isCancellation(e)) {
+        throw e;
+      }
+    }
+    Sql.execute(connection, "ROLLBACK");
   }
 
   public void sampleActivity(Connection connection) throws SQLException {

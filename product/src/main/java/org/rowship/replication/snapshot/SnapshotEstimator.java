@@ -16,13 +16,18 @@ final class SnapshotEstimator {
 
   private SnapshotEstimator() {}
 
-  /** Returns the number of replicated rows, from the server's statistics. */
+  /**
+   * Returns the number of replicated rows, from the server's statistics. It takes no table lock,
+   * because a link's thread calls it.
+   */
   static long estimateTableRowCount(Connection connection) throws SQLException {
     return Sql.queryLong(
         connection,
         """
+        WITH RECURSIVE member (oid) AS (
+          SELECT relation::oid FROM rowship.replicated_table UNION SELECT inhrelid FROM member JOIN pg_inherits ON inhparent = member.oid)
         SELECT sum(greatest(c.reltuples::int8, pg_stat_get_live_tuples(c.oid)))::int8
-        FROM rowship.replicated_table t, rowship.get_table_tree(t.relation) member JOIN pg_class c ON c.oid = member WHERE c.relkind = 'r'
+        FROM member JOIN pg_class c USING (oid) WHERE c.relkind = 'r'
         """);
   }
 
