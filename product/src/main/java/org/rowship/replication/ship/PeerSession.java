@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -39,6 +40,11 @@ public final class PeerSession implements LinkListener {
   private static final int MAX_INBOX_BYTES = 48 << 20;
   private static final int MAX_ROUTED_EXTRA_BYTES = 4 << 20;
 
+  /** Control messages wait during the handshake. Further ones are dropped, as on a full link. */
+  private static final int MAX_QUEUED_ROUTED_BYTES = 16 << 20;
+
+  private static final int ROUTED_OVERHEAD_BYTES = 256;
+
   private record Frame(byte[] bytes, long arrivedAtNanos) {}
 
   private record Handlers(Handshake handshake, Receiver receiver, ProgressReporter reporter) {}
@@ -62,6 +68,7 @@ public final class PeerSession implements LinkListener {
 
   private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
   private final AtomicLong inboxBytes = new AtomicLong();
+  private final Semaphore freeRoutedBytes = new Semaphore(MAX_QUEUED_ROUTED_BYTES);
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean isClosed;
   private volatile boolean hasReceivedFrame;
@@ -121,8 +128,13 @@ public final class PeerSession implements LinkListener {
   }
 
   void sendRouted(Message.Routed message) {
+    int byteCount = ROUTED_OVERHEAD_BYTES + message.topic().length() + message.body().length;
+    if (!freeRoutedBytes.tryAcquire(byteCount)) {
+      return;
+    }
     runInSession(
         () -> {
+          freeRoutedBytes.release(byteCount);
           if (frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
             frames.write(message);
           }

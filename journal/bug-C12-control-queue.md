@@ -1,0 +1,11 @@
+# C12: control messages accumulated without a limit during a handshake
+
+**Found by** the design review (K31), by reading. It was not shown on running agents.
+
+**Cause.** `PeerSession` drains its actions only after the handshake, and checked the link's room only then.
+
+**Fix.** At most 16 MiB of control messages wait for one link. Further ones are dropped, as on a full link.
+
+**Test.** `PeerSessionTest`.
+
+**Still open**, and not reproduced: a frame's decoding time (K31), a corrupt chunk (K30) and 250,000 database starts (K33).
