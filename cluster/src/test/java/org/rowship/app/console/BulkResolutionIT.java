@@ -89,25 +89,32 @@ class BulkResolutionIT {
 
   @Test
   void leavesConflictsOfATransactionThatWasRunningWhenItCounted() throws Exception {
-    cluster.cutLink("depot-1");
-    cluster.execute("depot-1", "UPDATE counted SET note = 'loser'");
-    cluster.execute("head", "UPDATE counted SET note = 'winner'");
-    cluster.healLink("depot-1");
-    cluster.runCommand("wait").assertSuccess();
-    // Like the entries of a running apply transaction, these appear later, with an earlier
-    // detected_at.
-    String reportEntries =
-        "UPDATE rowship.conflict_entry SET is_head = %s WHERE (row_key -> 'id')::int > 1200";
-    cluster.executeAsAdmin("head", reportEntries.formatted(false));
+    createCountedConflicts("id <= 1200");
     Browser browser = openConflicts("public.counted", 1200);
     openBulkDialog(browser, "1,200 rows");
-    cluster.executeAsAdmin("head", reportEntries.formatted(true));
+    // Like the entries of a running apply transaction, these appear later, with an earlier
+    // detected_at.
+    createCountedConflicts("id > 1200");
+    cluster.executeAsAdmin(
+        "head",
+        """
+        UPDATE rowship.conflict_entry SET detected_at = (SELECT min(detected_at) FROM rowship.conflict_entry)
+        WHERE (row_key -> 'id')::int > 1200
+        """);
 
     browser.clickElement("#dialog-confirm", "");
 
     browser.waitForText("#conflict-message", "Resolved");
     assertThat(cluster.queryLong("head", "SELECT count(*) FROM counted WHERE note = 'loser'"))
         .isEqualTo(1200);
+  }
+
+  private static void createCountedConflicts(String condition) throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute("depot-1", "UPDATE counted SET note = 'loser' WHERE " + condition);
+    cluster.execute("head", "UPDATE counted SET note = 'winner' WHERE " + condition);
+    cluster.healLink("depot-1");
+    cluster.runCommand("wait").assertSuccess();
   }
 
   private static List<String> readNotes(String table) throws Exception {
