@@ -4,7 +4,9 @@
 CREATE OR REPLACE VIEW rowship.readable_table AS
 SELECT t.table_id, t.relation FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation
 WHERE c.relnamespace <> 'rowship'::regnamespace AND has_schema_privilege(c.relnamespace, 'USAGE')
-  AND has_table_privilege(t.relation, 'SELECT') AND NOT row_security_active(t.relation);
+  AND has_table_privilege(t.relation, 'SELECT') AND (NOT row_security_active(t.relation) OR EXISTS (
+    -- The policies of a first copy hide no row, and remain until the agent can lock the table.
+    SELECT FROM rowship.guarded_table g WHERE g.relation = t.relation AND NOT g.had_row_security));
 
 CREATE OR REPLACE VIEW rowship.readable_conflict WITH (security_barrier) AS
 SELECT e.conflict_id, t.relation, e.row_key FROM rowship.conflict_log e JOIN rowship.readable_table t USING (table_id) WHERE e.is_reported;

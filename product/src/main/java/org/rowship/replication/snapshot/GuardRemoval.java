@@ -37,19 +37,33 @@ final class GuardRemoval {
     if (hasOldSnapshot && ++attemptCount <= MAX_DELAYED_ATTEMPT_COUNT) {
       return false;
     }
+    boolean isComplete = true;
+    // One table in each transaction, so that no application is a deadlock victim.
+    for (Table table : tables) {
+      isComplete &=
+          tryTransaction(
+              connection,
+              () -> {
+                FirstCopyGuard.removePolicies(connection, List.of(table));
+                if (hasOldSnapshot) {
+                  FirstCopyGuard.installPlannerCheck(connection, table);
+                }
+                Sql.execute(connection, TableExchange.KEEP_CATALOG_VERSION);
+              });
+    }
+    for (String ddl : hasOldSnapshot || !isComplete ? List.<String>of() : checkRemovals) {
+      isComplete &= tryTransaction(connection, () -> Sql.execute(connection, ddl));
+    }
+    return isComplete;
+  }
+
+  /** Returns false if {@code statements} have met a lock, and are rolled back. */
+  private static boolean tryTransaction(Connection connection, Statements statements)
+      throws SQLException {
     try {
-      // One table in each transaction, so that no application is a deadlock victim.
-      for (Table table : tables) {
-        Sql.execute(connection, BEGIN);
-        FirstCopyGuard.removePolicies(connection, List.of(table));
-        if (hasOldSnapshot) {
-          FirstCopyGuard.installPlannerCheck(connection, table);
-        }
-        Sql.execute(connection, TableExchange.KEEP_CATALOG_VERSION + "; COMMIT");
-      }
-      for (String ddl : hasOldSnapshot ? List.<String>of() : checkRemovals) {
-        Sql.execute(connection, BEGIN + "; " + ddl + "; COMMIT");
-      }
+      Sql.execute(connection, BEGIN);
+      statements.run();
+      Sql.execute(connection, "COMMIT");
       return true;
     } catch (SQLException e) {
       if (!SqlStates.isLockFailure(e)) {
@@ -58,5 +72,10 @@ final class GuardRemoval {
       Sql.execute(connection, "ROLLBACK");
       return false;
     }
+  }
+
+  @FunctionalInterface
+  private interface Statements {
+    void run() throws SQLException;
   }
 }

@@ -1,0 +1,50 @@
+package org.rowship.replication.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.TestCluster;
+
+/** An open transaction keeps the first copy's policies on a table after that copy. */
+class GuardRemovalIT {
+  private static final String GUARDED_TABLES =
+      "SELECT string_agg(relation::text, ',') FROM rowship.guarded_table";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              TestCluster.CHAIN,
+              "item: {}\nrate: {}",
+              "CREATE TABLE item (id int PRIMARY KEY, name text); CREATE TABLE rate (id int PRIMARY KEY, name text)")
+          .withSeed("INSERT INTO item VALUES (1); INSERT INTO rate VALUES (1)");
+
+  @Test
+  void listsConflictsOfALockedTableAndReleasesTheOthers() throws Exception {
+    for (String table : List.of("item", "rate")) {
+      cluster.waitUntilConverged();
+      cluster.kill("depot-1", ProcessKind.AGENT);
+      // The state between the copy's commit and the removal.
+      try (Connection admin = cluster.connectAsAdmin("depot-1")) {
+        Sql.execute(admin, "SET session_replication_role = replica");
+        FirstCopyGuard.installPolicies(admin);
+      }
+      try (Connection application = cluster.connect("depot-1")) {
+        Sql.execute(application, "UPDATE " + table + " SET name = 'loser'");
+        cluster.execute("head", "UPDATE " + table + " SET name = 'winner'");
+        Sql.execute(application, "BEGIN; TABLE " + table);
+        cluster.start("depot-1", ProcessKind.AGENT);
+        String conflictCount =
+            "SELECT count(*) FROM rowship.conflict WHERE table_name = '" + table + "'";
+        cluster.waitUntilValue("depot-1", conflictCount, 1);
+
+        assertThat(Sql.queryLong(application, conflictCount)).isEqualTo(1);
+        cluster.waitUntilValue("depot-1", GUARDED_TABLES, table);
+      }
+    }
+  }
+}
