@@ -14,14 +14,18 @@ transaction, which can commit much later.
 - The browser reads the IDs before the confirmation, shows their count, and sends only those.
 - `BulkResolver` reads each replaceable winner's change ID, and `resolve_conflict` compares it under the row lock.
 - A winner is replaceable if it is a row with the loser's token epoch and version: none of its ancestors outranks the loser, so
-  its author cannot have seen the conflict. One with a higher version is replaceable only if this office saved it before it
-  detected the conflict, which compares two readings of one clock.
+  its author cannot have seen the conflict. One with a higher version is replaceable only if the running incarnation saved it,
+  in a transaction that had ended when the entry was logged (`detection_xmin`).
 - Superseded losers and rows with several losers are skipped.
 
 **Rejected.** Storing the winner's change ID at detection. An office that receives the later edit before the loser stores that
 edit's ID, and overwrites it.
 
-**Test.** `BulkResolutionIT`.
+The first fix compared this office's edit time with `detected_at`. A backward clock step defeats that, and the tester of operator
+tools showed that a restore or a rebuild does too, because the office logs its conflicts again. Skipping every winner with a higher
+version would be simpler, but leaves ordinary conflicts unresolved, as `ConsoleIT` showed.
 
-**Cost.** More conflicts are left for individual review. The browser holds all IDs. A backward step of this office's clock between
-the detection and its own later edit can still hide that edit, which then remains in `replaced_row`.
+**Test.** `BulkResolutionIT`. Its test of late entries first hid them by changing `is_head`, and failed whenever anti-entropy repaired
+that. It now makes them by real edits.
+
+**Cost.** More conflicts are left for individual review. The browser holds all IDs. Each entry has 8 more bytes.

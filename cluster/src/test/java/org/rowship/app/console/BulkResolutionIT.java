@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
@@ -16,14 +17,18 @@ class BulkResolutionIT {
   static final TestCluster cluster =
       new TestCluster(
               TestCluster.CHAIN,
-              "skipped: {}\nlocked: {}\ncounted: {}",
+              "stepped: {}\nrestored: {}\nskipped: {}\nlocked: {}\ncounted: {}",
               """
+              CREATE TABLE restored (id int PRIMARY KEY, note text);
+              CREATE TABLE stepped (id int PRIMARY KEY, note text);
               CREATE TABLE skipped (id int PRIMARY KEY, note text);
               CREATE TABLE locked (id int PRIMARY KEY, note text);
               CREATE TABLE counted (id int PRIMARY KEY, note text);
               """)
           .withSeed(
               """
+              INSERT INTO restored SELECT generate_series(1, 2);
+              INSERT INTO stepped SELECT generate_series(1, 2);
               INSERT INTO skipped SELECT generate_series(1, 4);
               INSERT INTO locked SELECT generate_series(1, 2);
               INSERT INTO counted SELECT generate_series(1, 2500);
@@ -53,6 +58,41 @@ class BulkResolutionIT {
     browser.waitForText("#conflict-message", "Resolved");
     assertThat(readNotes("skipped")).containsExactly("1 later edit", "3 winner", "4 loser");
     browser.waitForText("#conflict-message", "Resolved 1, keeping the loser. Left 4");
+  }
+
+  @Test
+  void skipsALaterEditAfterABackwardClockStep() throws Exception {
+    editAfterConflict("stepped");
+    cluster.executeAsAdmin("head", "UPDATE rowship.conflict_entry SET detected_at = now()");
+    assertKeepsLaterEdit("stepped");
+  }
+
+  @Test
+  void skipsALaterEditAtARebuiltOffice() throws Exception {
+    editAfterConflict("restored");
+    cluster.deleteDisk("head");
+    cluster.start("head", ProcessKind.BOTH);
+    cluster.waitUntilConverged();
+    assertKeepsLaterEdit("restored");
+  }
+
+  private static void editAfterConflict(String table) throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute("depot-1", "UPDATE " + table + " SET note = 'loser'");
+    cluster.execute("head", "UPDATE " + table + " SET note = 'winner'");
+    cluster.healLink("depot-1");
+    cluster.waitUntilConverged();
+    cluster.execute("head", "UPDATE " + table + " SET note = 'later edit' WHERE id = 1");
+    cluster.waitUntilConverged();
+  }
+
+  private void assertKeepsLaterEdit(String table) throws Exception {
+    Browser browser = openConflicts("public." + table, 2);
+    openBulkDialog(browser, "2 rows");
+    browser.clickElement("#dialog-confirm", "");
+
+    browser.waitForText("#conflict-message", "Resolved");
+    assertThat(readNotes(table)).containsExactly("1 later edit", "2 loser");
   }
 
   @Test

@@ -14,16 +14,17 @@ import org.rowship.platform.database.Sql;
 public final class BulkResolver {
   /**
    * A winner with the loser's version has no ancestor that outranks the loser. One with a higher
-   * version may have been saved after its office had the loser, and only that office can tell.
+   * version may have been saved after its office had the loser, and only that incarnation can tell:
+   * a restored office logs its conflicts again.
    */
   private static final String REPLACEABLE_WINNERS =
       """
       SELECT e.conflict_id, rowship.get_change_id(stamped_row)
       FROM rowship.conflict_entry e JOIN rowship.replicated_table t USING (table_id),
         rowship.get_stamped_row(t.relation, e.row_key) stamped_row,
-        jsonb_to_record(stamped_row) w (_origin bigint, _version bigint, _edited_at timestamptz, _token_epoch bigint)
+        jsonb_to_record(stamped_row) w (_origin bigint, _version bigint, _token_epoch bigint)
       WHERE e.conflict_id = ANY (?) AND e.is_head AND e.row_values IS NOT NULL AND coalesce(w._token_epoch, 0) = e.token_epoch
-        AND (w._version = e.version OR w._origin >> 48 = rowship.get_office_id() AND w._edited_at < e.detected_at)
+        AND (w._version = e.version OR w._origin = rowship.get_origin() AND rowship.is_row_older(t.relation, e.row_key, e.detection_xmin))
         AND NOT EXISTS (
           SELECT FROM rowship.conflict_entry o WHERE (o.table_id, o.key) = (e.table_id, e.key) AND o.is_head AND o.conflict_id <> e.conflict_id
             AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = o.conflict_id) OFFSET 0)
