@@ -53,7 +53,7 @@ RETURN EXISTS (SELECT FROM rowship.list_table_functions(rowship.list_user_tables
   OR EXISTS (SELECT FROM pg_proc WHERE proname = 'rowship_merge' AND proowner = ANY (rowship.list_trusted_roles()));
 
 -- Returns the untrusted objects in the shared schemas of the path that a trusted object's name could resolve to.
--- is_new means that one of the two, or the schema, was written since this transaction began.
+-- is_new means that one of the two, or the schema, was written by this transaction.
 CREATE OR REPLACE FUNCTION rowship.list_name_collisions(added_tables regclass[] DEFAULT '{}')
 RETURNS TABLE (schema_id oid, description text, is_new boolean)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -80,8 +80,8 @@ BEGIN
     UNION ALL SELECT tableoid, oid, relname, relnamespace, relowner, xmin, '{type}' FROM pg_class
     WHERE relnamespace = ANY (path_schemas) AND relnamespace <> 'pg_catalog'::regnamespace AND relkind NOT IN ('i', 'I'))
   SELECT u.namespace, format('%s of the role %s has the name of %s', pg_describe_object(u.class_id, u.object_id, 0), u.owner::regrole,
-    min(pg_describe_object(t.class_id, t.object_id, 0))), bool_or(age(u.row_xmin) <= 0 OR t.object_id >= 16384 AND age(t.row_xmin) <= 0
-      OR (SELECT age(xmin) <= 0 FROM pg_namespace WHERE oid = u.namespace))
+    min(pg_describe_object(t.class_id, t.object_id, 0))), bool_or(rowship.is_own_xmin(u.row_xmin) OR t.object_id >= 16384 AND rowship.is_own_xmin(t.row_xmin)
+      OR (SELECT rowship.is_own_xmin(xmin) FROM pg_namespace WHERE oid = u.namespace))
   FROM object u JOIN object t ON t.name = u.name AND t.kinds && u.kinds AND t.owner = ANY (trusted_roles)
     -- pg_catalog is first in the path, so a relation cannot hide its types.
     AND (u.kinds <> '{type}' OR t.namespace <> 'pg_catalog'::regnamespace)

@@ -34,16 +34,16 @@ BEGIN
 END $$;
 
 -- Returns the replicated tables on which this transaction's DDL can have had an effect. DDL locks the
--- relations that it changes, but no other objects, so those are found by the age of their catalog rows.
+-- relations that it changes, but no other objects, so those are found by the xmin of their catalog rows.
 CREATE OR REPLACE FUNCTION rowship.find_altered_tables() RETURNS regclass[]
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   WITH own_lock AS (SELECT * FROM pg_locks WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'))
   SELECT rowship.find_dependent_tables(array_agg(class_id), array_agg(object_id)) FROM (
     SELECT 'pg_class'::regclass::oid, relation FROM own_lock WHERE locktype = 'relation'
-    UNION SELECT tableoid, oid FROM pg_type WHERE age(xmin) <= 0
+    UNION SELECT tableoid, oid FROM pg_type WHERE rowship.is_own_xmin(xmin)
       -- A dropped constraint leaves only its lock, which does not name the domain.
       OR typtype = 'd' AND EXISTS (SELECT FROM own_lock WHERE classid = 'pg_constraint'::regclass)
-    UNION SELECT 'pg_type'::regclass, enumtypid FROM pg_enum WHERE age(xmin) <= 0
-    UNION SELECT 'pg_type'::regclass, contypid FROM pg_constraint WHERE contypid > 0 AND age(xmin) <= 0
-    UNION SELECT tableoid, oid FROM pg_namespace WHERE age(xmin) <= 0) object (class_id, object_id);
+    UNION SELECT 'pg_type'::regclass, enumtypid FROM pg_enum WHERE rowship.is_own_xmin(xmin)
+    UNION SELECT 'pg_type'::regclass, contypid FROM pg_constraint WHERE contypid > 0 AND rowship.is_own_xmin(xmin)
+    UNION SELECT tableoid, oid FROM pg_namespace WHERE rowship.is_own_xmin(xmin)) object (class_id, object_id);
 $$;

@@ -65,7 +65,7 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT a.attrelid, a.attnum, coalesce(pg_get_expr(d.adbin, d.adrelid), pg_get_expr(y.typdefaultbin, 0))
   FROM pg_attribute a JOIN pg_type y ON y.oid = a.atttypid
     LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
-  WHERE a.attnum > 0 AND age(a.xmin) <= 0 AND a.attrelid = ANY (ARRAY(
+  WHERE a.attnum > 0 AND rowship.is_own_xmin(a.xmin) AND a.attrelid = ANY (ARRAY(
     SELECT t.relation::oid FROM pg_locks l JOIN rowship.replicated_table t ON t.relation = l.relation
     WHERE l.pid = pg_backend_pid() AND l.mode = 'AccessExclusiveLock'))
   ON CONFLICT DO NOTHING;

@@ -7,7 +7,7 @@ DECLARE
   added record;
 BEGIN
   SELECT c.object_identity AS subscription, t.relation INTO added
-  FROM pg_event_trigger_ddl_commands() c JOIN pg_subscription_rel s ON s.srsubid = c.objid AND age(s.xmin) <= 0
+  FROM pg_event_trigger_ddl_commands() c JOIN pg_subscription_rel s ON s.srsubid = c.objid AND rowship.is_own_xmin(s.xmin)
     JOIN rowship.replicated_table t ON t.relation = coalesce(pg_partition_root(s.srrelid), s.srrelid);
   IF FOUND THEN
     RAISE feature_not_supported USING

@@ -16,7 +16,7 @@ final class NewPartitions {
       SELECT inhrelid::regclass::text, inhparent::regclass::text,
         concat_ws(' ', pg_get_expr(relpartbound, c.oid), 'PARTITION BY ' || pg_get_partkeydef(c.oid))
       FROM pg_inherits i JOIN pg_class c ON c.oid = inhrelid
-      WHERE age(i.xmin) <= 0 AND relispartition AND pg_partition_root(c.oid) IN (SELECT relation FROM rowship.replicated_table)
+      WHERE rowship.is_own_xmin(i.xmin) AND relispartition AND pg_partition_root(c.oid) IN (SELECT relation FROM rowship.replicated_table)
       ORDER BY (SELECT count(*) FROM pg_partition_ancestors(c.oid)), c.oid
       """;
 

@@ -96,7 +96,7 @@ public final class SerialColumns {
         """
         SELECT rowship.assign_bound_ranges(array_agg(relation)) FROM rowship.replicated_table
         WHERE definition IS NOT NULL AND (table_id = ANY (?::int[])
-          OR EXISTS (SELECT FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE least(age(s.xmin), age(c.xmin)) <= 0))
+          OR EXISTS (SELECT FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE rowship.is_own_xmin(s.xmin) OR rowship.is_own_xmin(c.xmin)))
         HAVING count(*) > 0
         """,
         (Object) alteredTables.stream().mapToInt(Table::id).toArray());
