@@ -186,6 +186,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.
 - [T5](bug-T5-table-token-starvation.md): overlapping inserts kept the table token.
 - [T6](bug-T6-clock-step-waits.md): calls outlasted their timeout after a backward clock step.
+- [T70](bug-T70-dropped-trigger.md): a dropped replica trigger kept its table on the slow path.
 - [X1](bug-X1-port-reservation.md): a local cluster failed with "Address already in use".
 
 [experiments/unfinished](experiments/unfinished) has fixes that the whole suite has not run. Those for C14 and W4 fail their own tests.

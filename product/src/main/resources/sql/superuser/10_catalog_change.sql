@@ -11,6 +11,12 @@ BEGIN
       JOIN rowship.replicated_table t
         ON t.relation IN (c.objid, i.indrelid, pg_partition_root(coalesce(i.indrelid, c.objid)))
     WHERE c.classid = 'pg_class'::regclass);
+  -- A dropped trigger leaves only the lock of its table. The agent drops its own triggers in the replica role.
+  IF starts_with(TG_TAG, 'DROP') AND current_setting('session_replication_role') <> 'replica' THEN
+    is_replicated := EXISTS (
+      SELECT FROM pg_locks l JOIN rowship.replicated_table t ON t.relation IN (l.relation, pg_partition_root(l.relation))
+      WHERE l.pid = pg_backend_pid() AND l.mode = 'AccessExclusiveLock');
+  END IF;
   RAISE SQLSTATE 'RS999';
 EXCEPTION WHEN SQLSTATE 'RS999' THEN
   IF is_replicated THEN
@@ -29,6 +35,6 @@ ALTER FUNCTION rowship.record_catalog_change OWNER TO ${guard};
 GRANT SELECT, INSERT ON rowship.catalog_change TO ${guard};
 DROP EVENT TRIGGER IF EXISTS rowship_record_catalog_change;
 CREATE EVENT TRIGGER rowship_record_catalog_change ON ddl_command_end
-  WHEN TAG IN ('ALTER TABLE', 'CREATE INDEX') EXECUTE FUNCTION rowship.record_catalog_change();
+  WHEN TAG IN ('ALTER TABLE', 'CREATE INDEX', 'DROP TRIGGER', 'DROP FUNCTION') EXECUTE FUNCTION rowship.record_catalog_change();
 ALTER EVENT TRIGGER rowship_record_catalog_change ENABLE ALWAYS;
 
