@@ -113,6 +113,34 @@ class CollisionRecoveryIT {
   }
 
   @Test
+  void returnThatFailsWithAnySqlStateDelaysNoOtherReturn() throws Exception {
+    String insert =
+        "INSERT INTO parcel SELECT %s + n, 'state' || n, n FROM generate_series(1, 4) n";
+    editConcurrently(cluster, insert.formatted(800), insert.formatted(805));
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(
+          office,
+          """
+          CREATE FUNCTION refuse_parcel() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            CASE NEW.id WHEN 801 THEN RAISE SQLSTATE '45000'; WHEN 802 THEN RAISE configuration_limit_exceeded;
+              WHEN 803 THEN PERFORM FROM missing_table; ELSE END CASE;
+            RETURN NEW;
+          END $$;
+          CREATE TRIGGER refuse_parcel BEFORE INSERT ON parcel FOR EACH ROW EXECUTE FUNCTION refuse_parcel();
+          ALTER TABLE parcel ENABLE REPLICA TRIGGER refuse_parcel""");
+    }
+    cluster.execute("head", "DELETE FROM parcel WHERE id BETWEEN 806 AND 809");
+    cluster.waitUntilConverged();
+    assertParcels(800, "804");
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(office, "DROP TRIGGER refuse_parcel ON parcel");
+    }
+    for (String office : cluster.getOfficeNames()) {
+      cluster.waitUntilValue(office, "SELECT count(*) FROM parcel WHERE id BETWEEN 801 AND 804", 4);
+    }
+  }
+
+  @Test
   void evictsByADomainOverAnEnum() throws Exception {
     editConcurrently(
         cluster, "INSERT INTO roster VALUES (1, 'late')", "INSERT INTO roster VALUES (2, 'late')");

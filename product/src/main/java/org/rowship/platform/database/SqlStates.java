@@ -2,6 +2,7 @@ package org.rowship.platform.database;
 
 import com.google.common.base.Throwables;
 import java.sql.SQLException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -21,6 +22,9 @@ public final class SqlStates {
   public static final String UNDEFINED_OBJECT = "42704";
   public static final String PROGRAM_LIMIT_EXCEEDED = "54000";
   public static final String INSUFFICIENT_PRIVILEGE = "42501";
+
+  /** Matches an error context whose innermost function is in one of Rowship's schemas. */
+  private static final Pattern ROWSHIP_FRAME = Pattern.compile(".*\\browship(_shadow)?[.]");
 
   private SqlStates() {}
 
@@ -63,6 +67,18 @@ public final class SqlStates {
    */
   public static boolean isRowRejection(@Nullable Throwable failure) {
     return hasState(failure, "(?!23505|23P01)(22|23|27|2F|38|39|44|54|P0).*");
+  }
+
+  /**
+   * Returns whether a {@code RAISE} outside Rowship's functions has sent {@code failure}. It can
+   * have any SQLSTATE, except those that ask for a retry.
+   */
+  public static boolean isRaisedByApplication(Throwable failure) {
+    ServerErrorMessage error = getServerError(failure);
+    return error != null
+        && "exec_stmt_raise".equals(error.getRoutine())
+        && !hasState(failure, "40...|" + LOCK_NOT_AVAILABLE)
+        && !ROWSHIP_FRAME.matcher(String.valueOf(error.getWhere())).lookingAt();
   }
 
   /** Returns null unless the server has sent {@code failure}. */

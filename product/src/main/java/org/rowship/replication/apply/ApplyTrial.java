@@ -171,7 +171,9 @@ public abstract class ApplyTrial implements LocalJob {
       return null;
     } catch (SQLException e) {
       String state = String.valueOf(e.getSQLState());
-      if (!(e instanceof RetryException) && UNRELATED_STATES.matcher(state).matches()) {
+      if (!(e instanceof RetryException)
+          && UNRELATED_STATES.matcher(state).matches()
+          && !SqlStates.isRaisedByApplication(e)) {
         throw e;
       }
       Sql.execute(connection, "ROLLBACK TO attempt; RELEASE attempt");

@@ -83,8 +83,7 @@ final class Reinstater {
       reinstateUnblocked(rows);
       Sql.execute(connection, "RELEASE reinstatement");
     } catch (SQLException e) {
-      boolean isCollision = TransactionChecks.isCollision(e);
-      if (!isCollision && !SqlStates.isRowRejection(e)) {
+      if (isTransient(e)) {
         throw e;
       }
       Sql.execute(connection, "ROLLBACK TO reinstatement; RELEASE reinstatement");
@@ -92,13 +91,19 @@ final class Reinstater {
         for (List<Change> half : Lists.partition(rows, (rows.size() + 1) / 2)) {
           reinstateBisecting(half, true);
         }
-      } else if (isCollision && retriesCollision) {
+      } else if (TransactionChecks.isCollision(e) && retriesCollision) {
         reinstateBisecting(rows, false);
       } else {
         violations.markRefused(
             rows.get(0), String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
       }
     }
+  }
+
+  /** Any other failure refuses the row, because a trigger can fail with any SQLSTATE. */
+  private static boolean isTransient(SQLException failure) {
+    return SqlStates.hasState(failure, "null|(08|40|53|57|58)...|" + SqlStates.LOCK_NOT_AVAILABLE)
+        && !SqlStates.isRaisedByApplication(failure);
   }
 
   private void reinstateUnblocked(List<Change> rows) throws SQLException {
