@@ -181,6 +181,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W26](bug-W26-late-retired-holder.md): a late row kept its retired holder.
 - [W35](bug-W35-reference-after-restore.md): after a restore, a reference to an existing key was refused.
 - [W37](bug-W37-conflicts-after-first-copy.md): applications saw no conflicts after a first copy.
+- [W36](bug-W36-adopted-resolution.md): an adopted resolution claimed a write that had lost.
 - [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
 - [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.

@@ -37,9 +37,11 @@ class RestoredEditsIT {
 
   @Test
   void recoveryKeepsRelayedChangesAndResolutions() throws Exception {
+    cluster.execute("head", "INSERT INTO item VALUES (3, 'seed')");
+    cluster.waitUntilConverged();
     cluster.cutLink(HUB);
-    cluster.execute("head", "UPDATE item SET name = 'head' WHERE id = 1");
-    cluster.execute(HUB, "UPDATE item SET name = 'hub' WHERE id = 1");
+    cluster.execute("head", "UPDATE item SET name = 'head' WHERE id IN (1, 3)");
+    cluster.execute(HUB, "UPDATE item SET name = 'hub' WHERE id IN (1, 3)");
     cluster.healLink(HUB);
     cluster.waitUntilConverged();
     cluster.cutLink(HUB);
@@ -66,6 +68,9 @@ class RestoredEditsIT {
     cluster.execute(
         HUB,
         "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE row_key ->> 'id' = '1'");
+    cluster.execute(
+        HUB,
+        "SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict WHERE row_key ->> 'id' = '3'");
     // The halt names only the hub's own changes as delivered, so rows that the head office has are
     // set aside too.
     try (Connection connection = cluster.connectAsAdmin(HUB)) {
@@ -89,8 +94,16 @@ class RestoredEditsIT {
     cluster.waitUntilConverged();
     assertThat(cluster.queryStrings("head", "SELECT name FROM item WHERE id IN (10, 11)"))
         .containsExactlyInAnyOrder("applied", "logged");
-    assertThat(cluster.queryStrings("head", "SELECT state FROM rowship.conflict"))
-        .containsExactly("resolved");
+    // The write that kept the loser of row 3 is adopted as a second loser.
+    String selectStates =
+        "SELECT concat_ws(' ', row_key ->> 'id', state, kept, winning_row ->> 'name') FROM rowship.conflict ORDER BY 1";
+    assertThat(cluster.queryStrings("head", selectStates))
+        .containsExactly("1 resolved winner hub", "3 open hub", "3 open hub");
+    cluster.execute(
+        "head",
+        "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE state = 'open'");
+    assertThat(cluster.queryStrings("head", selectStates))
+        .containsExactly("1 resolved winner hub", "3 resolved winner hub", "3 resolved winner hub");
   }
 
   @Test

@@ -88,9 +88,9 @@ public final class AdoptionPublisher {
     long origin = page.get(0).id().origin();
     List<Change> changes = new ArrayList<>();
     for (StagedRows.Comparison row : rows.compareRows(catalog, page)) {
-      if (row.outcome() != StagedRows.Outcome.EQUAL) {
-        changes.add(
-            row.change().demote(origin, row.change().stamp().tokenHolder() == 0 ? 0 : headId));
+      Change change = AdoptedResolutions.convertChange(catalog, row.change());
+      if (change != null && row.outcome() != StagedRows.Outcome.EQUAL) {
+        changes.add(change.demote(origin, change.stamp().tokenHolder() == 0 ? 0 : headId));
       }
     }
     demoted.appendSegment(
