@@ -33,6 +33,7 @@ class SetAsideTriggerIT {
         ALTER TABLE parcel ADD CHECK (weight < 1000); CREATE TABLE queue (note text UNIQUE); GRANT ALL ON queue TO PUBLIC;
         CREATE FUNCTION check_parcel() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           IF OLD.note = 'billed' THEN RAISE 'parcel is billed'; END IF;
+          IF NEW.note = 'sealed' THEN RAISE insufficient_privilege USING MESSAGE = 'parcel is sealed'; END IF;
           IF NEW.note = 'queued' THEN INSERT INTO public.queue VALUES (NEW.note); END IF;
           RETURN NULL; END $$;
         CREATE TRIGGER check_parcel AFTER INSERT OR UPDATE OR DELETE ON parcel FOR EACH ROW EXECUTE FUNCTION check_parcel();
@@ -127,5 +128,28 @@ class SetAsideTriggerIT {
         cluster,
         "SELECT concat_ws(' ', state, losing_row -> 'level', winning_row -> 'level') FROM rowship.conflict WHERE table_name = 'stock'",
         "open 50 1");
+
+    // Another definition of the function has the open losers examined again.
+    cluster.execute("head", "UPDATE stock SET level = 2");
+    String selectFingerprints = "SELECT string_agg(fingerprint, '') FROM rowship.merge_function";
+    String fingerprints = cluster.queryString("head", selectFingerprints);
+    cluster.execute(
+        "head",
+        """
+        CREATE OR REPLACE FUNCTION rowship_merge(winner stock, loser stock) RETURNS TABLE (level int) LANGUAGE sql STABLE
+          AS 'SELECT 9'""");
+    cluster.waitUntilValue(
+        "head", "SELECT (%s) <> '%s'".formatted(selectFingerprints, fingerprints), "t");
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT level FROM stock", "2");
+  }
+
+  @Test
+  void setsAsideARowWhoseTriggerRaisesTheSqlStateOfAServerFailure() throws Exception {
+    setAside(
+        "depot",
+        "INSERT INTO parcel (id, note) VALUES (51, 'sealed'), (52, NULL)",
+        "parcel is sealed");
+    assertEverywhere(cluster, selectParcels(50), "52");
   }
 }

@@ -3,6 +3,7 @@ package org.rowship.operations.conflict;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.store.SetAsideMarkers;
 
 /**
  * Deletes conflicts some time after they were resolved. The resolution stays, so a conflict that a
@@ -34,21 +35,25 @@ public final class ConflictRetention {
 
   /**
    * The head office deletes for all. Of concurrent resolutions, the one that is in the table stays
-   * on record.
+   * on record. A set-aside marker stays while its conflict is open.
    */
   private static final String DELETE_REPLACED_ROWS =
       """
       WITH deleted AS (
         DELETE FROM rowship.replaced_row WHERE conflict_id = ANY (ARRAY(
-          SELECT conflict_id FROM rowship.replaced_row
+          SELECT conflict_id FROM rowship.replaced_row p
           WHERE EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0)
-          GROUP BY conflict_id HAVING max(resolved_at) < now() - (SELECT resolved_conflict_age FROM rowship.retention) LIMIT 100000))
+          GROUP BY conflict_id HAVING max(resolved_at) < now() - (SELECT resolved_conflict_age FROM rowship.retention)
+            AND (min(row_index) > %s OR NOT EXISTS (SELECT FROM rowship.conflict_entry e WHERE e.conflict_id = p.conflict_id AND e.is_head
+              AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id OFFSET 0) OFFSET 0))
+          LIMIT 100000))
         RETURNING conflict_id, resolver_origin, row_index, keep, resolved_by, result_epoch, result_version, result_edited_at)
       UPDATE rowship.resolution r SET keep = d.keep, resolved_by = d.resolved_by
       FROM (SELECT DISTINCT ON (conflict_id) * FROM deleted WHERE row_index = 0
         ORDER BY conflict_id, result_epoch DESC, result_version DESC, result_edited_at DESC, resolver_origin DESC) d
       WHERE r.conflict_id = d.conflict_id AND r.keep <> d.keep
-      """;
+      """
+          .formatted(SetAsideMarkers.ROW_INDEX);
 
   private ConflictRetention() {}
 

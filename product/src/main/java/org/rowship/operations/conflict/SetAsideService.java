@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.rowship.coordination.migration.ViolatingRows;
+import org.rowship.core.change.Change;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
@@ -24,6 +25,7 @@ import org.rowship.replication.apply.SetAsideJob;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TableReader;
 import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.SetAsideMarkers;
 
 /** Moves the rows that block a channel, a snapshot or the next migration to the conflict log. */
 public record SetAsideService(
@@ -70,7 +72,12 @@ public record SetAsideService(
       rejections.addAll(trial.getRejections());
     }
     if (!dryRun && !rejections.isEmpty()) {
-      runJob(new SetAsideJob(rejections.stream().map(Rejection::change).toList()));
+      List<Change> rejected = rejections.stream().map(Rejection::change).toList();
+      // The markers precede the replacements, so the head office has them before the losers.
+      try (Connection connection = database.connect()) {
+        SetAsideMarkers.insertMarkers(connection, rejected);
+      }
+      runJob(new SetAsideJob(rejected));
     }
     List<Row> rows = new ArrayList<>();
     try (Connection connection = database.connect()) {

@@ -17,6 +17,7 @@ import org.rowship.platform.config.Json;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.store.SetAsideMarkers;
 
 /** The open losers that the merger has not examined. */
 record MergeQueue(Connection connection) {
@@ -28,8 +29,8 @@ record MergeQueue(Connection connection) {
 
   /**
    * Version 0 is an adopted row or a retired office's late change. An evicted winner is no delete.
-   * A winner 2 microseconds after the loser is from {@link SetAsideRule}, and a merge would be
-   * rejected again.
+   * The merge of a loser that was set aside would be rejected again. Format 2 writes no marker, but
+   * a winner 2 microseconds after the loser is from {@link SetAsideRule}.
    */
   private static final String PAGE =
       """
@@ -39,7 +40,7 @@ record MergeQueue(Connection connection) {
           ELSE w.is_equal_insert END,
         e.row_values IS NOT NULL AND w._version IS NOT NULL,
         e.version = 0 OR w._token_holder <> 0 OR w._edited_at = e.edited_at + interval '2 microseconds'
-          OR e.origin >> 48 IN (SELECT id FROM rowship.office WHERE retired),
+          OR e.origin >> 48 IN (SELECT id FROM rowship.office WHERE retired) OR %8$s,
         EXISTS (SELECT FROM rowship.missing_base m WHERE (m.table_id, m.key) = (e.table_id, e.key) AND m.sequence_number > ? OFFSET 0)
       FROM (SELECT *, sum(length(row_values)) OVER (ORDER BY key, conflict_id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS preceding_bytes
           FROM (SELECT * FROM rowship.conflict_entry WHERE %2$s AND table_id = ? AND (key, conflict_id) > (?, ?)
@@ -108,7 +109,8 @@ record MergeQueue(Connection connection) {
             PAGE_BYTES,
             table.schemaVersion().getValuesImage("t"),
             table.name(),
-            keyMatch),
+            keyMatch,
+            SetAsideMarkers.getCondition("e.conflict_id")),
         row ->
             new Candidate(
                 row.getLong(1),
