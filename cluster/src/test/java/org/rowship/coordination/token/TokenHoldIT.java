@@ -1,6 +1,7 @@
 package org.rowship.coordination.token;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.rowship.coordination.token.TokenClient.createCall;
 import static org.rowship.coordination.token.TokenClient.formatKeys;
 
@@ -119,6 +120,12 @@ class TokenHoldIT {
                   "BEGIN; SET LOCAL lock_timeout = 1; INSERT INTO fee VALUES (1); ROLLBACK",
                   "55P03",
                   "lock timeout"));
+      // Only a delay between the transfer's attempts lets all these inserts pass.
+      String inserts =
+          "BEGIN; SET LOCAL lock_timeout = 50; INSERT INTO fee VALUES (1); ROLLBACK; SELECT pg_sleep(0.1);"
+              .repeat(5);
+      Waits.waitUntilAsserted(
+          () -> assertThatCode(() -> cluster.execute("head", inserts)).doesNotThrowAnyException());
       Sql.execute(first, "COMMIT");
       call.get();
       head.assertRefused("INSERT INTO fee VALUES (1)", "depot holds");

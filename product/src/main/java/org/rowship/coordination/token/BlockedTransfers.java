@@ -74,6 +74,7 @@ final class BlockedTransfers {
   private void transferUntilIdle(TokenStore store, Runnable onTransfer)
       throws SQLException, InterruptedException {
     Stopwatch idleTime = Stopwatch.createStarted();
+    TableLockDelays delays = new TableLockDelays(RETRY_DELAY);
     while (idleTime.elapsed().compareTo(IDLE_TIMEOUT) < 0) {
       signal.await(transfers.isEmpty() ? IDLE_TIMEOUT : RETRY_DELAY);
       List<Transfer> round = new ArrayList<>(transfers);
@@ -84,9 +85,14 @@ final class BlockedTransfers {
       store.setLockTimeout(
           Duration.ofMillis(Math.max(MIN_LOCK_TIMEOUT_MILLIS, ROUND_MILLIS / round.size())));
       for (Transfer transfer : round) {
-        if (isListed(transfers, transfer)
-            && !store.transferTokens(List.of(transfer), true).isEmpty()) {
-          onTransfer.run();
+        if (isListed(transfers, transfer) && delays.isDue(transfer)) {
+          Stopwatch attemptTime = Stopwatch.createStarted();
+          if (store.transferTokens(List.of(transfer), true).isEmpty()) {
+            delays.recordFailure(transfer, attemptTime.elapsed());
+          } else {
+            delays.recordSuccess(transfer);
+            onTransfer.run();
+          }
         }
       }
       Thread.sleep(RETRY_DELAY.toMillis());

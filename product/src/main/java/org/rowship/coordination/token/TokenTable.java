@@ -153,8 +153,7 @@ final class TokenTable {
 
   /** Like {@link #transferRows}, for keys without a row. It waits for any open insert of them. */
   List<Transfer> transferTombstones(List<Transfer> transfers) throws SQLException {
-    if (transfers.stream()
-        .anyMatch(transfer -> transfer.isRevocation() && transfer.token().authorId() == 0)) {
+    if (transfers.stream().anyMatch(Transfer::revokesUnwrittenKey)) {
       // The applier may be inserting the retired office's row, which locks no tombstone entry.
       Sql.execute(connection, "LOCK TABLE " + schemaVersion.tableName() + " IN SHARE MODE");
     }
