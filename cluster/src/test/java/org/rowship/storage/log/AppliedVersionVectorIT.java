@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.core.version.CounterSet;
@@ -54,6 +56,34 @@ class AppliedVersionVectorIT {
           .isInstanceOf(SQLException.class)
           .hasMessageContaining("duplicate key");
       assertThat(applied.getAfterCommits()).isEqualTo(VersionVector.EMPTY);
+    }
+  }
+
+  @Test
+  void waitingDeferredCheckDelaysNoReader() throws Exception {
+    long version = readCatalogVersion();
+    try (Connection connection = cluster.connectAsAdmin("head");
+        Connection blocker = cluster.connectAsAdmin("head")) {
+      Sql.execute(blocker, "BEGIN; INSERT INTO probe VALUES (4)");
+      connection.setAutoCommit(false);
+      Sql.execute(connection, "INSERT INTO probe VALUES (4)");
+      FutureTask<Boolean> commit =
+          new FutureTask<>(
+              () -> {
+                applied.commit(connection, ADDITION, version);
+                return true;
+              });
+      new Thread(commit).start();
+      cluster.waitUntilValue(
+          "head",
+          "SELECT count(*) FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted",
+          1);
+      assertThat(CompletableFuture.supplyAsync(applied::getAfterCommits))
+          .succeedsWithin(TestCluster.TIMEOUT)
+          .isEqualTo(VersionVector.EMPTY);
+      Sql.execute(blocker, "ROLLBACK");
+      commit.get();
+      Sql.execute(blocker, "DELETE FROM probe WHERE id = 4");
     }
   }
 

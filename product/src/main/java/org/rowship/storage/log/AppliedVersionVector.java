@@ -14,12 +14,11 @@ import org.rowship.platform.database.SqlStates;
 public final class AppliedVersionVector {
 
   /**
-   * Another catalog version makes the value null, so that the server skips the COMMIT. Deferred
-   * triggers run first, because a failed COMMIT restarts the agent. After a NOTIFY, COMMIT waits
-   * for a lock that only other commits hold.
+   * Another catalog version makes the value null, so that the server skips the COMMIT. After a
+   * NOTIFY, COMMIT waits for a lock that only other commits hold.
    */
   private static final String INSERT_AND_COMMIT =
-      "SET CONSTRAINTS ALL IMMEDIATE; INSERT INTO rowship.knowledge SELECT 'applied', CASE count(*) WHEN ? THEN ? END FROM rowship.catalog_change; SET LOCAL lock_timeout = 0; COMMIT";
+      "INSERT INTO rowship.knowledge SELECT 'applied', CASE count(*) WHEN ? THEN ? END FROM rowship.catalog_change; SET LOCAL lock_timeout = 0; COMMIT";
 
   private final Object commitLock = new Object();
   private volatile VersionVector versionVector;
@@ -49,7 +48,7 @@ public final class AppliedVersionVector {
   }
 
   /**
-   * Records {@code addition} in the transaction that applied it, and commits, in one round trip.
+   * Records {@code addition} in the transaction that applied it, and commits.
    *
    * @throws SQLException if the transaction must be rolled back, as when the catalog no longer has
    *     {@code catalogVersion}
@@ -58,6 +57,9 @@ public final class AppliedVersionVector {
       throws SQLException {
     byte[] encoded = VersionVectorStore.encode(addition);
     BaseConnection session = connection.unwrap(BaseConnection.class);
+    // Deferred triggers run first: a failed COMMIT restarts the agent, and capture needs
+    // commitLock.
+    Sql.execute(connection, "SET CONSTRAINTS ALL IMMEDIATE");
     synchronized (commitLock) {
       try {
         Sql.update(connection, INSERT_AND_COMMIT, catalogVersion, encoded);
