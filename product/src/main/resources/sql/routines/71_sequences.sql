@@ -15,6 +15,13 @@ CREATE OR REPLACE FUNCTION rowship.draws_from(p pg_proc, sequence_name name) RET
   FROM lower(coalesce(pg_get_function_sqlbody(p.oid), p.prosrc)) body;
 $$;
 
+-- Returns whether each unique index of the column has another column that can keep the offices' numbers apart,
+-- as in (depot, number). A date cannot.
+CREATE OR REPLACE FUNCTION rowship.is_qualified_number(relation oid, column_number int2) RETURNS boolean LANGUAGE sql STABLE
+RETURN (SELECT bool_and(EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+    WHERE attrelid = relation AND attnum = ANY (indkey[:indnkeyatts - 1]) AND attnum <> column_number AND typcategory <> 'D'))
+  FROM pg_index WHERE indrelid = relation AND indisunique AND column_number = ANY (indkey));
+
 -- Returns the sequences that may feed a unique column of the tables. A sequence that no column names is matched
 -- with the columns that have no default. is_assignable means that it gets this office's range. is_bound means that
 -- a dependency, a trigger or a conventional name shows its use.
@@ -63,7 +70,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     WHERE adbin::text ~ (':funcid ' || 'nextval'::regproc::oid || ' ')),
   unlinked AS (
     SELECT s.oid, attrelid, attname, type, is_unbounded, is_bound, is_bound OR starts_with(s.relname, u.relname || '_') AS is_named,
-      is_identifier, lower(s.relname) = lower(u.relname || '_seq') AS has_table_name
+      NOT is_identifier AND lower(s.relname) = lower(u.relname || '_seq') AND rowship.is_qualified_number(attrelid, attnum) AS is_local_number
     FROM candidate s, unique_column u, LATERAL (
       SELECT lower(s.relname) = lower(u.relname || '_' || attname || '_seq')
         -- Of a composite key, only a number that is its identifier or its only one.
@@ -82,10 +89,8 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   UNION ALL
   SELECT oid, attrelid, attname, is_unbounded AND CASE WHEN is_named THEN type = ANY ('{int2,int4,int8}'::regtype[])
     ELSE type = 'int8'::regtype AND NOT bool_or(type = ANY ('{int2,int4}'::regtype[])) OVER (PARTITION BY oid) END,
-    -- In a key such as (depot, number), the other column can keep the offices' numbers apart. A date cannot.
-    is_bound AND (is_identifier OR NOT has_table_name OR NOT EXISTS (SELECT FROM unique_column o JOIN pg_type t ON t.oid = o.type
-      WHERE o.attrelid = unlinked.attrelid AND o.attname <> unlinked.attname AND NOT o.is_identifier AND typcategory <> 'D'))
-  FROM unlinked WHERE is_named OR oid NOT IN (SELECT oid FROM unlinked WHERE is_named
+    is_bound
+  FROM unlinked WHERE is_named AND NOT is_local_number OR oid NOT IN (SELECT oid FROM unlinked WHERE is_named
     -- An AFTER trigger that names none of the tables numbers local rows.
     UNION SELECT s.oid FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid AND pronamespace <> 'rowship'::regnamespace
       JOIN candidate s ON rowship.draws_from(p, s.relname)

@@ -182,6 +182,14 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   WHERE is_assignable AND NOT rowship.has_office_range(s) AND relation NOT IN (SELECT relation FROM rowship.replicated_table)
     AND column_name NOT IN (SELECT attname FROM rowship.get_unique_serial_columns(relation)) GROUP BY sequence
   UNION
+  SELECT format('the sequence %s gives the same values at each office; if the other columns of the key of %s do not keep the offices apart, '
+      'give it a range with ALTER SEQUENCE ... OWNED BY', s.oid::regclass, t.oid::regclass)
+  FROM pg_class t JOIN pg_class s ON s.relkind = 'S' AND lower(s.relname) = lower(t.relname || '_seq')
+    JOIN pg_index ON indrelid = t.oid AND indisprimary AND indnkeyatts > 1
+  WHERE t.oid = ANY (tables) AND t.oid NOT IN (SELECT relation FROM rowship.replicated_table)
+    AND s.oid NOT IN (SELECT sequence FROM rowship.get_key_sequences(tables))
+    AND (obj_description(s.oid, 'pg_class') ~ 'rowship: local') IS NOT TRUE
+  UNION
   SELECT format('the foreign key %I on %s references the local table %s, whose rows other offices lack; replicate it too',
     conname, conrelid::regclass, confrelid::regclass)
   FROM pg_constraint WHERE contype = 'f' AND conparentid = 0
