@@ -21,6 +21,20 @@ table. If two neighbors have each lost another seeded row, that looks like a cha
 
 **Limit.** Once the old key is edited or deleted elsewhere, nothing distinguishes the moved row from a lost insert.
 
+## Swapped keys
+
+**Symptom.** Two rows' keys were swapped behind the triggers, and a repair made both rows heads of both keys at all offices.
+
+**Cause.** `MovedRows` examined only keys for which one copy had nothing.
+
+**Fix.** It examines each saved row that the other copy lacks under its key. Seeded rows share one ID, so one that a change may have
+replaced is no evidence; otherwise two lost updates in opposite directions would look like a swap. Two swapped seeded rows differ
+only in their values, which anti-entropy never delivers.
+
+**Test.** `RepairSafetyIT.leavesSwappedKeysToOperator`.
+
+**Cost.** Anti-entropy delivers a lost update in the second pass too.
+
 ## `pg_repack`
 
 **Symptom.** `verify --repair --source` reverted saved edits, and a first copy lacked commits that its version vector claimed.

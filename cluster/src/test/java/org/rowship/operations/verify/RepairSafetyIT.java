@@ -53,6 +53,30 @@ class RepairSafetyIT {
         .isEqualTo("3000 2999");
   }
 
+  /** Row 2500 is seeded, and row 2501 is edited. */
+  @ParameterizedTest
+  @ValueSource(ints = {2500, 2501})
+  void leavesSwappedKeysToOperator(int id) throws Exception {
+    String rows = "SELECT id || name FROM item WHERE id IN (0, %d) ORDER BY id".formatted(id);
+    cluster.execute("head", "UPDATE item SET name = 'edited' WHERE id = 2501");
+    cluster.waitUntilConverged();
+    List<String> expected = cluster.queryStrings("head", rows);
+    cluster.executeAsAdmin(
+        "depot-1",
+        WITHOUT_CAPTURE
+            + "UPDATE public.item SET id = -1 WHERE id = 0; UPDATE public.item SET id = 0 WHERE id = %1$d; UPDATE public.item SET id = %1$d WHERE id = -1"
+                .formatted(id));
+
+    AntiEntropyIT.compareCopies(cluster);
+    assertThat(
+            cluster.runCommand("verify", "--repair").assertFailure("Differing rows: 2.").stdout())
+        .contains("key seems to have been changed", "--source");
+
+    assertThat(cluster.queryStrings("hub-1", rows)).isEqualTo(expected);
+    cluster.runCommand("verify", "--repair", "--source", "head").assertSuccess();
+    assertThat(cluster.queryStrings("depot-1", rows)).isEqualTo(expected);
+  }
+
   @Test
   void omitsSourceWhoseTableIsRewritten() throws Exception {
     CommandResult result =

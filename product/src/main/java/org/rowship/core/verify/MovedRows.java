@@ -10,8 +10,9 @@ import java.util.Objects;
 
 /**
  * Finds the rows of one table whose keys were changed behind the triggers. By one key alone, such a
- * row looks like an insert that the other offices have lost. But its office also lacks a key under
- * which they have the same change. So the caller records all differences before it asks about one.
+ * row looks like an insert that the other offices have lost. But its office also lacks the same
+ * change under the key where they have it. So the caller records all differences before it asks
+ * about one.
  */
 public final class MovedRows {
   /** With more rows, it takes others for moved too, until fewer differ. */
@@ -24,45 +25,60 @@ public final class MovedRows {
 
   private final Map<Side, BloomFilter<byte[]>> rowsBySide = new HashMap<>();
 
-  /** Returns whether one copy has a saved row, and the other has nothing for that key. */
+  /** Returns whether one copy has a saved row that the other lacks under this key. */
   public static boolean isCandidate(RowCopy copy, RowCopy reference) {
-    return !findUnmatchedRows(copy, reference).isEmpty();
+    return !findUnmatchedRows(copy, reference).isEmpty()
+        || !findUnmatchedRows(reference, copy).isEmpty();
   }
 
   /** Takes one key's {@code copy} at an office, and that of the offices it is compared with. */
   public void recordDifference(int officeId, RowCopy copy, RowCopy reference) {
-    for (HeadDigest row : findUnmatchedRows(copy, reference)) {
-      rowsBySide
-          .computeIfAbsent(
-              new Side(officeId, copy.digests().isEmpty()),
-              side ->
-                  BloomFilter.create(
-                      Funnels.byteArrayFunnel(), EXPECTED_ROW_COUNT, FALSE_POSITIVE_RATE))
-          .put(encodeIdentity(row));
-    }
+    recordRows(new Side(officeId, false), findUnmatchedRows(copy, reference));
+    recordRows(new Side(officeId, true), findUnmatchedRows(reference, copy));
   }
 
   /** Returns whether this is the old or the new key of a moved row. */
   public boolean isMoved(int officeId, RowCopy copy, RowCopy reference) {
-    BloomFilter<byte[]> opposite = rowsBySide.get(new Side(officeId, !copy.digests().isEmpty()));
-    return opposite != null
-        && findUnmatchedRows(copy, reference).stream()
-            .map(MovedRows::encodeIdentity)
-            .anyMatch(opposite::mightContain);
+    return containsAnyRow(new Side(officeId, true), findUnmatchedRows(copy, reference))
+        || containsAnyRow(new Side(officeId, false), findUnmatchedRows(reference, copy));
   }
 
   public boolean isEmpty() {
     return rowsBySide.isEmpty();
   }
 
-  private static List<HeadDigest> findUnmatchedRows(RowCopy copy, RowCopy reference) {
-    RowCopy empty = copy.digests().isEmpty() ? copy : reference;
-    RowCopy other = copy.digests().isEmpty() ? reference : copy;
-    return empty.digests().isEmpty() && empty.lacksChangeOf(other)
-        ? other.digests().stream()
-            .filter(head -> head.role() == HeadDigest.Role.ROW && head.detail() != null)
-            .toList()
-        : List.of();
+  private void recordRows(Side side, List<HeadDigest> rows) {
+    for (HeadDigest row : rows) {
+      rowsBySide
+          .computeIfAbsent(
+              side,
+              unused ->
+                  BloomFilter.create(
+                      Funnels.byteArrayFunnel(), EXPECTED_ROW_COUNT, FALSE_POSITIVE_RATE))
+          .put(encodeIdentity(row));
+    }
+  }
+
+  private boolean containsAnyRow(Side side, List<HeadDigest> rows) {
+    BloomFilter<byte[]> filter = rowsBySide.get(side);
+    return filter != null
+        && rows.stream().map(MovedRows::encodeIdentity).anyMatch(filter::mightContain);
+  }
+
+  /**
+   * Returns the saved rows of {@code holder} that {@code other} lacks. The rows that a table had
+   * when it was added share one ID with counter 0, so such a row does not count if {@code other}
+   * has a change that may have replaced it.
+   */
+  private static List<HeadDigest> findUnmatchedRows(RowCopy holder, RowCopy other) {
+    if (!other.lacksChangeOf(holder)) {
+      return List.of();
+    }
+    return holder.digests().stream()
+        .filter(head -> head.role() == HeadDigest.Role.ROW && head.detail() != null)
+        .filter(head -> other.digests().stream().noneMatch(head::namesSameChange))
+        .filter(head -> head.counter() != 0 || !holder.lacksChangeOf(other))
+        .toList();
   }
 
   /** A rolled-back office reuses change IDs, so the edit time is part of a change's identity. */
