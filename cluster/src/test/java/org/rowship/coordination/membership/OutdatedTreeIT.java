@@ -5,10 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.rowship.cluster.PortRange;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.core.topology.Office;
+import org.rowship.platform.config.Json;
+import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** An office reconnects although its database has an outdated tree. */
 class OutdatedTreeIT {
@@ -57,6 +64,41 @@ class OutdatedTreeIT {
       cluster.waitUntilValue("head", "SELECT parent_id FROM rowship.office WHERE id = 2", 3);
       cluster.waitUntilConverged();
     }
+  }
+
+  @Test
+  void depotReturnsToItsHubOnceNoDatabaseHasItsMove() throws Exception {
+    try (TestCluster cluster = startCluster(TestCluster.CHAIN)) {
+      Map<Backups, Path> backups = new HashMap<>();
+      for (String office : cluster.getOfficeNames()) {
+        Backups tools = new Backups(cluster, office);
+        backups.put(tools, tools.createBaseBackup());
+      }
+      cluster.runCommand("office", "move", "depot-1", "--parent", "head").assertSuccess();
+      cluster.waitUntilConverged();
+      Waits.waitUntilAsserted(() -> assertThat(readSavedParentId(cluster)).isEqualTo(1));
+      for (Map.Entry<Backups, Path> backup : backups.entrySet()) {
+        backup.getKey().restoreBaseBackup(backup.getValue());
+      }
+      cluster.start("head", ProcessKind.BOTH);
+      cluster.start("depot-1", ProcessKind.BOTH);
+      Waits.waitUntilAsserted(() -> assertThat(readSavedParentId(cluster)).isEqualTo(2));
+      cluster.start("hub-1", ProcessKind.BOTH);
+
+      assertReplicates(cluster, "depot-1", "hub-1");
+      cluster.waitUntilConverged();
+    }
+  }
+
+  /** Returns the depot's parent in the head office's {@code tree.json}, or 0 without that row. */
+  private static int readSavedParentId(TestCluster cluster) throws Exception {
+    Path file = OfficeDirectory.open(cluster.getOffice("head").getDirectory()).getTreeFile();
+    return Arrays.stream(Json.decode(Files.readAllBytes(file), TreeFile.Row[].class))
+        .map(TreeFile.Row::office)
+        .filter(office -> office.id() == 3)
+        .mapToInt(Office::parentId)
+        .findFirst()
+        .orElse(Office.NONE);
   }
 
   private static TestCluster startCluster(String offices) throws Exception {

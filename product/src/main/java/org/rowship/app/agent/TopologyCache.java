@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,23 @@ final class TopologyCache implements Supplier<Topology> {
         updateTopology();
       }
     }
+  }
+
+  /**
+   * Stops admitting each child that has lost its row too, so that it returns to the parent in the
+   * table. Only the thread of {@link #refresh} calls this, and that call completes it.
+   */
+  void expireLostRows(IntFunction<@Nullable VersionVector> caughtUpVersionVectors) {
+    for (int childId : listReturnedChildIds()) {
+      VersionVector childChanges = caughtUpVersionVectors.apply(childId);
+      if (childChanges != null) {
+        treeFile.deleteUndeliverableRow(childId, childChanges);
+      }
+    }
+  }
+
+  private synchronized List<Integer> listReturnedChildIds() {
+    return returnedChildren.stream().map(Office::id).toList();
   }
 
   /** One thread calls this. The others never wait for its queries. */

@@ -75,6 +75,18 @@ public final class TreeFile {
         .toList();
   }
 
+  /**
+   * Deletes the saved row of {@code childId} unless {@code childChanges}, which is all that the
+   * child and its subtree have, contains it. The next {@link #saveRows} saves the table's row.
+   */
+  public void deleteUndeliverableRow(int childId, VersionVector childChanges) {
+    Row row = rowsById.get(childId);
+    if (row != null && !row.isContainedIn(childChanges)) {
+      rowsById.remove(childId);
+      writeFile();
+    }
+  }
+
   /** A child is admitted by a lost row only if it can deliver that row. */
   private boolean canReturn(Row row) {
     return row.office().parentId() != officeId

@@ -118,12 +118,17 @@ public final class Peers implements LinkAcceptor {
     return areTokensResumed || getUnmergedNeighborIds().stream().allMatch(id -> id == peerId);
   }
 
+  /** Returns what the peer had when it first stated that it is caught up, or null until then. */
+  public @Nullable VersionVector getFirstVersionVector(int peerId) {
+    return getPeer(peerId).firstVersionVector;
+  }
+
   /** Returns the neighbors whose first stated version vector is not yet applied here. */
   public List<Integer> getUnmergedNeighborIds() {
     return topology.get().getNeighborIds(officeId).stream()
         .filter(
             peerId -> {
-              VersionVector first = getPeer(peerId).firstVersionVector;
+              VersionVector first = getFirstVersionVector(peerId);
               return first == null || !local.applied().get().containsAll(first);
             })
         .toList();
