@@ -20,9 +20,33 @@ in both, but the first needs no conflict and the second needs one. The office ca
 replication, so it logs the conflict, which is false in the first history.
 
 **Failed attempt.** Staging without any exception failed `HaltIT.logsNoConflictForACompleteBackupWithoutASample`, which requires the
-other answer for a cold backup under the head office. So a complete earlier incarnation is still only compared if the neighbor is the
-head office. The same state after a memory rollback and a restart still loses a replaced edit.
+other answer for a cold backup under the head office. An exception for that case left a loss; see below.
 
 **Test.** `RebuiltParentHistoryIT`.
 
 **Cost.** A handshake can wait 5 s for samples, and each unproven history costs a scan of the tables.
+
+## A snapshot that overtook the comparison
+
+**Found by** one failure of `keepsEditWhoseReusedIdReachesTheHubAfterTheHandshake` on a loaded machine. Its output was not kept, and
+12 repetitions on one core passed, so the cause comes from reading.
+
+**Cause.** The depot repeats the handshake when the hub reports its first copy. But the hub can offer a snapshot before that report:
+it relays its first copy while it merges it, and it sends no report until its first flush. The depot merged that snapshot, which
+claims the reused ID, and lost its edit. The test now holds the hub's merge with a lock, and showed the loss at once.
+
+**Fix.** An office with rows ignores the offers of a neighbor that has not reported rows.
+
+**Cost.** A depot that is far behind waits for its rebuilt hub's merge.
+
+## A child of the head office
+
+**Cause.** Under the head office, a complete earlier incarnation without a sample counted as a cold backup, and was not staged.
+
+**Fix.** The exception is gone. The cold backup that needed it is now proved: a snapshot's receiver archives the sender's last changes
+in it as samples (`SnapshotSamples`). A rollback to before such a snapshot halts.
+
+**Tests.** `UncheckedRollbackIT.haltsIfASnapshotHasDeliveredTheReusedId` and `keepsEditIfTheHeadOfficeHasNoSampleOfTheReusedId`.
+
+**Cost.** A cold backup of the head office's child can make false conflicts, as other backups can, once no sample of its last edits
+is left.

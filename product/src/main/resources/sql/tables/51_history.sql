@@ -1,6 +1,7 @@
 -- What proves this office's history to be the one that its neighbors know, beyond the segment log.
 
 -- One change of a deleted segment: of the newest in each other channel, and of the first own ones that a neighbor has not acknowledged.
+-- A negative position marks one of the last changes of a neighbor in a snapshot from it.
 CREATE TABLE rowship.history_sample (
   position bigint NOT NULL,
   origin bigint NOT NULL,

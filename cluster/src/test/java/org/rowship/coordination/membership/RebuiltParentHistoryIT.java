@@ -80,6 +80,8 @@ class RebuiltParentHistoryIT {
             DEPOT, "UPDATE item SET name = 'first' WHERE id = 5 RETURNING _origin_counter");
     cluster.waitUntilConverged();
     cluster.execute("head", "UPDATE item SET name = 'later' WHERE id IN (5, 6)");
+    // The hub relays its first copy only to a depot that lacks most of it.
+    cluster.execute("head", "INSERT INTO item SELECT generate_series(100, 20000)");
     cluster.waitUntilConverged();
     HaltIT.rollBackDatabase(cluster, DEPOT, snapshot, counter);
     cluster.execute(DEPOT, "UPDATE item SET name = 'second' WHERE id = 6");
@@ -108,7 +110,15 @@ class RebuiltParentHistoryIT {
                   .isTrue();
             }
           });
-      Sql.execute(sender, "COMMIT");
+      try (Connection receiver = cluster.connectAsAdmin(HUB)) {
+        // This lock delays the hub's merge, while the hub offers the snapshot to the depot.
+        Sql.execute(receiver, "BEGIN; LOCK TABLE rowship.missing_base");
+        Sql.execute(sender, "COMMIT");
+        cluster.waitUntilValue(HUB, "SELECT count(*) > 0 FROM rowship.outgoing_state", "t");
+        cluster.runCommand("wait", "--office", DEPOT, "--timeout", "3s");
+        assertThat(cluster.queryString(DEPOT, "SELECT name FROM item WHERE id = 6"))
+            .isEqualTo("second");
+      }
       rebuild.get();
     }
 

@@ -99,6 +99,55 @@ class UncheckedRollbackIT {
     assertValues(cluster, 9, "later", "second");
   }
 
+  @Test
+  void haltsIfASnapshotHasDeliveredTheReusedId() throws Exception {
+    reuseIdOfSnapshot(20, "");
+    recoverFromHalt();
+    assertValues(cluster, 21, "later", "second");
+  }
+
+  @Test
+  void keepsEditIfTheHeadOfficeHasNoSampleOfTheReusedId() throws Exception {
+    reuseIdOfSnapshot(30, "DELETE FROM rowship.history_sample WHERE position < 0");
+    cluster.waitUntilConverged();
+    assertValues(cluster, 31, "later", "second");
+  }
+
+  /**
+   * Edits row {@code id + 1} under the change ID of an edit of row {@code id} that a snapshot has
+   * delivered. The head office overwrites both rows, and then runs {@code headStatement}.
+   */
+  private static void reuseIdOfSnapshot(int id, String headStatement) throws Exception {
+    String definition = HaltIT.pinOrigin(cluster, DEPOT);
+    cluster.execute(DEPOT, "INSERT INTO item VALUES (%d), (%d)".formatted(id, id + 1));
+    cluster.waitUntilConverged();
+    long sharedCounter = cluster.queryLong(DEPOT, "SELECT last_value FROM rowship.change_counter");
+    Path snapshot = cluster.copyDisk(DEPOT);
+    HaltIT.rollBackDatabase(cluster, DEPOT, snapshot, sharedCounter + 1);
+    shipBySnapshot(DEPOT, "UPDATE item SET name = 'first' WHERE id = " + id);
+    cluster.waitUntilValue("head", "SELECT name FROM item WHERE id = " + id, "first");
+    shipBySnapshot(
+        "head", "UPDATE item SET name = 'later' WHERE id IN (%d, %d)".formatted(id, id + 1));
+    cluster.waitUntilConverged();
+    cluster.executeAsAdmin("head", headStatement);
+
+    resumeSnapshot(
+        snapshot,
+        sharedCounter + 1,
+        "UPDATE item SET name = 'second' WHERE id = " + (id + 1),
+        definition);
+  }
+
+  /** Runs {@code edit} and deletes its outbox rows, so that it gets no segment. */
+  private static void shipBySnapshot(String office, String edit) throws Exception {
+    cluster.kill(office, ProcessKind.AGENT);
+    cluster.execute(office, edit);
+    cluster.executeAsAdmin(
+        office,
+        "TRUNCATE rowship.outbox_0, rowship.outbox_1, rowship.outbox_2; UPDATE rowship.local_state SET slot_name = NULL");
+    cluster.start(office, ProcessKind.AGENT);
+  }
+
   private static void recoverFromHalt() throws Exception {
     cluster.waitUntilValue(DEPOT, "SELECT max(kind) FROM rowship.halt", "ROLLBACK");
     cluster.kill(DEPOT, ProcessKind.BOTH);

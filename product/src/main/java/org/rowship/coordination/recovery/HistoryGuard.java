@@ -152,9 +152,11 @@ public final class HistoryGuard implements HistoryCheck {
             .union(history.withdrawRequests(proof::hasMatchIn))
             .subtract(proof.getProvenChanges());
     VersionVector own = log.getLogged().filterOffice(officeId);
+    // A retired office gets no snapshot that could replace its changes.
     history.recordChanges(
-        selectStagedChanges(history, unproven, claimed.subtract(own)), /* needsStaging= */ true);
-    history.recordChanges(unproven, /* needsStaging= */ false);
+        unproven,
+        /* needsStaging= */ !Sql.queryBoolean(
+            connection, "SELECT is_called FROM rowship.retirement"));
     if (!own.containsAll(claimed)) {
       // This peer has the history that went on, so the other neighbors can prove nothing more.
       OwnHistory.CHECKED.addChanges(connection, claimed);
@@ -164,28 +166,6 @@ public final class HistoryGuard implements HistoryCheck {
     connection.commit();
     connection.setAutoCommit(true);
     return !requested.containsAll(unproven);
-  }
-
-  /**
-   * A retired office gets no snapshot that could replace its changes. An earlier incarnation that
-   * lacks nothing that the head office has counts as a cold backup, and is only compared.
-   */
-  private VersionVector selectStagedChanges(
-      UnprovenHistory history, VersionVector unproven, VersionVector lost) throws SQLException {
-    Connection connection = history.connection();
-    if (unproven.isEmpty()
-        || Sql.queryBoolean(connection, "SELECT is_called FROM rowship.retirement")) {
-      return VersionVector.EMPTY;
-    }
-    boolean isPeerHead =
-        Sql.queryBoolean(
-            connection,
-            "SELECT EXISTS (SELECT FROM rowship.office WHERE id = ? AND parent_id = 0)",
-            history.peerId());
-    return unproven
-        .filterOrigins(
-            other -> !isPeerHead || other == origin || !lost.getCounters(other).isEmpty())
-        .union(unproven.intersect(OwnHistory.DISCARDED.readChanges(connection)));
   }
 
   /** After a move, the new neighbor has got this office's changes through the others. */

@@ -46,7 +46,7 @@ public record SampleArchive(int officeId, SegmentStore store) implements LogRete
           connection, NEWEST_SEGMENTS, channel, SampleSelector.SAMPLE_COUNT, endPosition)) {
         Sql.update(
             connection,
-            "DELETE FROM rowship.history_sample WHERE (lane, position) IN (SELECT lane, position FROM rowship.history_sample WHERE lane = ? ORDER BY position DESC OFFSET ?)",
+            "DELETE FROM rowship.history_sample WHERE (lane, position) IN (SELECT lane, position FROM rowship.history_sample WHERE lane = ? AND position >= 0 ORDER BY position DESC OFFSET ?)",
             channel,
             SampleSelector.SAMPLE_COUNT);
       }

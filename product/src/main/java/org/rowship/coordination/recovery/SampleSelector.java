@@ -93,7 +93,7 @@ final class SampleSelector {
                     && older.origins().containsAll(candidates.asMap().keySet()))) {
       return;
     }
-    List<History.Sample> samples = findSamples(peerId, candidates);
+    List<History.Sample> samples = findLoggedSamples(peerId, candidates);
     List<ChangeId> ids = samples.stream().map(History.Sample::id).toList();
     VersionVector unsampled =
         candidates.filterOrigins(

@@ -29,7 +29,7 @@ public record ExchangeSource(
   }
 
   /** Returns whether the snapshot adds this change to what the office had before the load. */
-  boolean isNew(ChangeId id) {
+  public boolean isNew(ChangeId id) {
     return id.origin() != localOrigin && !initial.contains(id) && covered.contains(id);
   }
 

@@ -281,7 +281,7 @@ public final class PeerSession implements LinkListener {
     } else if (message instanceof Message.Progress progress) {
       recordProgress(progress, shipper);
     } else if (message instanceof Message.SnapshotMessage snapshotMessage) {
-      Objects.requireNonNull(snapshots).handleMessage(snapshotMessage);
+      Objects.requireNonNull(snapshots).handleMessage(snapshotMessage, peerHasRows);
     } else if (message instanceof Message.Routed routed) {
       router.accept(routed);
     } else if (message instanceof Message.HandshakeMessage) {

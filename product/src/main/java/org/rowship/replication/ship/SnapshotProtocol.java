@@ -74,9 +74,12 @@ final class SnapshotProtocol {
   }
 
   /** Answers offers and requests. {@link Receiver} handles the headers, with their chunks. */
-  void handleMessage(Message.SnapshotMessage message) {
+  void handleMessage(Message.SnapshotMessage message, boolean peerHasRows) {
     if (message instanceof Message.SnapshotOffer offer) {
-      if (local.snapshotReceiver().acceptOffer(peerId, offer.withheld())) {
+      // Until the peer reports its first copy, HistoryCheck has not seen which of this office's
+      // change IDs it claims. A merge would drop the rows under reused ones.
+      if ((peerHasRows || !local.applied().hasRows())
+          && local.snapshotReceiver().acceptOffer(peerId, offer.withheld())) {
         frames.write(new Message.SnapshotRequest(local.applied().get()));
       }
     } else if (message instanceof Message.SnapshotPreference preference) {

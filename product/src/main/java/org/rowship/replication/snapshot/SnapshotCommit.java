@@ -31,6 +31,7 @@ record SnapshotCommit(
     SnapshotContext context,
     IncomingSnapshot snapshot,
     ExchangeSource source,
+    SnapshotSamples samples,
     TableExchange.Step rowWriter,
     boolean managesLocks)
     implements ApplyJob {
@@ -65,6 +66,7 @@ record SnapshotCommit(
       KeyCounter.raiseAboveStoredKeys(connection, transaction.getCatalog());
     }
     VersionVectorStore.LOG_START.append(connection, getLogStartAddition());
+    samples.archiveSamples(connection);
     ComparisonRequests.requestComparison(connection);
     // The log cannot replay this transaction, so its commit is flushed.
     Sql.execute(

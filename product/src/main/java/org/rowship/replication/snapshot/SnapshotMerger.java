@@ -6,7 +6,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.shipping.TransferProgress;
 import org.rowship.platform.database.RetryException;
@@ -48,6 +50,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   private final IncomingSnapshot snapshot;
   private final LocalActivity activity;
   private final ExchangeSource source;
+  private final SnapshotSamples samples;
   private final MergeProgress progress;
   private final SnapshotCommit inPlaceCommit;
   private final CollisionLocks collisionLocks = new CollisionLocks();
@@ -76,8 +79,10 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
             context.applied().hasRows()
                 ? ExchangeSource.Kind.SNAPSHOT
                 : ExchangeSource.Kind.FIRST_COPY);
+    samples = new SnapshotSamples(source);
     progress = new MergeProgress(snapshot, activity);
-    inPlaceCommit = new SnapshotCommit(context, snapshot, source, this::writeRowsInPlace, false);
+    inPlaceCommit =
+        new SnapshotCommit(context, snapshot, source, samples, this::writeRowsInPlace, false);
   }
 
   @Override
@@ -188,7 +193,9 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
               source,
               progress,
               reader::readBatch,
-              step -> new SnapshotCommit(context, snapshot, source, step, true).runExclusively());
+              step ->
+                  new SnapshotCommit(context, snapshot, source, samples, step, true)
+                      .runExclusively());
     } catch (ExchangeRefusedException e) {
       throw e;
     } catch (SQLException e) {
@@ -284,12 +291,16 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
 
   private SnapshotReader createReader(Connection connection, Duration resumeTimeout)
       throws SQLException {
+    UnaryOperator<List<Change>> conversion = context.migrations().admitMerge(connection);
     return new SnapshotReader(
         new ChunkReader(
             context.log().getStore(),
             snapshot.getHeader().chunkedPayload().id(),
             index -> snapshot.awaitChunk(index, resumeTimeout)),
-        context.migrations().admitMerge(connection),
+        block -> {
+          samples.recordChanges(block);
+          return conversion.apply(block);
+        },
         progress::setMergedRowCount);
   }
 }
