@@ -16,6 +16,20 @@ them into one segment, which becomes visible at once. Each is still sorted by it
 
 **Cost.** Such a backlog is one large transaction. A replica trigger can still see the wrong order within it.
 
+## A grant in the joined segment
+
+**Found by** the tester of the core, as a regression of that fix. After the head office's restore, the new holder saw half of the last
+holder's transaction.
+
+**Cause.** The receiver looks for transfers only in a segment's first blocks, and the grant followed an import.
+
+**Fix.** A transfer whose base another office made starts a segment, as it does at a relay (`Change.startsSegment`). Searching all
+blocks at the receiver would not serve 0.2.0, and would make earlier edits wait for a later base.
+
+**Test.** `RestoredTokensIT.grantInARestoredDumpWaitsForItsBase`.
+
+**Cost.** Two transactions that overlap such a grant, or a migration, can still be swapped.
+
 ## Open: a transaction that was open in a fragmented backup
 
 With over 4,096 counter gaps, the restored office closes them without proof. It gets its later commits back first, and the hidden

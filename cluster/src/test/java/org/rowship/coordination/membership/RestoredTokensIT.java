@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.postgresql.PGConnection;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.cluster.process.Commands;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -132,6 +135,45 @@ class RestoredTokensIT {
     incrementAt("depot-1", 4);
     cluster.waitUntilValue("head", "SELECT amount FROM rate WHERE id = 4", 2);
     assertThat(cluster.queryLong("head", "SELECT count(*) FROM rowship.conflict")).isZero();
+  }
+
+  @Test
+  @Order(6)
+  void grantInARestoredDumpWaitsForItsBase() throws Exception {
+    cluster.execute("hub-1", ACQUIRE.formatted(4, "2 min"));
+    cluster.waitUntilConverged();
+    String amountQuery = "SELECT amount FROM rate WHERE id = 4";
+    long amount = cluster.queryLong("hub-2", amountQuery);
+    Backups backups = new Backups(cluster, "head");
+    try (Connection blocker = cluster.connect("hub-2")) {
+      Sql.execute(blocker, "BEGIN; INSERT INTO item VALUES (100)");
+      cluster.execute("hub-1", "BEGIN; INSERT INTO item VALUES (100); " + INCREMENT + "4; COMMIT");
+      cluster.waitUntilValue("head", amountQuery, amount + 1);
+      backups.restoreDump(createDumpWithUncapturedGrant(backups));
+      cluster.start("head", ProcessKind.AGENT);
+
+      cluster.waitUntilValue("hub-2", "SELECT count(*) FROM item WHERE id < 0", 20_000);
+      assertThat(cluster.queryLong("hub-2", amountQuery)).isEqualTo(amount);
+    }
+    cluster.waitUntilConverged();
+  }
+
+  /** The grant of row 4 to hub-2 follows more than one block of inserts. */
+  private static Path createDumpWithUncapturedGrant(Backups backups) throws Exception {
+    String senderId = cluster.queryString("head", "SELECT active_pid FROM pg_replication_slots");
+    Commands.runCommand("kill", "-STOP", senderId);
+    try (Connection requester = cluster.connect("hub-2")) {
+      cluster.execute("head", "INSERT INTO item SELECT generate_series(-20000, -1)");
+      new Thread(new FutureTask<>(() -> Sql.update(requester, ACQUIRE.formatted(4, "2 min"))))
+          .start();
+      cluster.waitUntilValue("head", "SELECT _token_holder FROM rate WHERE id = 4", 4);
+      requester.unwrap(PGConnection.class).cancelQuery();
+      Path dump = backups.createDump();
+      cluster.kill("head", ProcessKind.AGENT);
+      return dump;
+    } finally {
+      Commands.runCommand("kill", "-CONT", senderId);
+    }
   }
 
   /** Checks the suspension after a new unprotected row of {@code writer} has reached depot-1. */

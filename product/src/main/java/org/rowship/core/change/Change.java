@@ -72,6 +72,14 @@ public record Change(
     return changes.stream().anyMatch(change -> change.key.tableId() == MIGRATION_TABLE_ID);
   }
 
+  /**
+   * Returns whether {@code changes} must not be joined to earlier ones, because the receiver can
+   * hold them back: a migration, or a token transfer whose base another office made.
+   */
+  public static boolean startsSegment(List<Change> changes) {
+    return containsMigration(changes) || !findTransferBases(changes).isEmpty();
+  }
+
   /** Returns the bases of the token transfers in {@code changes} that other offices made. */
   public static VersionVector findTransferBases(List<Change> changes) {
     ListMultimap<Long, Long> countersByOrigin = ArrayListMultimap.create();

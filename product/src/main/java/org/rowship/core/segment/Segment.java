@@ -77,8 +77,7 @@ public record Segment(
     long origin = segments.get(0).origin;
     for (Segment segment : segments) {
       List<Change> block = segment.decodeBlock();
-      if (!counters.isEmpty()
-          && (Change.containsMigration(block) || !Change.findTransferBases(block).isEmpty())) {
+      if (!counters.isEmpty() && Change.startsSegment(block)) {
         joined.add(ofChanges(origin, counters, changes).withDependencyVector(dependencyVector));
         changes.clear();
         counters = CounterSet.EMPTY;

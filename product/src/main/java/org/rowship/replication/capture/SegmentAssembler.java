@@ -102,7 +102,8 @@ final class SegmentAssembler {
 
   /**
    * Commits a transaction whose order among the other joined ones is unknown. They become visible
-   * together, except that a migration starts a segment. They must have one origin.
+   * together, except for one that must {@linkplain Change#startsSegment start a segment}. They must
+   * have one origin.
    */
   void joinTransaction() throws SQLException, InterruptedException {
     LargeTransaction large = largeTransaction;
@@ -111,21 +112,30 @@ final class SegmentAssembler {
         writeLargeBlock();
       }
       largeTransaction = null;
-      if (large.getTableIds().contains(Change.MIGRATION_TABLE_ID)) {
+      Segment segment = finishSorted(large);
+      if (startsSegment(requireNonNull(segment.chunkedPayload()))) {
         appendJoined();
       }
-      Segment segment = finishSorted(large);
       ChunkReader.forEachBlock(store, segment, this::addJoined);
       deletePayload(requireNonNull(segment.chunkedPayload()));
     } else if (!transaction.isEmpty()) {
       sortSmallTransaction();
-      if (Change.containsMigration(transaction)) {
+      if (Change.startsSegment(transaction)) {
         appendJoined();
       }
       addJoined(transaction);
       transaction.clear();
       transactionBytes = 0;
     }
+  }
+
+  private boolean startsSegment(ChunkedPayload payload) throws SQLException {
+    for (ChunkReader reader = new ChunkReader(store, payload); reader.hasNextBlock(); ) {
+      if (Change.startsSegment(reader.readBlock())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Ends the segment of the joined transactions, if there are any. */
