@@ -41,7 +41,7 @@ DROP FUNCTION IF EXISTS pg_catalog.setval(text, bigint, boolean);
 DROP PUBLICATION IF EXISTS rowship_outbox;
 DROP SCHEMA IF EXISTS rowship, rowship_shadow CASCADE;
 
--- DROP OWNED would also revoke the privileges on other databases and on parameters, which the office that a copy
+-- DROP OWNED would also revoke the privileges on other databases, tablespaces and parameters, which the office that a copy
 -- came from still needs. So they are granted again if the role is in use elsewhere.
 DO $$
 DECLARE
@@ -53,6 +53,9 @@ BEGIN
     SELECT string_agg(statement, ';') INTO shared_grants FROM (
       SELECT format('GRANT %s ON DATABASE %I TO %s', privilege_type, datname, role) FROM pg_database, aclexplode(nullif(datacl, '{}'))
       WHERE grantee = role AND oid <> this_database
+      UNION ALL
+      SELECT format('GRANT %s ON TABLESPACE %I TO %s', privilege_type, spcname, role) FROM pg_tablespace, aclexplode(nullif(spcacl, '{}'))
+      WHERE grantee = role
       UNION ALL
       SELECT format('GRANT %s ON PARAMETER %I TO %s', privilege_type, parname, role) FROM pg_parameter_acl, aclexplode(paracl) WHERE grantee = role
     ) g (statement);

@@ -37,6 +37,10 @@ final class UninstallIT {
   void turnsACopyOnTheSameServerIntoAPlainDatabase() throws Exception {
     cluster.execute("depot", INSERTS);
     cluster.waitUntilConverged();
+    String agentRole =
+        cluster.queryString(
+            "head", "SELECT rolname FROM pg_roles WHERE rolname ~ '^rowship_agent_'");
+    cluster.executeAsAdmin("head", "GRANT CREATE ON TABLESPACE pg_default TO " + agentRole);
     try (var copy = new TestDatabase(cluster, "staging").create()) {
       String dump = cluster.getDirectory().resolve("head.dump").toString();
       runProgram("pg_dump", "-Fc", "-f", dump, cluster.getOffice("head").getServer().getAdminUrl());
@@ -50,6 +54,10 @@ final class UninstallIT {
       assertThat(copy.queryStrings("SELECT price FROM rate")).containsExactly("1", "1");
       assertThat(runProgram("pg_dump", copy.adminUrl)).doesNotContain("rowship", "_origin");
     }
+    assertThat(
+            cluster.queryString(
+                "head", "SELECT has_tablespace_privilege(?, 'pg_default', 'CREATE')", agentRole))
+        .isEqualTo("t");
     cluster.kill("head", ProcessKind.AGENT);
     cluster.start("head", ProcessKind.AGENT);
     cluster.execute("head", INSERTS);
