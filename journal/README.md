@@ -159,6 +159,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [C18](bug-C18-trigger-condition-operator.md): a replica trigger's `WHEN` clause stopped the upgrade.
 - [C19](bug-C19-trigger-pair.md): an evicted row never returned beside two trigger functions.
 - [C26](bug-C26-edits-after-revocation.md): an edit after a revocation could stop its office's channel.
+- [C31](bug-C31-expired-tree-row.md): a saved row of `tree.json` outlived its change.
 - [W1](bug-W1-trigger-reads-stale-row.md): a replica trigger read stale rows.
 - [W2](bug-W2-merge-hides-row.md): a merge in place hid an existing row from writers.
 - [W3](bug-W3-false-receipts.md): receipts confirmed what the destination lacked, and denied what it had.
@@ -173,6 +174,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W11](bug-W11-holds.md): a hold did not hold its tokens.
 - [W12](bug-W12-lastval.md): lastval() returned a counter's offset.
 - [W13](bug-W13-console-previews.md): the console showed false previews, values and causes.
+- [W14](bug-W14-uninstall-tablespace.md): `uninstall` in a copy revoked the live agent's tablespace privilege.
 - [W15](bug-W15-flyway-repeatable.md): the Flyway recipe recorded a repeatable migration that ran nowhere.
 - [W16](bug-W16-receipt-of-format-1.md): a head office with 0.1.0 confirmed no receipt of a depot.
 - [W17](bug-W17-setval-outside-range.md): Django's `loaddata` fails on a key's sequence (open).

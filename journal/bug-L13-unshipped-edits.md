@@ -17,3 +17,10 @@ Failing `wait` for rows that are set aside: the released runbook runs it before 
 **Test.** `UnshippedEditsIT`.
 
 **Cost.** Undoing `join --adopt` needs `uninstall --force`. A successful `wait` requests the status once.
+
+## Open: the exit code of `wait`
+
+The manual of 0.2.0 requires both answers in one state. Its recovery runs `wait` and then `office adopt`, so `wait` must succeed while
+rows are set aside; `HubRollbackIT` does so at the head office, which also rules out failing only for another office's rows. Its
+check before a disk is discarded requires a failure. Publishing the rows without `office adopt` would satisfy both, but removes the
+documented preview by `office adopt --dry-run`, and was not tried. The case is `wait_with_unadopted_rows`.

@@ -50,3 +50,15 @@ in it as samples (`SnapshotSamples`). A rollback to before such a snapshot halts
 
 **Cost.** A cold backup of the head office's child can make false conflicts, as other backups can, once no sample of its last edits
 is left.
+
+## Open: a parent that has lost the first history too
+
+**Found by** reading, and shown by the case `rollback_below_restored_hub`. A restored hub accepts the second history as new. The head
+office's snapshot then claims the same IDs, and the hub drops the edit as an ancestor. No fix was built; these were considered:
+
+| Option | Obstacle |
+|---|---|
+| The hub takes nothing from a child until it has caught up with its parent | Every restart of an isolated hub would cut off its depots, since a restart looks like a restore |
+| The depot stages what its hub has not acknowledged | It cannot tell a rollback from an ordinary reconnection, so replaced edits would become false conflicts in plain use |
+| A merge keeps a head whose version is not below the sender's | A second edit of the row at the head office defeats it |
+| Neighbors exchange samples of every channel | It needs a new handshake, and a halt of an office that is not on that link and whose changes have spread |

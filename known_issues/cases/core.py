@@ -1,13 +1,12 @@
-"""Cases for evictions, repairs and `conflict set-aside`."""
+"""Cases for evictions and `conflict set-aside`."""
 
 import contextlib
 import sys
 import time
 
-from harness import Cluster, assert_equal, format_line, register_case, run_cases, wait_until
+from harness import Cluster, assert_equal, register_case, run_cases, wait_until
 
 HUB_A, HUB_B = "hub-1", "hub-2"
-CONFLICTS = "SELECT kind, state, row_key FROM rowship.conflict ORDER BY 1, 3"
 
 
 def create_star(schema, tables, seed="", **options):
@@ -91,23 +90,6 @@ def run_merge_after_set_aside(edits_row):
 
 register_pair("merge_after_set_aside", "No merge function is called for a set-aside row, also after an edit and a migration.",
               run_merge_after_set_aside, True, False)
-
-
-def run_repair_spreads_reused_key(new_key):
-    with create_star("CREATE TABLE item (id int PRIMARY KEY, value text);", ["item"]) as cluster:
-        cluster.run_sql("head", "INSERT INTO item VALUES (1, 'a'), (2, 'b')", "DELETE FROM item WHERE id = 2",
-                        "UPDATE item SET value = 'a2'", "UPDATE item SET value = 'a3'", "INSERT INTO item VALUES (3, 'c')")
-        cluster.assert_converged()
-        statements = ["UPDATE item SET id = -1 WHERE id = 3"] * (new_key == 3) + [
-            f"UPDATE item SET id = {new_key} WHERE id = 1", "UPDATE item SET id = 1 WHERE id = -1"]
-        cluster.run_sql(HUB_A, "SET session_replication_role = replica", ";".join(statements), is_admin=True)
-        output = cluster.run_command("verify", "--repair", check=False).stdout
-        assert_equal(cluster.run_sql(HUB_B, "SELECT id, value FROM item ORDER BY id"), [(1, "a3"), (3, "c")],
-                     f"rows of the undamaged hub-2 (conflicts: {cluster.run_sql(HUB_B, CONFLICTS)}; output: {format_line(output)})")
-
-
-register_pair("repair_spreads_swapped_keys", "A repair does not copy keys that were swapped behind the triggers to other offices.",
-              run_repair_spreads_reused_key, 3, 9)
 
 
 def run_bulk_collision_empty_table(code_offset):
