@@ -48,7 +48,8 @@ RETURN (SELECT string_agg(format('t.%I = %s', name, rowship.get_literal_sql(form
 CREATE OR REPLACE FUNCTION rowship.get_text_sql(value_sql text, base_type text) RETURNS text LANGUAGE sql STABLE
 RETURN format(CASE base_type WHEN 'xml' THEN '(%s)::text'
   WHEN 'xml[]' THEN '(%s)::text[]::text'
-  ELSE 'CASE WHEN pg_catalog.num_nulls(%1$s) = 0 THEN pg_catalog.concat(%1$s) END' END, value_sql);
+  ELSE 'CASE WHEN rowship.has_nested_xml(CASE WHEN false THEN %1$s END) THEN rowship.format_nested_xml(%1$s, false)'
+    ' WHEN pg_catalog.num_nulls(%1$s) = 0 THEN pg_catalog.concat(%1$s) END' END, value_sql);
 
 -- Returns SQL for the names of the columns in which the row t differs from the exact values in values_sql.
 -- Null column_names compares all columns.

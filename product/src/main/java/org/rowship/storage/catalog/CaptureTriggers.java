@@ -151,7 +151,8 @@ public final class CaptureTriggers {
         "value_guard",
         IntervalGuard.getTriggerCheck(connection, table)
             + StaleKeyGuard.getTriggerCheck(table)
-            + XmlGuard.getTriggerCheck(table));
+            + XmlGuard.getTriggerCheck(table)
+            + TextFormGuard.getTriggerStatements(connection, table));
     variables.put("position_guard", hasColumnAfterStamp(connection, table) ? POSITION_GUARD : "");
     variables.put(
         "stamp_settings",
@@ -220,9 +221,10 @@ public final class CaptureTriggers {
 
   /** Each setting costs time for every row, so only tables that need them get them. */
   private static String getSettings(List<Column> columns) {
-    if (columns.stream().noneMatch(Column::dependsOnSettings)) {
-      return "";
-    }
+    return columns.stream().anyMatch(Column::dependsOnSettings) ? getTextFormatSettings() : "";
+  }
+
+  static String getTextFormatSettings() {
     return Database.TEXT_FORMAT_SETTINGS.entrySet().stream()
         .map(setting -> "SET " + setting.getKey() + " = " + Sql.quoteLiteral(setting.getValue()))
         .collect(Collectors.joining(" "));

@@ -24,6 +24,8 @@ public record Column(
           "_timestamptz", "tstzrange", "_tstzrange", "tstzmultirange", "_tstzmultirange", "other");
   private static final Set<String> FIXED_FORMAT_TYPES =
       Set.of("text", "varchar", "bpchar", "enum", "json", "jsonb", "inet");
+  private static final String NESTED_XML_BRANCH =
+      "WHEN rowship.has_nested_xml(CASE WHEN false THEN %1$s END) THEN rowship.format_nested_xml(%1$s, false) ";
 
   /** Joins SQL for each column. {@code format} takes its quoted name and its index. */
   public static String joinColumns(List<Column> columns, String format, String separator) {
@@ -72,8 +74,8 @@ public record Column(
   public String toText(String value) {
     if (MAY_HOLD_TIMESTAMPTZ.contains(baseType)) {
       // The agent's session has the database's time zone if a constraint may depend on it.
-      return "CASE WHEN num_nulls(%1$s) = 1 THEN NULL WHEN current_setting('TimeZone') = 'UTC' THEN concat(%1$s) ELSE rowship.format_in_utc(%1$s) END"
-          .formatted(value);
+      return "CASE WHEN num_nulls(%1$s) = 1 THEN NULL %2$sWHEN current_setting('TimeZone') = 'UTC' THEN concat(%1$s) ELSE rowship.format_in_utc(%1$s) END"
+          .formatted(value, baseType.equals("other") ? NESTED_XML_BRANCH.formatted(value) : "");
     }
     // The output function of xml rewrites the XML declaration, and its cast does not.
     if (baseType.equals("_xml")) {

@@ -137,6 +137,7 @@ public final class SchemaScripts {
     variables.put("revocation_epoch_step", Stamp.REVOCATION_EPOCH_STEP);
     variables.put("set_trigger_conditions", Sql.readScript("trigger_conditions.sql"));
     variables.put("cascade_function", Sql.readScript("cascade_function.sql"));
+    variables.put("text_format_settings", CaptureTriggers.getTextFormatSettings());
     variables.put("format_version", FormatVersion.CURRENT);
     variables.put("stamp_column_names", "'{" + String.join(",", StampColumns.NAMES) + "}'");
     return variables;

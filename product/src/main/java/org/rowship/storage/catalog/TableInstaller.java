@@ -115,6 +115,7 @@ public final class TableInstaller {
     checkRowSizes(connection, table);
     IntervalGuard.checkExistingRows(connection, table);
     XmlGuard.checkExistingRows(connection, table);
+    TextFormGuard.checkExistingRows(connection, table);
     StampColumns.checkRoom(connection, name);
     checkValidated(connection, name);
     try (var unused = DefaultPrivileges.suspend(connection)) {
@@ -136,6 +137,7 @@ public final class TableInstaller {
     Table table = TableReader.readTable(connection, entry.tableId());
     TokenSql.checkCondition(connection, table);
     checkRowSizes(connection, table);
+    TextFormGuard.checkExistingRows(connection, table);
     if (StampColumns.canFillPage(connection, name)) {
       new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(connection);
       StampColumns.addColumns(connection, name, ChangeId.NONE, 0);

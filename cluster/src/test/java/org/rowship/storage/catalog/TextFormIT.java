@@ -1,0 +1,105 @@
+package org.rowship.storage.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.testing.TestCluster;
+
+/** All offices store the same value, also if its type's output function alters it. */
+class TextFormIT {
+  private static final String SCHEMA =
+      """
+      CREATE EXTENSION seg;
+      CREATE DOMAIN document AS xml;
+      CREATE TYPE attachment AS (name text, dropped int, body document, parts xml[]);
+      ALTER TYPE attachment DROP ATTRIBUTE dropped;
+      CREATE TABLE parcel (id int PRIMARY KEY, label attachment, papers attachment[], notes document[]);
+      CREATE FUNCTION get_limit() RETURNS int LANGUAGE sql RETURN 9;
+      CREATE FUNCTION is_short(query tsquery) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN numnode(query) < get_limit(); END';
+      CREATE DOMAIN short_query AS tsquery CHECK (is_short(VALUE));
+      CREATE TYPE measurement AS (weight float8, span seg);
+      CREATE TABLE sample (id int PRIMARY KEY, query short_query, span seg, measurements measurement[]);
+      CREATE TABLE saved_search (id int PRIMARY KEY, query tsquery);
+      """;
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+          "head: {id: 1}\ndepot: {id: 2, parent: head}", "parcel: {}\nsample: {}", SCHEMA);
+
+  @Test
+  void nestedXmlKeepsItsTextInApplyResolutionsAndMigrations() throws Exception {
+    String document = "<?xml version=\"1.0\"?>\n<a b=\"%s\\\">{,}</a>";
+    String query =
+        """
+        SELECT concat_ws('|', label, papers, notes, (label).body::text, (label).parts[1]::text, (papers[0][2]).body::text, notes[1]::text)
+        FROM parcel
+        """;
+    cluster.execute(
+        "depot",
+        """
+        INSERT INTO parcel SELECT 1, a, array_fill(a, '{1,2}', '{0,1}') || ARRAY[NULL, ROW(NULL, NULL, '{}')::attachment], ARRAY[d, NULL, 'NULL', '']::document[]
+        FROM (SELECT ROW('a "b"', d, ARRAY[d])::attachment AS a, d FROM (SELECT '%s'::xml AS d) d) a
+        """
+            .formatted(document));
+    String expected = cluster.queryString("depot", query);
+    assertThat(expected).endsWith(("|" + document).repeat(4));
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryString("head", query)).isEqualTo(expected);
+
+    cluster.cutLink("depot");
+    cluster.execute("depot", "SET LOCAL rowship.force_edit = on; UPDATE parcel SET id = id");
+    cluster.execute("head", "UPDATE parcel SET label = NULL; UPDATE parcel SET papers = '{}'");
+    cluster.healLink("depot");
+    cluster.waitUntilValue("head", "SELECT count(*) FROM rowship.conflict", 1);
+    cluster.execute(
+        "head", "SELECT rowship.resolve_conflict(conflict_id, 'loser') FROM rowship.conflict");
+    cluster.waitUntilConverged();
+    cluster.applyMigration("ALTER TABLE parcel ADD note text").assertSuccess();
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryString(office, query)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void refusesNestedXmlThatNoOtherOfficeCouldStore() {
+    assertThatThrownBy(
+            () ->
+                cluster.execute(
+                    "depot",
+                    "INSERT INTO parcel (id, label.body) VALUES (2, xmlelement(name barcode, chr(29)))"))
+        .hasMessageContaining("invalid XML content");
+  }
+
+  @Test
+  void originStoresWhatTheTextFormReadsAs() throws Exception {
+    cluster.execute(
+        "depot",
+        """
+        SET LOCAL extra_float_digits = -5;
+        INSERT INTO sample VALUES (1, 'a & (b & c)', '1.2345678', ARRAY[ROW(pi(), '1.2345678')::measurement]), (2, NULL, NULL, NULL)
+        """);
+    cluster.waitUntilConverged();
+    String query =
+        """
+        SELECT concat_ws('|', (measurements[1]).weight = pi(), tsquerysend(query), seg_lower(span), seg_lower((measurements[1]).span))
+        FROM sample WHERE id = 1
+        """;
+    assertThat(cluster.queryString("depot", query))
+        .startsWith("t|")
+        .isEqualTo(cluster.queryString("head", query));
+  }
+
+  @Test
+  void addingATableRefusesValuesThatWouldDiffer() throws Exception {
+    cluster.execute("head", "INSERT INTO saved_search VALUES (1, 'a & (b & c)'), (2, NULL)");
+    String remedy = "UPDATE public.saved_search SET \"query\" = \"query\"::text::tsquery";
+    cluster.runCommand("table", "add", "saved_search", "--assume-current").assertFailure(remedy);
+    cluster.execute("head", remedy);
+    cluster.runCommand("table", "add", "saved_search", "--assume-current").assertSuccess();
+    cluster.waitUntilConverged();
+  }
+}
