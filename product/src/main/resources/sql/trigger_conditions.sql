@@ -7,11 +7,39 @@ BEGIN
   -- The statements below fire the event trigger that runs this block.
   PERFORM set_config('rowship.is_replacing_triggers', 'on', true);
   FOR replaced IN
-    WITH member AS (
-      SELECT g.*, pg_get_triggerdef(g.oid) AS definition, g.tgenabled IN ('A', 'R') AS is_replica, lower(prosrc) AS body
+    WITH RECURSIVE member AS (
+      SELECT g.*, pg_get_triggerdef(g.oid) AS definition, g.tgenabled IN ('A', 'R') AS is_replica
       FROM (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) tree (relid)
         JOIN pg_trigger g ON tgrelid = relid AND NOT tgisinternal JOIN pg_proc p ON p.oid = tgfoid
-      WHERE pronamespace::regnamespace::text NOT IN ('rowship', 'rowship_shadow'))
+      WHERE pronamespace::regnamespace::text NOT IN ('rowship', 'rowship_shadow')),
+    -- The text without comments of each trigger function, and of the routines that it may call.
+    source (root_id, routine_id, body) AS (
+      SELECT DISTINCT tgfoid, 0::oid, '' COLLATE "C" FROM member WHERE EXISTS (SELECT FROM member WHERE is_replica)
+      UNION
+      SELECT root_id, p.oid, regexp_replace(lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc) COLLATE "C"),
+        $r$('[^']*'|"[^"]*")|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/$r$, '\1 ', 'g')
+      FROM source, LATERAL (
+        SELECT root_id WHERE routine_id = 0
+        UNION SELECT c.oid FROM regexp_matches(body, $r$(?:"([^"]+)"|([^\s."'(),;:=+*/<>|-]+))\s*\($r$, 'g') name
+          JOIN pg_proc c ON lower(c.proname) = coalesce(name[1], name[2]) AND c.pronamespace::regnamespace::text NOT IN ('pg_catalog', 'rowship')) callee (id)
+        JOIN pg_proc p ON p.oid = callee.id),
+    -- What each trigger may write. Dynamic SQL writes each table that a literal or an argument names, and the targets
+    -- that its format strings have. Null is an unknown target. A routine without SQL counts as a target too.
+    effect AS (
+      SELECT tgfoid, tgargs, routine_ids, named_tables || ARRAY(
+        SELECT nullif(name, '') FROM regexp_matches(body, $r$\m(?:delete\s+from|(?:insert|merge)\s+into|truncate(?:\s+table)?|update(?=[^;]*\mset\M)|(perform|call))$r$
+            || $r$\s+(?:only\s+)?(?:(?:"[^"]+"|[^\s."'(),;]+)\s*\.)?(?:"([^"]+)"|([^\s."'(),;]+)|')$r$, 'g') target, concat(target[2], target[3]) name
+        WHERE CASE WHEN target[1] IS NOT NULL THEN name IN (SELECT lower(proname) FROM pg_proc JOIN pg_language l ON l.oid = prolang
+            WHERE lanname = 'c' AND pronamespace <> 'pg_catalog'::regnamespace)
+          WHEN name ~ '^(%[0-9$]*[is])?$' THEN is_dynamic AND named_tables = '{}'
+          ELSE is_dynamic AND name ~ '[%$]' OR name IN (SELECT lower(relname) FROM pg_class) END) AS targets
+      FROM (SELECT tgfoid, tgargs, lower(substring(min(definition) FROM ' EXECUTE FUNCTION (.*)$') COLLATE "C") FROM member GROUP BY 1, 2) m (tgfoid, tgargs, call_text),
+        LATERAL (SELECT string_agg(body, ';'), array_agg(routine_id) FILTER (WHERE routine_id <> 0) FROM source WHERE root_id = tgfoid) s (body, routine_ids),
+        regexp_like(body, '\mexecute\M') is_dynamic,
+        LATERAL (SELECT ARRAY(SELECT literal[1] FROM regexp_matches(body || call_text, $r$['.]"?([^'".]+)"?(?=')$r$, 'g') literal
+          WHERE is_dynamic AND literal[1] IN (SELECT lower(relname) FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'f')))) n (named_tables)),
+    -- The bits of tgtype are 4 for INSERT, 8 for DELETE and 16 for UPDATE.
+    inserter AS (SELECT effect.* FROM member JOIN effect USING (tgfoid, tgargs) WHERE is_replica AND tgtype & 4 <> 0)
     SELECT g.tgname, g.tgrelid::regclass,
       ARRAY(SELECT refobjid FROM pg_depend WHERE (classid, objid) = ('pg_trigger'::regclass, g.oid)) AS dependencies,
       -- IS DISTINCT FROM, NULLIF and CASE cannot qualify their operator.
@@ -33,14 +61,10 @@ BEGIN
           CASE c.tgenabled WHEN 'A' THEN 'ENABLE ALWAYS' WHEN 'R' THEN 'ENABLE REPLICA' WHEN 'O' THEN 'ENABLE' ELSE 'DISABLE' END, c.tgname), '' ORDER BY c.oid)
         FROM member c WHERE c.oid = g.oid OR c.tgname = g.tgname AND c.tgparentid <> 0
           AND g.tgrelid IN (SELECT relid FROM pg_partition_ancestors(c.tgrelid))) family (has_replica, restore_modes),
-      -- The bits of tgtype are 4 for INSERT, 8 for DELETE and 16 for UPDATE.
-      LATERAL (SELECT bool_or(i.tgfoid = g.tgfoid), regexp_split_to_array(string_agg(i.body, ' '), '\W+')
-        FROM member i WHERE i.is_replica AND i.tgtype & 4 <> 0) inserters (has_same_function, names),
-      -- Another function undoes this one's work if it names each table that this one writes and each routine that it calls.
-      LATERAL (SELECT (has_same_function OR bool_and(target[1] = ANY (names))) IS TRUE
-        FROM regexp_matches(g.body, '\m(?:delete\s+from|update|into|perform|call)\s+(?:only\s+)?(?:[\w"]+\.)?"?(\w+)', 'g') target
-        WHERE target[1] IN (SELECT lower(relname) FROM pg_class
-          UNION ALL SELECT lower(proname) FROM pg_proc WHERE pronamespace <> 'pg_catalog'::regnamespace)) i (sees_inserts),
+      -- The insert triggers undo this one's work if they have its function, or write all that it writes.
+      LATERAL (SELECT (e.tgfoid IN (SELECT tgfoid FROM inserter) OR CASE WHEN e.targets = '{}' THEN e.routine_ids && ARRAY(SELECT unnest(routine_ids) FROM inserter)
+          ELSE e.targets <@ ARRAY(SELECT unnest(targets) FROM inserter) END) IS TRUE
+        FROM effect e WHERE (e.tgfoid, e.tgargs) = (g.tgfoid, g.tgargs)) i (sees_inserts),
       LATERAL (SELECT CASE WHEN is_replicated AND has_replica AND strpos(own_suffix, 'rowship.is_internal_write()') = 0
         AND (tgtype & 16 <> 0 OR tgtype & 8 <> 0 AND NOT sees_inserts) THEN sees_inserts::text END) n (new_argument)
     WHERE tgparentid = 0 AND old_argument IS DISTINCT FROM new_argument

@@ -3,7 +3,7 @@
 -- It runs as the role that alters the table, so it calls no function that the agent's role can replace.
 CREATE OR REPLACE FUNCTION rowship.update_trigger_conditions() RETURNS event_trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET DateStyle = ISO SET extra_float_digits = 1
-SET jit = off AS $$
+SET standard_conforming_strings = on SET jit = off AS $$
 DECLARE
   relation regclass;
   is_replicated boolean := true;
