@@ -177,8 +177,8 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W14](bug-W14-uninstall-tablespace.md): `uninstall` in a copy revoked the live agent's tablespace privilege.
 - [W15](bug-W15-flyway-repeatable.md): the Flyway recipe recorded a repeatable migration that ran nowhere.
 - [W16](bug-W16-receipt-of-format-1.md): a head office with 0.1.0 confirmed no receipt of a depot.
-- [W17](bug-W17-setval-outside-range.md): Django's `loaddata` fails on a key's sequence (open).
-- [W18](bug-W18-renumbered-composite-key.md): the upgrade renumbered each office's own invoices.
+- [W17](bug-W17-setval-outside-range.md): Django's `loaddata` failed on a key's sequence.
+- [W18](bug-W18-renumbered-composite-key.md): set-up and the upgrade renumbered each office's own invoices.
 - [W19](bug-W19-array-nulls.md): each delete failed under `array_nulls = off`.
 - [W26](bug-W26-late-retired-holder.md): a late row kept its retired holder.
 - [W35](bug-W35-reference-after-restore.md): after a restore, a reference to an existing key was refused.
@@ -187,8 +187,10 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
 - [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.
+- [T4](bug-T4-deferred-trigger-stalls-capture.md): a deferred replica trigger stopped capture.
 - [T5](bug-T5-table-token-starvation.md): overlapping inserts kept the table token.
 - [T6](bug-T6-clock-step-waits.md): calls outlasted their timeout after a backward clock step.
+- [T9](bug-T9-inserts-behind-table-token.md): a waiting table token slowed its holder's inserts to two a second.
 - [T70](bug-T70-dropped-trigger.md): a dropped replica trigger kept its table on the slow path.
 - [X1](bug-X1-port-reservation.md): a local cluster failed with "Address already in use".
 

@@ -5,3 +5,9 @@
 - **Fix.** Only the head office revokes, so the gate takes any other holder's change that keeps the token for an edit. The head office's
   own edits of such a row still wait for their base.
 - **Test.** `TransferGateTest.editAfterARevocationWaitsForNoBase`.
+
+## Open: the head office's own edits
+
+`known_issues` reproduces it with a lock that delays the previous holder's changes. The stamp of a revocation has the same form as that of a
+later edit. Comparing with the stored epoch would still misjudge a key that the office lacks, and a revocation that is taken for an edit shows a
+part of the retired office's transaction. An exact fix needs a flag in the segment encoding, so it was not built.

@@ -13,10 +13,29 @@ older releases read as before.
 
 **Argued and not built.** SQL has no cast from `cstring`, and a detour through `varchar` or `bpchar` meets the casts of `citext`.
 
-**Open.** An extension's type whose text form rounds, such as `tdigest`, and `xml` inside a composite type still differ. Exact
-values need binary formats on the wire, on which all offices must agree. Refusing each value that does not survive its text form
-would make existing tables of such types unwritable after the upgrade.
-
 **Test.** `CaptureSessionIT.valuesBypassUsersCastsInApplyResolutionsAndMigrations`.
 
 **Cost.** One catalog query for each column of a user's type when an apply statement is planned; not measured.
+
+## Nested `xml`, and text forms that round
+
+**Fix.** `format_nested_xml` prints a composite type, or an array of one, with each `xml` as it is stored. Older releases read that as
+before. The stamp trigger also refuses nested XML that is not well-formed.
+
+For `tsquery` and extensions' types, the stamp trigger replaces a value by what its text form reads as, and raises a notice. All copies
+are then equal, but **the origin loses the digits too**, as it did at each restore of a dump and at each edit of the row at another office.
+Set-up refuses existing values of that kind, and prints the `UPDATE` that rounds them.
+
+| Not built | Why |
+|---|---|
+| Binary values on the wire | SQL cannot call a receive function, and resolutions and merges run in SQL. Older releases could not read them |
+| Refusing each such write | Most `tdigest` values would be unwritable after the upgrade |
+
+**Open.** Values that no trigger saw, from a migration or from before the upgrade, stay exact only where they were computed. Rounding them
+would rewrite tables in the upgrade.
+
+**Tests.** `TextFormIT`.
+
+**Cost.** Not measured. Each write of such a column prints and parses it once more, except for seven common types that are known to be
+exact. Nested `xml` costs catalog queries for each value. By reading, `verify` reports rows whose nested `xml` has a declaration while an
+office runs 0.2.0.

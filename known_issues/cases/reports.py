@@ -6,8 +6,8 @@ import time
 
 from harness import assert_equal, assert_true, build_random_text_sql, format_line, register_case, run_cases, run_writers
 from reports_support import (
-    HEAD, HUB, Refused, add_tables, create_cluster, create_extensions, create_other_database, poll_condition,
-    run_at_all_offices, start_standby)
+    HEAD, HUB, Refused, add_tables, create_cluster, create_other_database, poll_condition,
+    start_standby)
 
 
 def run_decoding_case(creates_publication):
@@ -35,37 +35,6 @@ def check_decoded_filler_row():
 def check_decoded_filler_row_control():
     """That slot receives only rows that an application wrote if a publication includes the table."""
     return run_decoding_case(True)
-
-
-def run_text_form_case(type_name, value_sql, query, extension=None):
-    with create_cluster() as cluster:
-        if extension:
-            create_extensions(cluster, extension)
-        run_at_all_offices(cluster, f"CREATE TABLE sample (id int PRIMARY KEY, value {type_name})")
-        try:
-            add_tables(cluster, "sample")
-        except Refused as refusal:
-            assert_true(type_name in str(refusal), f"the refusal does not name {type_name}: {refusal}")
-            return f"refused: {refusal}"
-        if error := cluster.try_sql(HUB, f"INSERT INTO sample SELECT 1, {value_sql}"):
-            assert_true(type_name in str(error), f"the error does not name {type_name}: {error}")
-            return f"refused: {format_line(error)}"
-        cluster.assert_converged()
-        exit_code = cluster.run_command("verify", check=False).returncode
-        assert_equal(cluster.run_sql(HEAD, query), cluster.run_sql(HUB, query), f"{query} at head, with verify exiting with {exit_code}")
-        return "both offices have the same value"
-
-
-@register_case
-def check_rounded_text_form():
-    """A tdigest, whose text form has six decimals, has the same percentiles at all offices."""
-    return run_text_form_case("tdigest", "tdigest(g / 7e6, 100) FROM generate_series(1, 100) g", "SELECT tdigest_percentile(value, 0.02) FROM sample", "tdigest")
-
-
-@register_case
-def check_rounded_text_form_control():
-    """A tdigest of integers has the same percentiles at all offices."""
-    return run_text_form_case("tdigest", "tdigest(g, 100) FROM generate_series(1, 10) g", "SELECT tdigest_percentile(value, 0.02) FROM sample", "tdigest")
 
 
 def run_standby_dump_case(written_table):

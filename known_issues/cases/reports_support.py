@@ -37,13 +37,6 @@ def run_at_all_offices(cluster, *statements, is_admin=False):
         cluster.run_sql(office, *statements, is_admin=is_admin)
 
 
-def create_extensions(cluster, *names):
-    for name in names:
-        assert_exercised(cluster.run_sql(HEAD, f"SELECT 1 FROM pg_available_extensions WHERE name = '{name}'"),
-                         f"the extension {name} is not installed")
-        run_at_all_offices(cluster, f"CREATE EXTENSION {name} CASCADE", is_admin=True)
-
-
 def add_tables(cluster, *tables):
     """Runs `rowship table add`, and returns its output. Raises Refused if it exits with a non-zero status."""
     result = cluster.run_command("table", "add", *tables, check=False)
