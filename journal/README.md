@@ -193,5 +193,6 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [T9](bug-T9-inserts-behind-table-token.md): a waiting table token slowed its holder's inserts to two a second.
 - [T70](bug-T70-dropped-trigger.md): a dropped replica trigger kept its table on the slow path.
 - [X1](bug-X1-port-reservation.md): a local cluster failed with "Address already in use".
+- [X3](bug-X3-contradictions.md): the documents contradicted each other.
 
 [experiments/unfinished](experiments/unfinished) has fixes that the whole suite has not run. Those for C14 and W4 fail their own tests.

@@ -20,4 +20,6 @@
 **Cost.** A merge in the console runs twice, so its triggers fire once more in a transaction that is rolled back.
 
 **Remainder.** A resolution's log stores replaced rows as `jsonb`. So a resolved conflict's winner, and the preview of rows other
-than the loser's own, still have JSON's precision.
+than the loser's own, still have JSON's precision, and a preview omits a row whose change JSON cannot show
+(`resolved_winner_array_bounds`, `preview_omits_json_null`). A fix needs text forms in the replicated `rowship.replaced_row`, in a form that
+0.2.0 ignores, from the capture triggers and the resolution alike. It was not built.
