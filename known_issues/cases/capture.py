@@ -16,13 +16,13 @@ ACQUISITION = """CALL rowship.acquire_token('item', '{"id": 1}', '2 min')"""
 @register_case
 def check_migration_computes_inexact_value():
     """A value that a migration computes is the same at an office that joins later."""
-    with SmallCluster([HEAD], ITEM_SCHEMA, ["item"], "INSERT INTO item VALUES (1, 'a & (b & c)');") as cluster:
-        cluster.apply_migration("ALTER TABLE item ALTER value TYPE tsquery USING value::tsquery")
+    with SmallCluster([HEAD], ITEM_SCHEMA, ["item"], "INSERT INTO item VALUES (1);") as cluster:
+        cluster.apply_migration("ALTER TABLE item ADD query tsquery DEFAULT 'a & (b & c)'")
         cluster.schema = "SELECT 1"
         cluster.join_office(HUB)
         cluster.start_added_agent(HUB)
         cluster.assert_converged()
-        query = "SELECT value = 'a & (b & c)' FROM item"
+        query = "SELECT query = 'a & (b & c)' FROM item"
         assert_equal(cluster.get_value(HUB, query), cluster.get_value(HEAD, query), f"{query} at {HUB}")
 
 

@@ -32,11 +32,6 @@ def get_output(result):
     return result.stdout + result.stderr
 
 
-def run_at_all_offices(cluster, *statements, is_admin=False):
-    for office in cluster.offices:
-        cluster.run_sql(office, *statements, is_admin=is_admin)
-
-
 def add_tables(cluster, *tables):
     """Runs `rowship table add`, and returns its output. Raises Refused if it exits with a non-zero status."""
     result = cluster.run_command("table", "add", *tables, check=False)
