@@ -9,6 +9,7 @@ import java.util.Map;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
 import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.version.ChangeId;
@@ -49,6 +50,13 @@ public final class LogRetention {
       """
       SELECT coalesce((SELECT position - 1 FROM rowship.segment WHERE lane = ? AND position > ?
         AND greatest(now() - logged_at, logged_at - now()) < (SELECT recent_log_age FROM rowship.retention) ORDER BY position LIMIT 1), ?)
+      """;
+
+  /** A position is the end of a segment, so a large one can start long before the recent bytes. */
+  private static final String OVERSIZED_POSITION =
+      """
+      SELECT max(position) FROM (SELECT position, parcel_id FROM rowship.segment WHERE lane = ? AND position > ? ORDER BY position LIMIT 1) s
+      WHERE position - ?::int8 * (SELECT max(part_index) FROM rowship.part p WHERE p.parcel_id = s.parcel_id) < ?
       """;
 
   /** Runs in the transaction that deletes segments. */
@@ -130,7 +138,20 @@ public final class LogRetention {
                 channel,
                 deletedPositions.getOrDefault(channel, 0L),
                 end);
-        limit = Math.max(limit, peerPositions.stream().reduce(expiredPosition, Math::min));
+        long recentStart = logEnd - budget.recentBytes();
+        long oversizedPosition =
+            Sql.queryLong(
+                connection,
+                OVERSIZED_POSITION,
+                channel,
+                recentStart,
+                ChunkedPayload.CHUNK_BYTES,
+                recentStart);
+        limit =
+            Math.max(
+                limit,
+                peerPositions.stream()
+                    .reduce(Math.max(expiredPosition, oversizedPosition), Math::min));
       }
       limit = Math.min(limit, appliedPosition);
       Channel target = new Channel(channel, peerPositions);
