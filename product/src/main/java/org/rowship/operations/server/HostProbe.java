@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rowship.platform.database.ServerHost;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.AgentRole;
 
@@ -48,8 +49,9 @@ public final class HostProbe {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return Sql.query(
             connection,
-            "SELECT current_setting('data_directory') WHERE inet_server_addr() IS NOT DISTINCT FROM inet_client_addr()",
-            row -> new File(row.getString(1)))
+            "SELECT current_setting('data_directory') WHERE ?",
+            row -> new File(row.getString(1)),
+            ServerHost.isLocal(connection))
         .stream()
         .filter(File::isDirectory)
         .map(directory -> new HostResources(memoryBytes, directory.getUsableSpace()))

@@ -6,18 +6,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Collections;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.ServerHost;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.Deadline;
 import org.rowship.platform.text.Units;
+import org.rowship.replication.exchange.ServerFileSystems.FileSystem;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The free space of the file systems that a merge writes. It sees none of a server on another host.
- */
+/** The free space of the file systems that a merge writes. */
 public final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
 
@@ -31,68 +36,145 @@ public final class DiskSpace {
         SELECT coalesce(nullif(reltablespace, 0), dattablespace) AS tablespace, dattablespace, relkind, pg_table_size(c.oid) AS size
         FROM pg_class c, pg_database WHERE datname = current_database()
           AND c.oid IN (TABLE member UNION SELECT indexrelid FROM pg_index WHERE indrelid IN (TABLE member)))
-      SELECT current_setting('data_directory'), coalesce(nullif(directory, ''), 'base'), sum(size)::int8 FROM (
-        SELECT pg_tablespace_location(tablespace), size FROM file
-        UNION ALL SELECT pg_tablespace_location(dattablespace), size FROM file WHERE relkind = 'i'
-        UNION ALL SELECT 'pg_wal', least((SELECT sum(size) FROM file), greatest(0, pg_size_bytes(current_setting('max_wal_size')) - sum(size)))
-        FROM pg_ls_waldir()) required (directory, size)
-      WHERE inet_server_addr() IS NOT DISTINCT FROM inet_client_addr() GROUP BY directory
+      SELECT directory, current_setting('data_directory'), coalesce(nullif(location, ''), directory), sum(size)::int8 FROM (
+        SELECT tablespace, size FROM file
+        UNION ALL SELECT dattablespace, size FROM file WHERE relkind = 'i'
+        UNION ALL SELECT NULL, least((SELECT sum(size) FROM file), greatest(0, pg_size_bytes(current_setting('max_wal_size')) - sum(size)))
+        FROM pg_ls_waldir()) required (tablespace, size), pg_tablespace_location(tablespace) location,
+        LATERAL (SELECT CASE WHEN tablespace IS NULL THEN 'pg_wal' WHEN location = '' THEN 'base' ELSE 'pg_tblspc/' || tablespace END) d (directory)
+      GROUP BY directory, location
       """;
 
-  private final Map<FileStore, Long> requiredBytes = new HashMap<>();
+  /** Each measurement by the server starts several processes. */
+  private static final Duration SERVER_INTERVAL = Duration.ofMillis(200);
 
-  /** Takes the names of the merged tables and their partitions. */
-  public DiskSpace(Connection connection, List<String> tableNames) throws SQLException {
-    Sql.forEachRow(
-        connection,
-        REQUIRED_BYTES,
-        row -> {
-          // The agent's user can usually see the data directory, but not into it.
-          Path dataDirectory = Path.of(row.getString(1));
-          for (Path directory : List.of(dataDirectory.resolve(row.getString(2)), dataDirectory)) {
-            try {
-              requiredBytes.merge(Files.getFileStore(directory), row.getLong(3), Long::sum);
-              return;
-            } catch (IOException e) {
-              LOG.debug("cannot read the file system of {}", directory, e);
-            }
-          }
-        },
-        (Object) tableNames.toArray(String[]::new));
+  /**
+   * The server stops if it cannot create a WAL file, so this much of a separate WAL disk counts as
+   * used. It is four files of the default size.
+   */
+  private static final long RESERVED_WAL_BYTES = 64 << 20;
+
+  /**
+   * A directory that the merge writes.
+   *
+   * @param name relative to the data directory
+   * @param store that of the directory if {@code isVisible}, or else that of the data directory if
+   *     the agent can see it
+   */
+  private record Directory(
+      String name, long requiredBytes, @Nullable FileStore store, boolean isVisible) {}
+
+  private record Usage(long requiredBytes, long freeBytes) {}
+
+  private final List<Directory> directories;
+  private final boolean asksServer;
+  private Map<String, FileSystem> serverFileSystems = Map.of();
+  private Deadline serverExpiry = Deadline.after(SERVER_INTERVAL);
+
+  /**
+   * Takes the names of the merged tables and their partitions. With {@code mayAskServer}, the
+   * server measures the directories that the agent cannot see.
+   */
+  DiskSpace(Connection connection, List<String> tableNames, boolean mayAskServer)
+      throws SQLException {
+    boolean isLocal = ServerHost.isLocal(connection);
+    directories =
+        Sql.query(
+            connection,
+            REQUIRED_BYTES,
+            row -> {
+              // The agent's user can usually see the data directory, but not into it.
+              Path dataDirectory = Path.of(row.getString(2));
+              FileStore store = isLocal ? findStore(dataDirectory.resolve(row.getString(3))) : null;
+              return new Directory(
+                  row.getString(1),
+                  row.getLong(4),
+                  isLocal && store == null ? findStore(dataDirectory) : store,
+                  store != null);
+            },
+            (Object) tableNames.toArray(String[]::new));
+    asksServer = mayAskServer && !directories.stream().allMatch(Directory::isVisible);
+    askServer(connection);
+  }
+
+  public static DiskSpace ofReplicatedTables(Connection connection) throws SQLException {
+    return new DiskSpace(
+        connection, ExchangeConditions.readTableNames(connection), /* mayAskServer= */ true);
+  }
+
+  /** Repeats the server's measurement, unless it is recent. */
+  public void refresh(ConnectionPool pool) throws SQLException {
+    if (asksServer && serverExpiry.isExpired()) {
+      pool.run(this::askServer);
+    }
+  }
+
+  private void askServer(Connection connection) throws SQLException {
+    if (asksServer) {
+      serverFileSystems = ServerFileSystems.readFileSystems(connection);
+      serverExpiry = Deadline.after(SERVER_INTERVAL);
+    }
   }
 
   /** Returns the least free space of the file systems. */
   public long readFreeBytes() throws SQLException {
-    long freeBytes = Long.MAX_VALUE;
-    for (FileStore store : requiredBytes.keySet()) {
-      freeBytes = Math.min(freeBytes, readFreeBytes(store));
-    }
-    return freeBytes;
+    return readUsages().stream().mapToLong(Usage::freeBytes).min().orElse(Long.MAX_VALUE);
   }
 
   /** Returns the free space of the file system that has most of the tables. */
   public long readFreeTableBytes() throws SQLException {
-    return requiredBytes.isEmpty()
-        ? Long.MAX_VALUE
-        : readFreeBytes(
-            Collections.max(requiredBytes.entrySet(), Map.Entry.comparingByValue()).getKey());
+    return readUsages().stream()
+        .max(Comparator.comparingLong(Usage::requiredBytes))
+        .map(Usage::freeBytes)
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Refuses an exchange that would not fit. Its shadows already have {@code loadedBytes}. */
   void checkExchangeFits(long loadedBytes) throws SQLException {
-    for (Map.Entry<FileStore, Long> required : requiredBytes.entrySet()) {
-      long freeBytes = readFreeBytes(required.getKey()) + loadedBytes;
-      if (freeBytes < required.getValue()) {
+    for (Usage usage : readUsages()) {
+      long freeBytes = usage.freeBytes() + loadedBytes;
+      if (freeBytes < usage.requiredBytes()) {
         throw new ExchangeRefusedException(
             "shadow tables need %s of disk space, and %s are free"
-                .formatted(Units.formatBytes(required.getValue()), Units.formatBytes(freeBytes)));
+                .formatted(Units.formatBytes(usage.requiredBytes()), Units.formatBytes(freeBytes)));
       }
     }
   }
 
-  private static long readFreeBytes(FileStore store) throws SQLException {
+  private Collection<Usage> readUsages() throws SQLException {
+    Map<Object, Usage> usages = new HashMap<>();
+    for (Directory directory : directories) {
+      FileSystem fileSystem = serverFileSystems.get(directory.name());
+      if (fileSystem == null && directory.store() != null) {
+        fileSystem = measureStore(directory.store());
+      }
+      if (fileSystem != null) {
+        long reservedBytes = directory.name().equals("pg_wal") ? RESERVED_WAL_BYTES : 0;
+        usages.merge(
+            fileSystem.identity(),
+            new Usage(
+                directory.requiredBytes(), Math.max(0, fileSystem.freeBytes() - reservedBytes)),
+            (first, second) ->
+                new Usage(
+                    first.requiredBytes() + second.requiredBytes(),
+                    Math.max(first.freeBytes(), second.freeBytes())));
+      }
+    }
+    return usages.values();
+  }
+
+  private static @Nullable FileStore findStore(Path directory) {
     try {
-      return store.getUsableSpace();
+      return Files.getFileStore(directory);
+    } catch (IOException e) {
+      LOG.debug("cannot read the file system of {}", directory, e);
+      return null;
+    }
+  }
+
+  private static FileSystem measureStore(FileStore store) throws SQLException {
+    try {
+      return new FileSystem(store, store.getUsableSpace());
     } catch (IOException e) {
       throw new SQLException("cannot read the free space of " + store, e);
     }

@@ -91,7 +91,7 @@ public final class ExchangeConditions {
       List<String> names = readTableNames(connection);
       checkServer(connection);
       checkTables(connection, names);
-      new DiskSpace(connection, names).checkExchangeFits(0);
+      new DiskSpace(connection, names, /* mayAskServer= */ false).checkExchangeFits(0);
       return true;
     } catch (ExchangeRefusedException e) {
       return false;
@@ -99,7 +99,7 @@ public final class ExchangeConditions {
   }
 
   static void checkSpace(Connection connection, List<String> names) throws SQLException {
-    new DiskSpace(connection, names)
+    new DiskSpace(connection, names, /* mayAskServer= */ true)
         .checkExchangeFits(
             Sql.queryLong(
                 connection,

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.text.Units;
 
 /**
@@ -20,15 +21,21 @@ final class ExchangeWatchdog implements AutoCloseable {
   private static final long MAX_RESERVED_BYTES = 1L << 30;
 
   private final DiskSpace space;
+  private final ConnectionPool pool;
   private final long reservedBytes;
   private final BooleanSupplier isMigrated;
   private final List<Connection> connections;
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile @Nullable SQLException abortCause;
 
-  ExchangeWatchdog(DiskSpace space, BooleanSupplier isMigrated, List<Connection> connections)
+  ExchangeWatchdog(
+      DiskSpace space,
+      ConnectionPool pool,
+      BooleanSupplier isMigrated,
+      List<Connection> connections)
       throws SQLException {
     this.space = space;
+    this.pool = pool;
     this.isMigrated = isMigrated;
     this.connections = connections;
     reservedBytes = Math.min(MAX_RESERVED_BYTES, space.readFreeBytes() / 6);
@@ -63,7 +70,8 @@ final class ExchangeWatchdog implements AutoCloseable {
   }
 
   private @Nullable SQLException findAbortCause() throws SQLException {
-    if (space.readFreeBytes() < reservedBytes) {
+    space.refresh(pool);
+    if (space.readFreeBytes() <= reservedBytes) {
       return new ExchangeRefusedException(
           "shadow tables would leave less than "
               + Units.formatBytes(reservedBytes)

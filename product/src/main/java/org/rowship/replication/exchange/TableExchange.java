@@ -12,6 +12,7 @@ import org.rowship.core.segment.SnapshotRole;
 import org.rowship.core.shipping.TransferProgress;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ApplicationSettings;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.ConnectionWorkers;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.RetryException;
@@ -145,11 +146,12 @@ public final class TableExchange implements AutoCloseable {
    *
    * @throws ExchangeRefusedException if the changes must be merged in place
    */
-  public List<String> exchangeTables(BatchSource batches, Committer committer)
+  public List<String> exchangeTables(ConnectionPool pool, BatchSource batches, Committer committer)
       throws SQLException, InterruptedException {
     ExchangeWatchdog watchdog =
         new ExchangeWatchdog(
-            new DiskSpace(control, ExchangeConditions.readTableNames(control)),
+            DiskSpace.ofReplicatedTables(control),
+            pool,
             () -> isMigrated(catalogs.get()),
             ImmutableList.<Connection>builder()
                 .add(control)

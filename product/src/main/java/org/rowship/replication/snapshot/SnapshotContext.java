@@ -47,7 +47,7 @@ public record SnapshotContext(
     try (Connection control = database.connect(tasks);
         TableExchange exchange =
             new TableExchange(database, tasks, control, catalogs, applied, source, observer)) {
-      return exchange.exchangeTables(batches, committer);
+      return exchange.exchangeTables(pool, batches, committer);
     }
   }
 

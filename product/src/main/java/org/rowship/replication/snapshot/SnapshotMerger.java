@@ -20,7 +20,6 @@ import org.rowship.replication.apply.ApplyTransaction;
 import org.rowship.replication.apply.ApplyTrial;
 import org.rowship.replication.constraint.ShadowConstraints;
 import org.rowship.replication.exchange.DiskSpace;
-import org.rowship.replication.exchange.ExchangeConditions;
 import org.rowship.replication.exchange.ExchangeRefusedException;
 import org.rowship.replication.exchange.ExchangeSource;
 import org.rowship.replication.exchange.ShadowCleaner;
@@ -250,9 +249,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
    */
   private void checkInPlaceSpace(Connection connection) throws SQLException {
     long requiredBytes = progress.getCosts().estimateInPlaceDiskBytes();
-    long freeBytes =
-        new DiskSpace(connection, ExchangeConditions.readTableNames(connection))
-            .readFreeTableBytes();
+    long freeBytes = DiskSpace.ofReplicatedTables(connection).readFreeTableBytes();
     if (freeBytes < requiredBytes) {
       lacksSpace = true;
       throw new SQLException(
@@ -270,7 +267,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
       throws SQLException, InterruptedException {
     Connection connection = transaction.getConnection();
     SnapshotReader reader = createReader(connection, Duration.ZERO);
-    DiskSpace space = new DiskSpace(connection, ExchangeConditions.readTableNames(connection));
+    DiskSpace space = DiskSpace.ofReplicatedTables(connection);
     long reservedBytes =
         Math.min(MAX_RESERVED_BYTES, 10 * snapshot.getHeader().getExpectedByteCount());
     new InPlaceMerge(
@@ -280,6 +277,7 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
         .mergeSnapshot(
             transaction,
             () -> {
+              space.refresh(context.pool());
               if (space.readFreeBytes() < reservedBytes) {
                 throw new SQLException(
                     "less than " + Units.formatBytes(reservedBytes) + " of disk space are free",
