@@ -16,5 +16,5 @@ superusers and the agent, and DDL that has locked the table, because `CREATE IND
 
 **Still open.** `COPY table TO` has no plan, so only row security can refuse it, and under row security `COPY FROM` fails. Removing
 the policies in the copy's own transaction would end the spurious `0A000`, but each `COPY TO` that waits for that transaction's lock
-would then silently return no rows. Frozen rows would solve both; that was not tried. Nothing was tried for a standby's reader that
-rolls back to a savepoint.
+would then silently return no rows. Frozen rows would solve both, but `COPY FREEZE` refuses partitioned tables, and needs a `TRUNCATE` whose
+lock lasts for the whole copy; that was not tried.

@@ -3,20 +3,18 @@ package org.rowship.replication.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.ImmutableMap;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.rowship.cluster.PortRange;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.cluster.postgres.PostgresServer;
-import org.rowship.cluster.process.ManagedProcess;
-import org.rowship.coordination.membership.Backups;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
+import org.rowship.testing.Standby;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -150,31 +148,10 @@ class ExchangeIsolationIT {
   @Test
   void keepsStandbyRight() throws Exception {
     SnapshotFixtures.withholdChanges(cluster, AccountClients.REMOTE_TRANSFER);
-    PostgresServer primary = cluster.getOffice("depot").getServer();
-    Path directory = new Backups(cluster, "depot").createBaseBackup();
-    Files.createFile(directory.resolve("standby.signal"));
-    PostgresServer standby =
-        new PostgresServer(
-            primary.installation(),
-            directory,
-            PortRange.reservePorts(1),
-            primary.credentials(),
-            new ManagedProcess(
-                "the standby", Path.of(directory + ".pid"), Path.of(directory + ".log")));
-    Files.copy(directory.resolve("cluster.conf"), directory.resolve("primary.conf"));
-    try {
-      standby.start(
-          ImmutableMap.of(
-              "include",
-              "primary.conf",
-              "primary_conninfo",
-              primary.getAdminUrl(),
-              "hot_standby_feedback",
-              "on",
-              "wal_receiver_status_interval",
-              "1"));
+    try (Standby standby = Standby.start(cluster, "depot")) {
       String isConsistent = AccountClients.IS_CONSISTENT.formatted(AccountClients.ACCOUNT_SUM);
-      try (Connection reader = new Database(standby.getApplicationUrl()).connectWithDefaults();
+      try (Connection reader =
+              new Database(standby.server().getApplicationUrl()).connectWithDefaults();
           AccountClients clients = new AccountClients(cluster)) {
         Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
         cluster.start("depot", ProcessKind.AGENT);
@@ -189,8 +166,44 @@ class ExchangeIsolationIT {
         assertThat(Sql.queryBoolean(reader, isConsistent)).isTrue();
         assertThat(clients.getWrongReadCount()).isZero();
       }
-    } finally {
-      standby.process().kill();
+    }
+    assertThat(SnapshotFixtures.waitUntilMerged(cluster)).contains("by a table exchange");
+  }
+
+  @Test
+  void refusesStandbyReaderThatSpansExchangeWithoutLocks() throws Exception {
+    SnapshotFixtures.withholdChanges(
+        cluster, "UPDATE account SET note = 'exchanged'; UPDATE reserve SET note = 'exchanged'");
+    String count = "SELECT count(*) FROM account WHERE note = 'exchanged'";
+    try (Standby standby = Standby.start(cluster, "depot")) {
+      Database database = new Database(standby.server().getApplicationUrl());
+      try (Connection first = database.connectWithDefaults();
+          Connection second = database.connectWithDefaults()) {
+        cluster.start("depot", ProcessKind.AGENT);
+        // The two transactions overlap, so one of them spans the exchange.
+        List<Connection> readers = Arrays.asList(first, second);
+        Waits.waitUntilAsserted(
+            () -> {
+              cluster.execute("depot", "UPDATE account SET balance = balance WHERE id = 1");
+              Collections.reverse(readers);
+              Connection reader = readers.get(0);
+              Sql.execute(reader, "ROLLBACK");
+              Sql.execute(
+                  reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT report");
+              long rowCount;
+              try {
+                rowCount = Sql.queryLong(reader, count);
+              } catch (SQLException e) {
+                assertThat(e.getSQLState()).isEqualTo(SqlStates.SERIALIZATION_FAILURE);
+                return;
+              }
+              Sql.execute(reader, "ROLLBACK TO report");
+              assertThat(rowCount).isPositive();
+            });
+        assertThatThrownBy(() -> Sql.queryLong(readers.get(1), count))
+            .hasMessageContaining("a table exchange has replaced the rows");
+      }
+      cluster.waitUntilValue("depot", "SELECT count(*) FROM pg_statistic_ext", 0);
     }
     assertThat(SnapshotFixtures.waitUntilMerged(cluster)).contains("by a table exchange");
   }

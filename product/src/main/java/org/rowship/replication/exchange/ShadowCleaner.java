@@ -113,6 +113,13 @@ public final class ShadowCleaner {
     return tryDrop(connection, Sql.queryStrings(connection, DROP_FUNCTIONS));
   }
 
+  /** Like {@link #tryDropTriggers}, for the {@link StandbyGuard} once it is no longer needed. */
+  public static boolean tryDropStandbyGuard(Connection connection) throws SQLException {
+    List<String> statements = StandbyGuard.readRemovals(connection);
+    return statements.isEmpty()
+        || (!StandbyGuard.isNeeded(connection) && tryDrop(connection, statements));
+  }
+
   /** The second check finds a dump that has started during the lock wait. */
   private static boolean tryDrop(Connection connection, List<String> statements)
       throws SQLException {

@@ -278,6 +278,7 @@ public final class TableExchange implements AutoCloseable {
     }
     ShadowCleaner.disableTriggers(connection);
     ShadowConstraints.queueOrphanChecks(connection, tableId -> shadows.findTable(tableId) != null);
+    StandbyGuard.installChecks(connection, ExchangeLock.getBarrierTables(shadows));
     Sql.execute(connection, "DELETE FROM rowship.exchanged_snapshot");
   }
 

@@ -46,7 +46,8 @@ public final class ExchangeMaintenance {
         if (mayHaveShadows && (Long.bitCount(callCount) == 1 || callCount % 64 == 0)) {
           mayHaveShadows =
               !ShadowCleaner.tryDropShadows(connection)
-                  || !ShadowCleaner.tryDropTriggers(connection);
+                  || !ShadowCleaner.tryDropTriggers(connection)
+                  || !ShadowCleaner.tryDropStandbyGuard(connection);
         }
       } finally {
         lock.unlock();
