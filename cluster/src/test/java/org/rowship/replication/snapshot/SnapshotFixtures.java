@@ -31,18 +31,22 @@ final class SnapshotFixtures {
 
   static void raiseLogStart(TestCluster cluster, String script) throws Exception {
 
-    cluster.execute("head", script);
-    try (Connection connection = cluster.connectAsAdmin("head")) {
+    raiseLogStart(cluster, "head", script);
+  }
+
+  static void raiseLogStart(TestCluster cluster, String office, String script) throws Exception {
+    cluster.execute(office, script);
+    try (Connection connection = cluster.connectAsAdmin(office)) {
       VersionVector saved = VisibleVersionVector.readVersionVector(connection);
       Waits.waitUntilAsserted(
           () ->
               assertThat(VersionVectorStore.APPLIED.read(connection).containsAll(saved)).isTrue());
     }
-    cluster.kill("head", ProcessKind.AGENT);
+    cluster.kill(office, ProcessKind.AGENT);
     cluster.executeAsAdmin(
-        "head",
+        office,
         "INSERT INTO rowship.knowledge SELECT 'floor', encoded FROM rowship.knowledge WHERE kind <> 'floor'");
-    cluster.start("head", ProcessKind.AGENT);
+    cluster.start(office, ProcessKind.AGENT);
   }
 
   /**

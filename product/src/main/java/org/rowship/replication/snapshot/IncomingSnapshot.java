@@ -1,6 +1,7 @@
 package org.rowship.replication.snapshot;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -14,10 +15,11 @@ public final class IncomingSnapshot {
   private boolean isLinkClosed;
   private boolean isAbandoned;
   private final int firstChunkCount;
-  private final Stopwatch sinceStart = Stopwatch.createStarted();
+  private final Stopwatch sinceStart;
 
-  IncomingSnapshot(SnapshotHeader header, int loggedChunkCount) {
+  IncomingSnapshot(SnapshotHeader header, int loggedChunkCount, Ticker ticker) {
     this.header = header;
+    sinceStart = Stopwatch.createStarted(ticker);
     firstChunkCount = loggedChunkCount;
     chunkCount = loggedChunkCount;
   }

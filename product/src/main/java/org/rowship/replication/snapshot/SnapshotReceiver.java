@@ -1,7 +1,11 @@
 package org.rowship.replication.snapshot;
 
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.SnapshotHeader;
@@ -20,9 +24,26 @@ import org.rowship.storage.log.SegmentLog;
  * <p>Idle, then receiving once an offer is accepted, then also merging from the first header on,
  * then idle. After a closed link it takes offers again, unless all chunks are in the log. The merge
  * continues if the same snapshot follows.
+ *
+ * <p>Beside a slow transfer, it also receives the snapshots that it does not make unnecessary. They
+ * wait in the log, and a complete one is merged first.
  */
 public final class SnapshotReceiver {
   private static final Duration PARENT_PREFERENCE = Duration.ofMillis(1500);
+
+  /** A transfer is slow if, this long after its start, it needs {@link #SLOW_SECONDS_LEFT} more. */
+  private static final Duration RATE_MEASUREMENT_TIME = Duration.ofSeconds(10);
+
+  private static final double SLOW_SECONDS_LEFT = 30;
+
+  /** A requested snapshot. {@code header} is null until it arrives. */
+  private record Transfer(VersionVector covered, @Nullable SnapshotHeader header, int chunkCount) {
+    boolean hasAllChunks() {
+      return header != null
+          && header.isComplete()
+          && chunkCount >= header.chunkedPayload().chunkCount();
+    }
+  }
 
   private final TransferContext context;
   private final SnapshotSender sender;
@@ -30,6 +51,11 @@ public final class SnapshotReceiver {
   private final SegmentLog log;
   private final AppliedVersionVector applied;
 
+  private final Map<Integer, Transfer> queuedByPeer = new LinkedHashMap<>();
+
+  private Transfer activeTransfer = new Transfer(VersionVector.EMPTY, null, 0);
+
+  private long activeSinceNanos;
   private int activePeerId = Office.NONE;
   private int incomingPeerId = Office.NONE;
   private long idleSinceNanos;
@@ -56,22 +82,74 @@ public final class SnapshotReceiver {
         peerId == parentId
             || parentId == Office.NONE
             || context.ticker().read() - idleSinceNanos > PARENT_PREFERENCE.toNanos();
-    if (activePeerId != Office.NONE
-        || !mayGoFirst
+    if (peerId == activePeerId
+        || queuedByPeer.containsKey(peerId)
+        || !(activePeerId == Office.NONE ? mayGoFirst : mayQueueOffer(withheld))
         || (applied.hasRows() && log.getLogged().containsAll(withheld))) {
       return false;
     }
-    activePeerId = peerId;
+    queuedByPeer.put(peerId, new Transfer(withheld, null, 0));
+    if (activePeerId == Office.NONE) {
+      activateTransfer(peerId);
+    }
     return true;
+  }
+
+  private boolean mayQueueOffer(VersionVector withheld) {
+    if (!applied.hasRows()
+        || context.ticker().read() - activeSinceNanos < RATE_MEASUREMENT_TIME.toNanos()
+        || activeTransfer.hasAllChunks()
+        || (incoming != null
+            && !incoming.isInterrupted()
+            && incoming.estimateSecondsLeft() < SLOW_SECONDS_LEFT)) {
+      return false;
+    }
+    VersionVector missing = withheld.subtract(log.getLogged());
+    VersionVector unrequested =
+        queuedByPeer.values().stream()
+            .map(Transfer::covered)
+            .reduce(missing.subtract(activeTransfer.covered()), VersionVector::subtract);
+    return unrequested.getCount() > missing.getCount() / 2;
+  }
+
+  /**
+   * Takes the transfer of {@code peerId} from the queue, and starts its merge if it has a header.
+   */
+  private void activateTransfer(int peerId) {
+    activePeerId = peerId;
+    activeSinceNanos = context.ticker().read();
+    activeTransfer = Objects.requireNonNull(queuedByPeer.remove(peerId));
+    SnapshotHeader header = activeTransfer.header();
+    if (header != null) {
+      recordActiveChunks(peerId, header, activeTransfer.chunkCount());
+    }
   }
 
   /**
    * Records that the first {@code loggedChunkCount} chunks of a requested snapshot are in the log.
    */
   public synchronized void recordChunks(int peerId, SnapshotHeader header, int loggedChunkCount) {
-    if (peerId != activePeerId || !applied.get().containsAll(header.since())) {
+    if (!applied.get().containsAll(header.since())) {
       return;
     }
+    Transfer latest = new Transfer(header.covered(), header, loggedChunkCount);
+    if (peerId == activePeerId) {
+      activeTransfer = latest;
+      recordActiveChunks(peerId, header, loggedChunkCount);
+    } else if (queuedByPeer.replace(peerId, latest) != null
+        && latest.hasAllChunks()
+        && !activeTransfer.hasAllChunks()) {
+      // The slow transfer's merge and relay end as after a closed link, but its chunks keep
+      // arriving.
+      queuedByPeer.put(activePeerId, activeTransfer);
+      if (incoming != null) {
+        incoming.recordClosedLink();
+      }
+      activateTransfer(peerId);
+    }
+  }
+
+  private void recordActiveChunks(int peerId, SnapshotHeader header, int loggedChunkCount) {
     if (incoming != null && !incoming.isInterrupted()) {
       incoming.tryRecordChunks(header, loggedChunkCount);
       return;
@@ -83,7 +161,7 @@ public final class SnapshotReceiver {
     } else if (incoming != null) {
       incoming.abandon();
     }
-    IncomingSnapshot started = new IncomingSnapshot(header, loggedChunkCount);
+    IncomingSnapshot started = new IncomingSnapshot(header, loggedChunkCount, context.ticker());
     incoming = started;
     incomingPeerId = peerId;
     sender.startRelay(peerId, started);
@@ -92,6 +170,7 @@ public final class SnapshotReceiver {
 
   public synchronized void recordClosedLink(int peerId) {
     if (peerId != activePeerId) {
+      queuedByPeer.computeIfPresent(peerId, (id, queued) -> queued.hasAllChunks() ? queued : null);
       return;
     } else if (incoming != null) {
       incoming.recordClosedLink();
@@ -103,16 +182,21 @@ public final class SnapshotReceiver {
 
   public synchronized @Nullable TransferProgress getProgress(int peerId) {
     if (peerId != activePeerId) {
-      return null;
+      return queuedByPeer.containsKey(peerId) ? TransferProgress.REQUESTED : null;
     }
     return merger == null ? TransferProgress.REQUESTED : merger.getProgress();
   }
 
   /** Returns what a snapshot covers that will be merged even if its sender is lost. */
   public synchronized VersionVector getUnmergedVersionVector() {
-    return incoming != null && incoming.hasAllChunks()
-        ? incoming.getHeader().covered()
-        : VersionVector.EMPTY;
+    return queuedByPeer.values().stream()
+        .filter(Transfer::hasAllChunks)
+        .map(Transfer::covered)
+        .reduce(
+            incoming != null && incoming.hasAllChunks()
+                ? incoming.getHeader().covered()
+                : VersionVector.EMPTY,
+            VersionVector::union);
   }
 
   public synchronized @Nullable ApplyTrial createTrial() {
@@ -137,5 +221,9 @@ public final class SnapshotReceiver {
   private void releasePeer() {
     activePeerId = Office.NONE;
     idleSinceNanos = context.ticker().read();
+    queuedByPeer.entrySet().stream()
+        .max(Comparator.comparing(entry -> entry.getValue().hasAllChunks()))
+        .map(Map.Entry::getKey)
+        .ifPresent(this::activateTransfer);
   }
 }
