@@ -46,6 +46,7 @@ import org.rowship.storage.log.ChunkReader;
 public final class LateEditSession implements LinkListener {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_INBOX_BYTES = 48 << 20;
 
   private final LocalOffice local;
@@ -57,6 +58,7 @@ public final class LateEditSession implements LinkListener {
   private final AtomicLong inboxBytes = new AtomicLong();
   private volatile boolean isClosed;
   private Deadline idleDeadline = Deadline.after(IDLE_TIMEOUT);
+  private Deadline reportDeadline = Deadline.after(REPORT_INTERVAL);
   private final LossProbe lossProbe;
   private final LateEditSnapshot snapshot = new LateEditSnapshot();
 
@@ -105,7 +107,7 @@ public final class LateEditSession implements LinkListener {
   public void run() throws SQLException, InterruptedException, ExecutionException {
     Map<Long, Integer> chunkCounts = local.log().getStore().readChunkCounts(demoted.officeId());
     chunkCounts.forEach(snapshot::recordChunkCount);
-    stated = getVersionVectorWithOriginals();
+    stated = addOriginals(local.log().getLogged());
     sendMessage(
         new Message.Hello(local.origin(), local.applied().hasRows(), true, stated, chunkCounts));
     try (FrameDecompressor decompressor = new FrameDecompressor()) {
@@ -117,6 +119,9 @@ public final class LateEditSession implements LinkListener {
         byte[] frame = inbox.poll(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         if (frame != null && handleFrame(frame, decompressor)) {
           sendMessage(new Message.Acknowledgement(++frameCount, 0));
+        }
+        if (reportDeadline.isExpired()) {
+          reportFlushedChanges();
         }
       }
       link.close(
@@ -181,6 +186,19 @@ public final class LateEditSession implements LinkListener {
     if (!stated.containsAll(changes)) {
       stated = stated.union(changes);
       sendMessage(new Message.Progress(local.applied().hasRows(), false, changes, stated, null));
+    }
+  }
+
+  /** The peer's mark advances, and it deletes segments, once all that it covers is flushed here. */
+  private void reportFlushedChanges() {
+    reportDeadline = Deadline.after(REPORT_INTERVAL);
+    VersionVector flushed = addOriginals(local.flusher().getFlushed());
+    VersionVector added = flushed.subtract(stated);
+    stated = stated.union(added);
+    if (!flushed.isEmpty()) {
+      sendMessage(
+          new Message.Progress(
+              local.applied().hasRows(), false, added, stated.subtract(flushed), null));
     }
   }
 
@@ -280,8 +298,7 @@ public final class LateEditSession implements LinkListener {
   }
 
   /** States each demoted change under its original ID too, so that it is not sent again. */
-  private VersionVector getVersionVectorWithOriginals() {
-    VersionVector logged = local.log().getLogged();
+  private VersionVector addOriginals(VersionVector logged) {
     return logged.union(DerivedIds.deriveIds(logged.filterOrigins(this::isRetired)));
   }
 
