@@ -95,6 +95,9 @@ public final class CaptureMaintenance {
     // A snapshot that is taken from here on sees the segments of all changes in logged.
     VersionVector logged = getRemovable();
     long outboxBytes = getTotalSize(connection);
+    if (PossibleDumps.mayRunOnStandby(connection, outboxBytes)) {
+      return false;
+    }
     List<String> possibleDumps = PossibleDumps.findTransactions(connection, outboxBytes);
     connection.setAutoCommit(false);
     try {

@@ -29,7 +29,21 @@ final class PossibleDumps {
         OR ? AND bool_or(l.relation >= 16384) IS NOT TRUE
       """;
 
+  private static final String HAS_STANDBY_FEEDBACK =
+      """
+      SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical' AND active AND xmin IS NOT NULL)
+        OR EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND datname IS NULL AND backend_xmin IS NOT NULL)
+      """;
+
   private PossibleDumps() {}
+
+  /**
+   * Returns whether a standby with {@code hot_standby_feedback} may run a dump, which the replay of
+   * an exclusive lock would cancel. Its feedback is seconds old, so it cannot rule one out.
+   */
+  static boolean mayRunOnStandby(Connection connection, long outboxBytes) throws SQLException {
+    return outboxBytes < MAX_OUTBOX_BYTES && Sql.queryBoolean(connection, HAS_STANDBY_FEEDBACK);
+  }
 
   /**
    * Returns the IDs of virtual transactions and exported snapshots. {@code outboxBytes} is the size
