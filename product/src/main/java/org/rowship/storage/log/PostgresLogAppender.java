@@ -42,20 +42,23 @@ public final class PostgresLogAppender implements LogAppender {
     BinaryArray payloadIds = new BinaryArray(WireType.INT8, chunks.size());
     BinaryArray indexes = new BinaryArray(WireType.INT4, chunks.size());
     BinaryArray sources = new BinaryArray(WireType.INT4, chunks.size());
+    BinaryArray checksums = new BinaryArray(WireType.INT4, chunks.size());
     int byteCount = chunks.stream().mapToInt(sourced -> sourced.chunk().bytes().length).sum();
     BinaryArray bytes = new BinaryArray(WireType.BYTEA, chunks.size(), byteCount);
     for (SourcedChunk sourced : chunks) {
       payloadIds.addNumber(sourced.chunk().payloadId());
       indexes.addNumber(sourced.chunk().index());
       sources.addNumber(sourced.sourceId());
+      checksums.addNumber(ChunkChecksum.computeChecksum(sourced.chunk().bytes()));
       bytes.addBytes(sourced.chunk().bytes());
     }
     Sql.update(
         connection,
-        "INSERT INTO rowship.part (parcel_id, part_index, source, bytes) SELECT unnest(?), unnest(?), unnest(?), unnest(?) ON CONFLICT DO NOTHING",
+        "INSERT INTO rowship.part (parcel_id, part_index, source, checksum, bytes) SELECT unnest(?), unnest(?), unnest(?), unnest(?), unnest(?) ON CONFLICT DO NOTHING",
         payloadIds,
         indexes,
         sources,
+        checksums,
         bytes);
   }
 

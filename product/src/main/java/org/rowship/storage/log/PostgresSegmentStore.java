@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.rowship.core.codec.Decoder;
+import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
 import org.rowship.platform.database.Sql;
@@ -29,6 +30,14 @@ public final class PostgresSegmentStore implements SegmentStore {
         SELECT s.* FROM channel_end e, LATERAL (SELECT position, row_total, byte_total, lane FROM rowship.segment
           WHERE lane < e.lane ORDER BY lane DESC, position DESC LIMIT 1) s)
       TABLE channel_end
+      """;
+
+  /** A snapshot without its chunks is built or requested again. */
+  private static final String DELETE_UNLESS_SEGMENT =
+      """
+      WITH payload AS (SELECT id FROM (SELECT ?::int8) p (id) WHERE NOT EXISTS (SELECT FROM rowship.segment WHERE parcel_id = id)),
+        entries AS (DELETE FROM rowship.outgoing_state WHERE parcel_id = (TABLE payload))
+      DELETE FROM rowship.part WHERE parcel_id = (TABLE payload)
       """;
 
   private final Connection connection;
@@ -70,8 +79,17 @@ public final class PostgresSegmentStore implements SegmentStore {
   public synchronized List<byte[]> readChunk(long payloadId, int index) throws SQLException {
     return Sql.query(
         connection,
-        "SELECT bytes FROM rowship.part WHERE parcel_id = ? AND part_index = ?",
-        row -> row.getBytes(1),
+        "SELECT bytes, checksum FROM rowship.part WHERE parcel_id = ? AND part_index = ?",
+        row -> {
+          byte[] bytes = row.getBytes(1);
+          Integer checksum = row.getObject(2, Integer.class);
+          if (checksum != null && checksum != ChunkChecksum.computeChecksum(bytes)) {
+            Sql.update(connection, DELETE_UNLESS_SEGMENT, payloadId);
+            throw new MalformedDataException(
+                "chunk " + index + " of payload " + payloadId + " is damaged in rowship.part");
+          }
+          return bytes;
+        },
         payloadId,
         index);
   }

@@ -16,7 +16,10 @@ public interface SegmentStore {
 
   Map<Integer, ChannelPosition> readChannelEnds() throws SQLException;
 
-  /** Returns one chunk, or nothing if retention has deleted it. */
+  /**
+   * Returns one chunk, or nothing if retention has deleted it. It throws {@code
+   * MalformedDataException} for a damaged one, after deleting its payload if that is a snapshot.
+   */
   List<byte[]> readChunk(long payloadId, int index) throws SQLException;
 
   /**
