@@ -37,7 +37,7 @@ BEGIN
     OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
       AND (attgenerated <> '' OR attnotnull AND rowship.find_filler_value(atttypid) IS NULL
         OR (SELECT typtype = 'd' FROM pg_type WHERE oid = atttypid)))
-    OR EXISTS (SELECT FROM rowship.replicated_table WHERE relation = root AND token);
+    OR EXISTS (SELECT FROM rowship.replicated_table WHERE relation = root AND (token OR table_id IN (TABLE rowship.decoded_table)));
 END $$;
 
 -- The next functions are IMMUTABLE so that a trigger's plan evaluates them once. A change of any table that the plan

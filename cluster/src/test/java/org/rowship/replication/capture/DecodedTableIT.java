@@ -1,0 +1,56 @@
+package org.rowship.replication.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
+
+/** A logical slot without a publication decodes no filler row. */
+class DecodedTableIT {
+  private static final String NEEDS_PLACEHOLDERS =
+      "SELECT rowship.query_placeholder_need('public.item', false)";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+          "head: {id: 1}\ndepot: {id: 2, parent: head}",
+          "item: {}",
+          "CREATE TABLE item (id int PRIMARY KEY, amount int NOT NULL)");
+
+  @Test
+  void usesPlaceholdersWhileSlotExists() throws Exception {
+    try (Connection writer = cluster.connect("head");
+        Connection admin = cluster.connectAsAdmin("head")) {
+      Sql.execute(writer, "INSERT INTO item VALUES (1, 70)");
+      Sql.execute(admin, "SELECT pg_create_logical_replication_slot('audit', 'test_decoding')");
+      waitUntilPlaceholderNeed(admin, true);
+
+      Sql.execute(writer, "INSERT INTO item VALUES (2, 70)");
+      cluster.execute("depot", "INSERT INTO item VALUES (3, 70); DELETE FROM item WHERE id = 3");
+      cluster.waitUntilConverged();
+      List<String> changes =
+          Sql.queryStrings(
+              admin, "SELECT data FROM pg_logical_slot_get_changes('audit', NULL, NULL)");
+      assertThat(changes)
+          .filteredOn(change -> change.startsWith("table public.item: INSERT"))
+          .isNotEmpty()
+          .allMatch(change -> change.contains("amount[integer]:70"));
+      assertThat(changes)
+          .as("the placeholder of key 2, from a session with a cached plan")
+          .anyMatch(change -> change.matches("table rowship.tombstone_.*INSERT.*x0{15}2'.*"));
+
+      Sql.execute(admin, "SELECT pg_drop_replication_slot('audit')");
+      waitUntilPlaceholderNeed(admin, false);
+    }
+  }
+
+  private static void waitUntilPlaceholderNeed(Connection admin, boolean expected) {
+    Waits.waitUntilAsserted(
+        () -> assertThat(Sql.queryBoolean(admin, NEEDS_PLACEHOLDERS)).isEqualTo(expected));
+  }
+}
