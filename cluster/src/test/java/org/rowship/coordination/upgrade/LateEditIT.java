@@ -32,11 +32,16 @@ class LateEditIT {
           "SELECT least(count(*), 1) FROM rowship.segment WHERE source = 0 AND row_total > 0",
           1);
 
+      // The depot would otherwise dial the hub, whose release has the fault.
+      cluster.kill("depot", ProcessKind.AGENT);
       cluster.upgradeOffice("head");
       cluster.waitUntilValue("hub", "SELECT sum(length(note)) FROM item", 2_000_000);
-      cluster.kill("depot", ProcessKind.AGENT);
       cluster.execute("depot", INSERT.formatted(2));
+      cluster.pause("hub", ProcessKind.AGENT);
       cluster.start("depot", ProcessKind.AGENT);
+      cluster.waitUntilValue("head", "SELECT sum(length(note)) FROM item", 4_000_000);
+      cluster.kill("depot", ProcessKind.AGENT);
+      cluster.resume("hub", ProcessKind.AGENT);
       cluster.waitUntilValue("hub", "SELECT sum(length(note)) FROM item", 4_000_000);
     }
   }
