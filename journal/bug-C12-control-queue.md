@@ -8,4 +8,5 @@
 
 **Test.** `PeerSessionTest`.
 
-**Still open**, and not reproduced: a frame's decoding time (K31), a corrupt chunk (K30) and 250,000 database starts (K33).
+**Not changed.** A frame's decoding time (K31) is bounded by its 65,536 messages, and only an office's own key can send such a frame. It was
+not reproduced.
