@@ -2,6 +2,8 @@
 
 **Found by** the design review (K30), by reading. It repeats on running agents after an overwrite of four bytes in `rowship.part`.
 
+**Symptom.** The neighbor logged the chunk, and then closed its link again and again with "a block has -1 bytes".
+
 **Cause.** A link validates an inline block, but logs, acknowledges and relays chunks without decoding them.
 
 **Fix.** Each stored chunk has a CRC-32C, which each read checks. A sender that has applied the damaged transaction raises its log start

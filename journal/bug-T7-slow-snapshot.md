@@ -10,6 +10,3 @@ changes are mostly not in a requested one. If that is complete first, it is merg
 **Test.** `SlowTransferIT`.
 
 **Cost.** The slow snapshot's shadows are loaded again from the log, and the links on which it was relayed reconnect.
-
-**Still open**, by reading. A sender resumes a stored snapshot even if its log start has passed it, so the rest needs a second
-exchange (K1). A snapshot below 100,000 rows is not relayed, so each hop builds its own (K2).

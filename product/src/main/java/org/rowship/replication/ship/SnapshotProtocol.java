@@ -90,6 +90,7 @@ final class SnapshotProtocol {
           .prepareSnapshot(
               peerId,
               request.applied(),
+              peerHello.chunkCounts(),
               new SnapshotSender.Subscriber(
                   header -> linkThread.execute(() -> sendHeader(header)),
                   () -> linkThread.execute(SnapshotProtocol::closeLink)));

@@ -9,8 +9,8 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.version.VersionVector;
 
@@ -24,6 +24,9 @@ public final class SnapshotSender {
   private static final double MAX_SHARED_GROWTH = 1.2;
 
   private static final long MIN_WIDENED_ROW_COUNT = 50_000;
+
+  /** A smaller second snapshot is merged within about a second. */
+  private static final long MIN_OUTDATING_ROW_COUNT = 50_000;
 
   /**
    * A peer's link.
@@ -62,12 +65,15 @@ public final class SnapshotSender {
 
   /**
    * Passes to {@code subscriber}, on another thread, a snapshot for a peer that has {@code
-   * applied}.
+   * applied}, and {@code chunkCounts} chunks of each unfinished payload.
    */
-  public void prepareSnapshot(int peerId, VersionVector applied, Subscriber subscriber) {
+  public void prepareSnapshot(
+      int peerId, VersionVector applied, Map<Long, Integer> chunkCounts, Subscriber subscriber) {
     context
         .tasks()
-        .start("snapshot-builder-" + peerId, () -> provideSnapshot(peerId, applied, subscriber));
+        .start(
+            "snapshot-builder-" + peerId,
+            () -> provideSnapshot(peerId, applied, chunkCounts, subscriber));
   }
 
   /** Returns what the complete snapshots of this session cover, which can be uncaptured. */
@@ -160,7 +166,8 @@ public final class SnapshotSender {
         : null;
   }
 
-  private void provideSnapshot(int peerId, VersionVector applied, Subscriber subscriber)
+  private void provideSnapshot(
+      int peerId, VersionVector applied, Map<Long, Integer> chunkCounts, Subscriber subscriber)
       throws SQLException, InterruptedException {
     SnapshotRelay relay = findRelay(peerId, applied);
     if (relay != null && relay.growing().trySubscribe(peerId, subscriber, header -> true)) {
@@ -185,12 +192,13 @@ public final class SnapshotSender {
     try (SnapshotSource.Session session = source.openSession()) {
       SnapshotStore store = session.getStore();
       Map<Integer, SnapshotHeader> headers = store.readHeaders();
+      SnapshotHeader previous = headers.get(peerId);
       Optional<SnapshotHeader> stored =
-          Stream.concat(
-                  Stream.ofNullable(headers.get(peerId))
-                      .filter(header -> isUseful(header, applied)),
-                  headers.values().stream().filter(isSuitable))
-              .findFirst();
+          previous != null
+                  && isUseful(previous, applied)
+                  && !isOutdated(previous, applied, chunkCounts)
+              ? Optional.of(previous)
+              : headers.values().stream().filter(isSuitable).findFirst();
       if (stored.isEmpty() && !context.applied().hasRows()) {
         subscriber.abortAction.run();
         return;
@@ -210,6 +218,26 @@ public final class SnapshotSender {
 
   private static boolean isUseful(SnapshotHeader header, VersionVector applied) {
     return applied.containsAll(header.since()) && !applied.containsAll(header.covered());
+  }
+
+  /**
+   * Returns whether a second large snapshot would have to follow {@code header}, with more rows
+   * than the peer has received of it. A link that is often cut thus never loses more than is new.
+   */
+  private boolean isOutdated(
+      SnapshotHeader header, VersionVector applied, Map<Long, Integer> chunkCounts)
+      throws SQLException {
+    VersionVector merged = header.covered().union(applied);
+    if (!context.applied().hasRows() || merged.containsAll(context.log().getLogStart())) {
+      return false;
+    }
+    ChunkedPayload payload = header.chunkedPayload();
+    long receivedRowCount =
+        header.rowCount()
+            * chunkCounts.getOrDefault(payload.id(), 0)
+            / Math.max(1, payload.chunkCount());
+    return source.estimateSnapshotRowCount(merged)
+        > Math.max(MIN_OUTDATING_ROW_COUNT, receivedRowCount);
   }
 
   /**
