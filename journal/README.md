@@ -125,6 +125,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [L23](bug-L23-adopted-row-loses.md): an adopted row lost to a change that must lose.
 - [L24](bug-L24-call-shares-transaction.md): a token call left its last transaction open.
 - [L25](bug-L25-stale-plan-constant.md): a COPY that waited for DDL left a stale answer in its session's plans.
+- [L26](bug-L26-tombstone-beside-row.md): a dump that spanned a table exchange restored rows beside their tombstones.
 - [L27](bug-L27-dump-during-rewrite.md): a dump that started during a rewriting migration had an empty table.
 - [L28](bug-L28-restored-prepared-transaction.md): a prepared transaction in a restored backup was applied twice.
 - [L29](bug-L29-snapshot-before-table-token.md): a snapshot from before the upgrade ignored the table token.
@@ -150,10 +151,14 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [C8](bug-C8-false-halts-and-restarts.md): a false clone, and restarts beside `NOTIFY`.
 - [C8](bug-C8-lock-timeout-exit.md): the agent exited if DDL started while it built a snapshot.
 - [C8](bug-C8-outbox-recovery.md): faults during a slot's replacement hung or halted the agent.
+- [C8](bug-C8-locked-table-at-start.md): an agent that started during a table lock opened no link.
 - [C9](bug-C9-set-aside.md): `conflict set-aside` failed or removed valid rows.
 - [C10](bug-C10-long-history.md): no office could join after 4 MB of migrations.
 - [C11](bug-C11-broken-token-condition.md): a migration could break a token_condition.
+- [C12](bug-C12-control-queue.md): control messages accumulated during a handshake.
+- [C12](bug-C12-damaged-chunk.md): a damaged chunk stopped its channel at each office.
 - [C13](bug-C13-restricted-search-path.md): a migration of an older PostgreSQL blocked offices with version 17.
+- [C14](bug-C14-unseen-disks.md): a merge filled a disk that the agent did not measure.
 - [C15](bug-C15-database-properties.md): after the restore of a dump, the next migration blocked.
 - [C16](bug-C16-keep-database-password.md): `join --keep-database` locked out the running agent.
 - [C18](bug-C18-trigger-condition-operator.md): a replica trigger's `WHEN` clause stopped the upgrade.
@@ -164,6 +169,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W2](bug-W2-merge-hides-row.md): a merge in place hid an existing row from writers.
 - [W3](bug-W3-false-receipts.md): receipts confirmed what the destination lacked, and denied what it had.
 - [W4](bug-W4-reads-before-first-copy.md): readers saw empty tables before a first copy.
+- [W4](bug-W4-standby-reader.md): a standby's transaction saw two states across a table exchange.
 - [W5](bug-W5-holder-replaces-row.md): a holder could not delete and insert its key in one statement.
 - [W5](bug-W5-refused-statements.md): valid statements were refused.
 - [W6](bug-W6-resolutions.md): a resolution did not do what it reported.
@@ -174,6 +180,8 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W11](bug-W11-holds.md): a hold did not hold its tokens.
 - [W12](bug-W12-lastval.md): lastval() returned a counter's offset.
 - [W13](bug-W13-console-previews.md): the console showed false previews, values and causes.
+- [W14](bug-W14-standby-dump.md): outbox truncation cancelled a dump on a standby.
+- [W14](bug-W14-decoded-filler-row.md): a logical slot decoded a filler row.
 - [W14](bug-W14-uninstall-tablespace.md): `uninstall` in a copy revoked the live agent's tablespace privilege.
 - [W15](bug-W15-flyway-repeatable.md): the Flyway recipe recorded a repeatable migration that ran nowhere.
 - [W16](bug-W16-receipt-of-format-1.md): a head office with 0.1.0 confirmed no receipt of a depot.
@@ -187,12 +195,17 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
 - [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.
+- [T4](bug-T4-merge-in-place.md): writers wait for a merge in place. It is still open.
 - [T4](bug-T4-deferred-trigger-stalls-capture.md): a deferred replica trigger stopped capture.
 - [T5](bug-T5-table-token-starvation.md): overlapping inserts kept the table token.
 - [T6](bug-T6-clock-step-waits.md): calls outlasted their timeout after a backward clock step.
+- [T7](bug-T7-slow-snapshot.md): one neighbor's slow snapshot stopped another's traffic.
+- [T7](bug-T7-outdated-snapshot.md): a resumed snapshot was followed by a second one.
+- [T8](bug-T8-recent-log-limit.md): a delivered large transaction stayed in the log.
+- [T8](bug-T8-retired-office-log.md): a retired office deleted none of its log.
 - [T9](bug-T9-inserts-behind-table-token.md): a waiting table token slowed its holder's inserts to two a second.
 - [T70](bug-T70-dropped-trigger.md): a dropped replica trigger kept its table on the slow path.
 - [X1](bug-X1-port-reservation.md): a local cluster failed with "Address already in use".
 - [X3](bug-X3-contradictions.md): the documents contradicted each other.
 
-[experiments/unfinished](experiments/unfinished) has fixes that the whole suite has not run. Those for C14 and W4 fail their own tests.
+[experiments/unfinished](experiments/unfinished) has fixes that the whole suite has not run.

@@ -10,3 +10,7 @@
 
 **Not changed.** A frame's decoding time (K31) is bounded by its 65,536 messages, and only an office's own key can send such a frame. It was
 not reproduced.
+
+The limit of database starts (K33) repeats: with that many origins written into `rowship.knowledge`, `wait` passed at 350,000 and timed
+out at 500,000 (the case `many_database_starts`). The manual promises 250,000. A version vector cannot shrink
+([incarnations](incarnations.md)), and no fix was tried.

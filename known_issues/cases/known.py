@@ -1,6 +1,5 @@
 """Cases for restores, first copies and tokens."""
 
-import concurrent.futures
 import contextlib
 import io
 import json
@@ -9,13 +8,11 @@ import shutil
 import subprocess
 import sys
 import time
-import urllib.parse
-import urllib.request
 import psycopg2
 
 from harness import (
     DEPOT_A, ITEM_SCHEMA, CheckFailed, Cluster, ScenarioNotExercised, assert_equal, assert_exercised, assert_true,
-    build_random_text_sql, find_free_ports, format_line, register_case, run_cases, run_writers, wait_until)
+    build_random_text_sql, format_line, register_case, run_cases, run_writers, wait_until)
 
 HUB_A, HUB_B = "hub-1", "hub-2"
 TWO_OFFICES, THREE_OFFICES = ("head", HUB_A), ("head", HUB_A, DEPOT_A)
@@ -105,39 +102,11 @@ def insert_padding(cluster, office):
                               "FROM generate_series(1, 500) g" for batch in range(6)])
 
 
-def get_port(cluster, office):
-    return urllib.parse.urlsplit(cluster.urls[office]["url"]).port
-
-
 def create_base_backup(cluster, office, name):
     data_directory = cluster.create_server_directory(name)
     cluster.run_client_program("pg_basebackup", cluster.urls[office]["admin_url"], "-D", data_directory, "--checkpoint=fast", "--no-sync")
     subprocess.run(["chown", "-R", f"{cluster.server_owner.st_uid}:{cluster.server_owner.st_gid}", data_directory], check=True)
     return data_directory
-
-
-def start_server_on_port(cluster, data_directory, port, primary_url=None):
-    """Starts a primary, or with primary_url a physical standby."""
-    settings = f"port = {port}\n"
-    if primary_url:
-        settings += f"primary_conninfo = '{primary_url}'\n"
-        cluster.run_server_program("touch", data_directory / "standby.signal")
-    (data_directory / "postgresql.auto.conf").write_text(settings)
-    cluster.start_server(data_directory, cluster.postgres_bin)
-
-
-def start_standby(cluster, office):
-    """Starts a physical standby of office, which run_sql reaches under the name "standby"."""
-    data_directory, (port,) = create_base_backup(cluster, office, "standby"), find_free_ports(1)
-    start_server_on_port(cluster, data_directory, port, cluster.urls[office]["admin_url"])
-    cluster.urls["standby"] = {key: url.replace(f":{get_port(cluster, office)}/", f":{port}/") for key, url in cluster.urls[office].items()}
-    return data_directory
-
-
-def wait_for_standby(cluster, office):
-    lsn = cluster.get_value(office, "SELECT pg_current_wal_flush_lsn()", is_admin=True)
-    require_condition(lambda: cluster.get_value("standby", f"SELECT pg_last_wal_replay_lsn() >= '{lsn}'", is_admin=True),
-                      f"the replay of LSN {lsn} at the standby")
 
 
 def assert_refused_or_complete(read_row_count, expected_count, subject):
@@ -392,33 +361,51 @@ def check_returning_version_control():
     return run_returning_version(is_deleted_before=False)
 
 
-def run_retired_office_log(is_retired):
-    with SmallCluster(TWO_OFFICES, ITEM_SCHEMA, ["item"]) as cluster:
-        cluster.run_sql(HUB_A, "UPDATE rowship.retention SET recent_log_bytes = 0, recent_log_age = '0'", is_admin=True)
+def run_small_snapshot_relay(is_log_expired):
+    cold_row_count = 200_000
+    schema = ITEM_SCHEMA + "CREATE TABLE archive (id bigint PRIMARY KEY);"
+    with SmallCluster((*THREE_OFFICES, HUB_B), schema, ["item", "archive"],
+                      f"INSERT INTO archive SELECT generate_series(1, {cold_row_count});") as cluster:
+
+        def get_scanned_row_count():
+            # A backend reports its statistics within 10 s.
+            time.sleep(12)
+            return cluster.get_value(HUB_A, "SELECT seq_tup_read FROM pg_stat_user_tables WHERE relname = 'archive'", is_admin=True)
+
+        for office in cluster.offices:
+            cluster.run_sql(office, "UPDATE rowship.anti_entropy SET run_interval = NULL", is_admin=True)
         stop_agent(cluster, HUB_A)
-        insert_padding(cluster, HUB_A)
-        if is_retired:
-            cluster.run_command("office", "retire", HUB_A)
+        if is_log_expired:
+            cluster.run_sql("head", "UPDATE rowship.retention SET recent_log_bytes = 0, max_log_bytes = 0", is_admin=True)
+        insert_padding(cluster, "head")
+        update_end = cluster.get_value("head", "SELECT now()")
+        insert_padding(cluster, "head")
+        require_condition(lambda: not is_log_expired or cluster.get_value(
+            "head", f"SELECT count(*) = 0 FROM rowship.segment WHERE lane = 1 AND logged_at < '{update_end}'", is_admin=True),
+            "the deletion of the segments at head", 90)
+        first_count = get_scanned_row_count()
         start_agent(cluster, HUB_A)
-        require_condition(lambda: cluster.get_value("head", "SELECT count(*) FROM item") == 3000, "the rows of hub-1 at head", 60)
-        size_query = ("SELECT (SELECT coalesce(sum(pg_column_size(s.*)), 0) FROM rowship.segment s) "
-                      "+ (SELECT coalesce(sum(pg_column_size(p.*)), 0) FROM rowship.part p)")
-        is_deleted = poll_condition(lambda: cluster.get_value(HUB_A, size_query, is_admin=True) < 5_000_000 or time.sleep(1), 90)
-        byte_count = cluster.get_value(HUB_A, size_query, is_admin=True)
-        assert_true(is_deleted, f"hub-1 keeps {byte_count} bytes of segments 90 s after head applied them, with a retention of 0")
-        return f"hub-1 keeps {byte_count} bytes of segments"
+        arrival_times = []
+        for office in (HUB_A, DEPOT_A):
+            wait_until(lambda: cluster.get_value(office, "SELECT count(*) FROM item") == 6000, f"the rows at {office}")
+            arrival_times.append(time.monotonic())
+        scanned_count = get_scanned_row_count() - first_count
+        detail = (f"to pass 6,000 rows of item to depot-1, hub-1 read {scanned_count} rows of the unchanged table archive; "
+                  f"the hop took {arrival_times[1] - arrival_times[0]:.1f} s")
+        assert_true(scanned_count < cold_row_count, detail)
+        return detail
 
 
 @register_case
-def check_retired_office_log():
-    """A retired office deletes the segments that it has handed over, according to rowship.retention."""
-    return run_retired_office_log(is_retired=True)
+def check_small_snapshot_relay():
+    """A hub passes a small snapshot to its depot without a full scan of the unchanged tables."""
+    return run_small_snapshot_relay(is_log_expired=True)
 
 
 @register_case
-def check_retired_office_log_control():
-    """The same at an active office."""
-    return run_retired_office_log(is_retired=False)
+def check_small_snapshot_relay_control():
+    """The same rows, by replay."""
+    return run_small_snapshot_relay(is_log_expired=False)
 
 
 def prepare_snapshot_transfer(cluster):
@@ -474,55 +461,6 @@ def check_writer_during_merge():
 def check_writer_during_merge_control():
     """The same, without the replica trigger."""
     return run_writer_during_merge(has_replica_trigger=False)
-
-
-def insert_local_item(cursor, writer_index):
-    cursor.execute("INSERT INTO item (value) VALUES ('local')")
-
-
-def run_standby_reader(has_savepoint):
-    with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(60_000)) as cluster:
-        prepare_snapshot_transfer(cluster)
-        start_standby(cluster, DEPOT_A)
-        wait_for_standby(cluster, DEPOT_A)
-        count_query = "SELECT count(*) FROM item WHERE value = 'seed'"
-        outcomes = []
-
-        def read_twice():
-            """Reads in overlapping transactions, so that one begins after the exchange's mark and spans the exchange."""
-            with contextlib.suppress(psycopg2.Error), cluster.open_connection("standby") as connection:
-                cursor = connection.cursor()
-                cursor.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT report; {count_query}")
-                first_count = cursor.fetchone()[0]
-                if has_savepoint:
-                    cursor.execute("ROLLBACK TO SAVEPOINT report")
-                time.sleep(3)
-                cursor.execute(count_query)
-                outcomes.append((first_count, cursor.fetchone()[0]))
-
-        with run_writers(cluster, [DEPOT_A], insert_local_item, 0.5), concurrent.futures.ThreadPoolExecutor(40) as executor:
-            start_agent(cluster, DEPOT_A)
-            deadline = time.monotonic() + 120
-            while (0, 0) not in outcomes:
-                assert_exercised(time.monotonic() < deadline, f"the standby lacks the snapshot after 120 s; {get_merge_log(cluster)}")
-                executor.submit(read_twice)
-                time.sleep(0.3)
-        changed = [counts for counts in outcomes if counts[0] != counts[1]]
-        assert_true(not changed, f"{len(changed)} of {len(outcomes)} REPEATABLE READ transactions at the standby got two counts, such as "
-                                 f"{changed[:1]}; {get_merge_log(cluster)}")
-        return f"{len(outcomes)} transactions got the same count twice; {get_merge_log(cluster)}"
-
-
-@register_case
-def check_standby_repeatable_read():
-    """A REPEATABLE READ transaction on a standby that rolls back to a savepoint reads the same rows across a table exchange, or fails."""
-    return run_standby_reader(has_savepoint=True)
-
-
-@register_case
-def check_standby_repeatable_read_control():
-    """The same, without the rollback to the savepoint."""
-    return run_standby_reader(has_savepoint=False)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import sys
 import time
 
-from harness import ITEM_SCHEMA, Cluster, assert_true, build_random_text_sql, register_case, run_cases, wait_until
+from harness import Cluster, assert_true, register_case, run_cases
 
 HEAD, HUB = "head", "hub-1"
 
@@ -44,34 +44,6 @@ def check_secondary_index_probe():
 def check_secondary_index_probe_control():
     """It converges without that index."""
     return run_update_of_import("")
-
-
-def run_log_retention(transaction_count):
-    limit_bytes, row_count = 1_000_000, 40_000
-    with TwoOfficeCluster(ITEM_SCHEMA, ["item"]) as cluster:
-        for office in cluster.offices:
-            cluster.run_sql(office, f"UPDATE rowship.retention SET recent_log_bytes = {limit_bytes}", is_admin=True)
-        cluster.run_sql(HEAD, *[f"INSERT INTO item (value) SELECT {build_random_text_sql(1024, f'g + {row_count * index}')} "
-                                f"FROM generate_series(1, {row_count // transaction_count}) g" for index in range(transaction_count)])
-        cluster.run_sql(HEAD, "INSERT INTO item (value) VALUES ('later')")
-        cluster.assert_converged()
-        # The manual allows 4 MB more for each office that writes.
-        wait_until(lambda: all(cluster.get_value(office, "SELECT coalesce(sum(length(bytes)), 0) FROM rowship.part", is_admin=True)
-                               <= limit_bytes + (4 << 20) for office in cluster.offices),
-                   f"20 MB of delivered segments to shrink to recent_log_bytes = {limit_bytes}", 60)
-        return "the delivered segments were deleted"
-
-
-@register_case
-def check_recent_log_limit():
-    """A delivered transaction that is larger than recent_log_bytes leaves the log."""
-    return run_log_retention(1)
-
-
-@register_case
-def check_recent_log_limit_control():
-    """The same rows leave the log if they are 40 transactions."""
-    return run_log_retention(40)
 
 
 if __name__ == "__main__":
