@@ -15,3 +15,13 @@ Emptying a table only at the failing statement leaves later reads wrong.
 
 **Cost.** Such a statement must run as ordinary SQL. One that 0.2.0 issued still runs as before. The check needs `track_counts`,
 which autovacuum needs too.
+
+## Deletes, and statements that match no row at the head office
+
+The tester of operations lost local rows to `DELETE ... WHERE id NOT IN (SELECT ...)`. The check omitted deletes, and its counts
+depended on the head office's rows. It now also reads the statement's plan, counts new write locks, and treats the script's new
+partitions and the materialized views that it filled as replicated rows. A branch that the head office does not reach stays invisible there. So an office that
+lacks rows fails a statement that scans them and updates or deletes local rows, also one that 0.2.0 issued; its owner must move
+those rows aside. Such a hidden insert still runs, as does a write to a table that the script created: neither destroys
+a row, and failing them would leave no remedy.
+Tests: `MigrationReplayIT.refusesScript` and `keepsLocalRowsWhoseParentsAreBeingMoved`.

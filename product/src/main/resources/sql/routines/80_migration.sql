@@ -43,16 +43,44 @@ BEGIN
   EXECUTE script;
 END $$;
 
--- Counts this transaction's scans of the relations member_oids and their indexes, and the rows that it has written to
--- other tables. An extension's own tables are its bookkeeping.
-CREATE OR REPLACE FUNCTION rowship.count_row_accesses(member_oids oid[], OUT scan_count numeric, OUT write_count numeric)
+-- Returns whether the relation is one of table_oids or their partitions, or a materialized view that this transaction has written.
+CREATE OR REPLACE FUNCTION rowship.is_row_source(relation pg_class, row_xmin xid, table_oids oid[]) RETURNS boolean LANGUAGE sql STABLE
+RETURN coalesce(pg_partition_root(relation.oid), relation.oid) = ANY (table_oids) OR relation.relkind = 'm' AND rowship.is_own_xmin(row_xmin);
+
+-- Returns whether the relation is an application's table outside table_oids. An extension's own tables are its bookkeeping.
+CREATE OR REPLACE FUNCTION rowship.is_local_target(relation pg_class, table_oids oid[]) RETURNS boolean LANGUAGE sql STABLE
+RETURN relation.relkind IN ('r', 'p') AND coalesce(pg_partition_root(relation.oid), relation.oid) <> ALL (table_oids)
+  AND (relation.relpersistence = 't' OR rowship.is_application_object('pg_class', relation.oid, relation.relnamespace));
+
+-- Counts this transaction's accesses. scan_count has the scans of row sources and their indexes. write_count has the rows written
+-- to local tables, and the tables' write locks, which a statement takes even if no row matches. overwrite_count has the rows updated
+-- or deleted in the local tables that preceded the transaction; a system column's catalog row has the xmin of CREATE TABLE.
+CREATE OR REPLACE FUNCTION rowship.count_row_accesses(table_oids oid[], OUT scan_count numeric, OUT write_count numeric, OUT overwrite_count numeric)
 LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-  SELECT sum(pg_stat_get_xact_numscans(c.oid)) FILTER (WHERE coalesce(indrelid, c.oid) = ANY (member_oids)),
-    sum(pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid)) FILTER (
-      WHERE relkind = 'r' AND c.oid <> ALL (member_oids)
-        AND (relpersistence = 't' OR rowship.is_application_object('pg_class', c.oid, relnamespace)))
-  FROM pg_class c LEFT JOIN pg_index ON indexrelid = c.oid
-  WHERE c.oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()));
+  SELECT sum(pg_stat_get_xact_numscans(relation)) FILTER (WHERE rowship.is_row_source(c, c.xmin, table_oids)),
+    sum(pg_stat_get_xact_tuples_inserted(relation) + overwritten_count + has_write_lock::int) FILTER (WHERE is_local),
+    sum(overwritten_count) FILTER (WHERE is_local AND NOT (SELECT rowship.is_own_xmin(xmin) FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1))
+  FROM (SELECT relation, bool_or(mode = 'RowExclusiveLock') AS has_write_lock,
+        pg_stat_get_xact_tuples_updated(relation) + pg_stat_get_xact_tuples_deleted(relation) AS overwritten_count
+      FROM pg_locks WHERE pid = pg_backend_pid() GROUP BY relation) l
+    LEFT JOIN pg_index ON indexrelid = relation JOIN pg_class c ON c.oid = coalesce(indrelid, relation),
+    LATERAL (SELECT indrelid IS NULL AND rowship.is_local_target(c, table_oids)) t (is_local);
+$$;
+
+-- Plans statement with the caller's role and search path.
+CREATE OR REPLACE FUNCTION rowship.explain_statement(statement text, OUT plan jsonb) LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE pg_catalog.concat('EXPLAIN (VERBOSE, FORMAT JSON) ', statement) INTO plan;
+END $$;
+
+-- Returns whether plan, the JSON of EXPLAIN VERBOSE, reads a row source and writes a local table.
+CREATE OR REPLACE FUNCTION rowship.derives_local_rows(plan jsonb, table_oids oid[]) RETURNS boolean
+LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SELECT (bool_or(node ->> 'Node Type' <> 'ModifyTable' AND rowship.is_row_source(c, c.xmin, table_oids))
+    AND bool_or(node ->> 'Node Type' = 'ModifyTable' AND rowship.is_local_target(c, table_oids))) IS TRUE
+  FROM jsonb_path_query(plan, 'strict $.** ? (exists (@."Relation Name"))') node
+    JOIN pg_class c ON relname = node ->> 'Relation Name' JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE nspname = node ->> 'Schema' OR n.oid = pg_my_temp_schema() AND node ->> 'Schema' = 'pg_temp';
 $$;
 
 -- Renames the keys of an object. new_names maps old names to new ones.

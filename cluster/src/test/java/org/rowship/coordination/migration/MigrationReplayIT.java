@@ -30,6 +30,7 @@ final class MigrationReplayIT {
               CREATE TABLE item (id bigint PRIMARY KEY, weight int);
               CREATE TABLE claim (id int PRIMARY KEY);
               CREATE TABLE archive (id bigint, weight int);
+              CREATE TABLE scan_note (scan_id int);
               CREATE TABLE truck (id int PRIMARY KEY, plate varchar(10));
               CREATE TABLE scan (id int PRIMARY KEY, weight int) PARTITION BY RANGE (id);
               CREATE TABLE scan_default PARTITION OF scan DEFAULT;
@@ -62,6 +63,11 @@ final class MigrationReplayIT {
           SELECT repair_database() | sets the sequence
           ALTER SEQUENCE item_seq RESTART | sets the sequence
           CREATE TABLE copy AS SELECT id, weight FROM item; ALTER TABLE item DROP weight | reads replicated rows
+          DELETE FROM archive WHERE weight = 0 AND id NOT IN (SELECT id FROM item) | reads replicated rows
+          UPDATE archive SET id = NULL WHERE weight = 0 AND id NOT IN (SELECT id FROM scan) | reads replicated rows
+          CREATE TABLE scan_50 PARTITION OF scan FOR VALUES FROM (50) TO (60); DELETE FROM scan_note WHERE scan_id NOT IN (SELECT id FROM scan WHERE id = 50) | reads replicated rows
+          DO 'BEGIN INSERT INTO archive SELECT id FROM item WHERE weight < 0; END' | reads replicated rows
+          CREATE MATERIALIZED VIEW ids AS SELECT id FROM item; DELETE FROM archive WHERE id NOT IN (TABLE ids) | reads replicated rows
           CREATE TABLE copy AS TABLE claim | reads replicated rows
           INSERT INTO archive SELECT id, weight FROM item WHERE id = 1 | reads replicated rows
           DO 'BEGIN INSERT INTO archive SELECT max(id) FROM item; END' | reads replicated rows
@@ -87,7 +93,9 @@ final class MigrationReplayIT {
         ALTER TABLE item ADD tags text[] NOT NULL DEFAULT '{a,b}', ADD code varchar(3) DEFAULT 'a';
         ALTER TABLE item ALTER code TYPE text;
         ALTER TABLE claim ADD item_id bigint REFERENCES item;
-        INSERT INTO archive VALUES (1, 1);
+        INSERT INTO archive VALUES (1, 1), (2, 2);
+        UPDATE archive SET weight = 3 WHERE id NOT IN (SELECT scan_id FROM scan_note);
+        WITH removed AS (DELETE FROM archive WHERE id = 2 RETURNING id) SELECT count(*) FROM removed;
         CREATE SEQUENCE label_seq;
         SELECT setval('label_seq', 100);
         ALTER SEQUENCE item_seq CACHE 1;
@@ -124,6 +132,24 @@ final class MigrationReplayIT {
     assertThat(cluster.queryLong("depot-1", "TABLE scan_total")).isEqualTo(3);
     assertThatThrownBy(() -> cluster.execute("depot-1", "UPDATE scan SET weight = 0"))
         .hasMessageContaining("scan_weight_check");
+  }
+
+  @Test
+  void keepsLocalRowsWhoseParentsAreBeingMoved() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.execute("depot-1", "INSERT INTO scan VALUES (35, 1); INSERT INTO scan_note VALUES (35)");
+    issueScript(
+        """
+        CREATE TABLE scan_30 PARTITION OF scan FOR VALUES FROM (30) TO (40);
+        DO 'BEGIN IF EXISTS (TABLE scan_note) THEN
+          DELETE FROM scan_note WHERE scan_id NOT IN (SELECT id FROM scan);
+        END IF; END'""");
+    cluster.start("depot-1", ProcessKind.AGENT);
+    waitUntilFailure("depot-1", "move those local rows");
+    assertThat(cluster.queryStrings("depot-1", "DELETE FROM scan_note RETURNING scan_id")).containsExactly("35");
+    waitUntilEqual("scan");
+    cluster.execute("depot-1", "DELETE FROM scan WHERE id = 35");
+    waitUntilEqual("scan");
   }
 
   @Test

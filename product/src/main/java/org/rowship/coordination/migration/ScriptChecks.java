@@ -5,7 +5,7 @@ import java.sql.SQLException;
 import java.util.regex.Pattern;
 import org.rowship.platform.database.Sql;
 
-/** Runs a script at the head office, and refuses statements that act differently at another one. */
+/** Runs a script, and refuses statements that act differently at an office that lacks rows. */
 final class ScriptChecks {
   private static final Pattern CONCURRENT_REFRESH =
       Pattern.compile("(?i)\\bREFRESH\\s+MATERIALIZED\\s+VIEW\\s+CONCURRENTLY\\b");
@@ -15,25 +15,24 @@ final class ScriptChecks {
 
   /** Other statements scan a replicated table only to index or validate it, or to fill a view. */
   private static final Pattern QUERY =
-      Pattern.compile("(?is)[\\s(]*(SELECT|WITH|INSERT|UPDATE|MERGE|DO|CALL|EXECUTE)\\b.*");
+      Pattern.compile("(?is)[\\s(]*(SELECT|WITH|INSERT|UPDATE|DELETE|MERGE|DO|CALL|EXECUTE)\\b.*");
+
+  private static final Pattern ROW_WRITE =
+      Pattern.compile("(?is)\\s*(WITH|INSERT|UPDATE|DELETE|MERGE)\\b.*");
 
   private final Connection connection;
 
-  /** The replicated tables and their partitions, as an SQL array. */
-  private final String memberOids;
+  /** The replicated tables, as an SQL array. */
+  private final String tableOids;
 
-  private record AccessCounts(long scanCount, long writeCount) {}
+  private record AccessCounts(long scanCount, long writeCount, long overwriteCount) {}
 
   ScriptChecks(Connection connection) throws SQLException {
     this.connection = connection;
-    memberOids =
+    tableOids =
         Sql.queryString(
             connection,
-            """
-            WITH RECURSIVE member (oid) AS (
-              SELECT relation::oid FROM rowship.replicated_table WHERE definition IS NOT NULL
-              UNION SELECT inhrelid FROM member JOIN pg_inherits ON inhparent = oid)
-            SELECT ARRAY(TABLE member)::text""");
+            "SELECT ARRAY(SELECT relation::oid FROM rowship.replicated_table WHERE definition IS NOT NULL)::text");
   }
 
   void runStatements(String script) throws SQLException {
@@ -48,11 +47,13 @@ final class ScriptChecks {
         ScriptRunner.executeSql(connection, statement.text());
         continue;
       }
+      boolean derivesLocalRows = derivesLocalRows(statement);
       AccessCounts before = readAccessCounts();
       ScriptRunner.executeSql(connection, statement.text());
       AccessCounts after = readAccessCounts();
-      if (after.scanCount() > before.scanCount()
-          && (createsTable || after.writeCount() > before.writeCount())) {
+      if (derivesLocalRows
+          || (after.scanCount() > before.scanCount()
+              && (createsTable || after.writeCount() > before.writeCount()))) {
         throw new IllegalArgumentException(
             "a statement reads replicated rows and writes a local table, but an office can run a migration while it lacks those rows; run it as ordinary SQL where the table is needed: "
                 + statement.code().replaceAll("\\s+", " "));
@@ -60,11 +61,50 @@ final class ScriptChecks {
     }
   }
 
+  /**
+   * Runs an accepted script while replicated rows are absent. The head office cannot see the
+   * accesses of a function or branch that its own rows did not reach.
+   */
+  void replayWithoutRows(String script) throws SQLException {
+    for (ScriptText.Statement statement : new ScriptText(script).getStatements()) {
+      AccessCounts before = QUERY.matcher(statement.code()).matches() ? readAccessCounts() : null;
+      // EXECUTE refuses SELECT INTO as its last statement, and release 0.2.0 accepted an earlier
+      // one.
+      RestrictedSearchPath.runScript(connection, statement.text() + "\n;SELECT");
+      if (before == null) {
+        continue;
+      }
+      AccessCounts after = readAccessCounts();
+      if (after.scanCount() > before.scanCount()
+          && after.overwriteCount() > before.overwriteCount()) {
+        throw new IllegalArgumentException(
+            "a statement would update or delete local rows while this office lacks replicated rows that it reads; move those local rows to another table until the migration has run: "
+                + statement.code().replaceAll("\\s+", " "));
+      }
+    }
+  }
+
+  /** Unlike the counts, the plan also shows the accesses that no row causes at this office. */
+  private boolean derivesLocalRows(ScriptText.Statement statement) throws SQLException {
+    if (!ROW_WRITE.matcher(statement.code()).matches()) {
+      return false;
+    }
+    try {
+      return Sql.queryBoolean(
+          connection,
+          "SELECT rowship.derives_local_rows(rowship.explain_statement(?), ?::pg_catalog.oid[])",
+          statement.text(),
+          tableOids);
+    } catch (SQLException e) {
+      throw ScriptRunner.describeFailure(e);
+    }
+  }
+
   private AccessCounts readAccessCounts() throws SQLException {
     return Sql.queryOne(
         connection,
         "SELECT * FROM rowship.count_row_accesses(?::pg_catalog.oid[])",
-        row -> new AccessCounts(row.getLong(1), row.getLong(2)),
-        memberOids);
+        row -> new AccessCounts(row.getLong(1), row.getLong(2), row.getLong(3)),
+        tableOids);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.LocalState;
 
 /** Runs a migration's script as the tables' owner, inside the caller's transaction. */
 final class ScriptRunner {
@@ -41,8 +42,13 @@ final class ScriptRunner {
   /** Runs a script that the head office has accepted. */
   static void runScript(Connection connection, SchemaChange change) throws SQLException {
     RangedSequences sequences = new RangedSequences(connection, change.script());
-    runAsOwner(
-        connection, change, () -> RestrictedSearchPath.runScript(connection, change.script()));
+    if (LocalState.hasRows(connection) && readWrittenTables(connection).isEmpty()) {
+      runAsOwner(
+          connection, change, () -> RestrictedSearchPath.runScript(connection, change.script()));
+    } else {
+      ScriptChecks checks = new ScriptChecks(connection);
+      runAsOwner(connection, change, () -> checks.replayWithoutRows(change.script()));
+    }
     sequences.restoreRanges();
   }
 
@@ -102,7 +108,7 @@ final class ScriptRunner {
   }
 
   /** The context of the server's message would repeat the whole script. */
-  private static SQLException describeFailure(SQLException failure) {
+  static SQLException describeFailure(SQLException failure) {
     var error = SqlStates.getServerError(failure);
     if (error == null) {
       return failure;
