@@ -28,7 +28,8 @@ final class MigrationReplayIT {
               """
               CREATE SEQUENCE item_seq;
               CREATE TABLE item (id bigint PRIMARY KEY, weight int);
-              CREATE TABLE claim (id int PRIMARY KEY);
+              CREATE DOMAIN amount AS int;
+              CREATE TABLE claim (id int PRIMARY KEY, total amount);
               CREATE TABLE archive (id bigint, weight int);
               CREATE TABLE scan_note (scan_id int);
               CREATE TABLE truck (id int PRIMARY KEY, plate varchar(10));
@@ -73,6 +74,9 @@ final class MigrationReplayIT {
           DO 'BEGIN INSERT INTO archive SELECT max(id) FROM item; END' | reads replicated rows
           CREATE MATERIALIZED VIEW keys AS SELECT id FROM item; CREATE UNIQUE INDEX ON keys (id); REFRESH MATERIALIZED VIEW CONCURRENTLY keys | CONCURRENTLY
           ALTER FUNCTION is_contract RENAME TO is_contract_kind | token_condition
+          ALTER TABLE pickup_0 ADD CHECK (id > 0) | --allow-constraints
+          ALTER DOMAIN amount SET NOT NULL | --allow-constraints
+          ALTER TABLE item ADD half int GENERATED ALWAYS AS (id % 2) STORED NOT NULL | --allow-constraints
           DROP FUNCTION get_contract_kind | token_condition
           """)
   void refusesScript(String script, String expectedError) throws Exception {
@@ -92,6 +96,9 @@ final class MigrationReplayIT {
         ALTER TABLE item ADD remark text DEFAULT 'call today';
         ALTER TABLE item ADD tags text[] NOT NULL DEFAULT '{a,b}', ADD code varchar(3) DEFAULT 'a';
         ALTER TABLE item ALTER code TYPE text;
+        ALTER TABLE item ADD parity int GENERATED ALWAYS AS (id % 2) STORED;
+        CREATE DOMAIN grade AS int NOT NULL;
+        ALTER TABLE claim ADD grade grade DEFAULT 1;
         ALTER TABLE claim ADD item_id bigint REFERENCES item;
         INSERT INTO archive VALUES (1, 1), (2, 2);
         UPDATE archive SET weight = 3 WHERE id NOT IN (SELECT scan_id FROM scan_note);

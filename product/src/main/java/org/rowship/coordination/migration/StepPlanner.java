@@ -81,7 +81,8 @@ final class StepPlanner {
   void checkConstraints() {
     for (TableDefinition.Constraint constraint : after.constraints()) {
       String name = before.findName(constraint.columnNumber());
-      if (name == null && constraint.columnNumber() > 0) {
+      // An earlier change has a constant in each new column that is not generated.
+      if (name == null && constraint.columnNumber() > 0 && !constraint.hasGeneratedColumn()) {
         continue;
       }
       // Widening a column rebuilds its constraints with other expressions.

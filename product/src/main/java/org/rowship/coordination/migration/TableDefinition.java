@@ -42,7 +42,8 @@ record TableDefinition(
    * A CHECK or NOT NULL constraint, with the lowest column number that it restricts, or 0 for a
    * domain.
    */
-  record Constraint(String identity, int columnNumber, String description) {}
+  record Constraint(
+      String identity, int columnNumber, String description, boolean hasGeneratedColumn) {}
 
   private static final String TARGET =
       "WITH target AS (SELECT ?::regclass AS relation), used AS (SELECT rowship.get_used_types(relation) AS type_oid FROM target) ";
@@ -80,13 +81,22 @@ record TableDefinition(
   private static final String CONSTRAINTS =
       TARGET
           + """
+          , attribute AS (
+            SELECT a.attrelid, a.attnum, a.attname, a.atttypid, root.attnum AS column_number, a.attgenerated <> '' AS is_generated,
+              a.attnotnull AND (member = relation OR NOT root.attnotnull) AS has_own_not_null
+            FROM target, rowship.get_table_tree(relation) member, pg_attribute a JOIN pg_attribute root USING (attname)
+            WHERE a.attrelid = member AND root.attrelid = relation)
           SELECT concat_ws(' ', conrelid, conkey, regexp_replace(conbin::text, ':location -?\\d+', '', 'g')),
-            (SELECT min(n) FROM unnest(conkey) n), 'the constraint ' || conname
-          FROM target, pg_constraint WHERE contype = 'c' AND conrelid = relation
+            min(column_number), 'the constraint ' || conname, bool_or(is_generated)
+          FROM pg_constraint LEFT JOIN attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+          WHERE contype = 'c' AND conrelid IN (SELECT attrelid FROM attribute) AND coninhcount = 0 GROUP BY 1, 3
           UNION ALL
-          SELECT 'not null ' || attnum, attnum, 'NOT NULL on ' || attname FROM target, pg_attribute WHERE attrelid = relation AND attnotnull
+          SELECT concat_ws(' ', 'not null', attrelid, attnum), column_number, 'NOT NULL on ' || attname, is_generated FROM attribute WHERE has_own_not_null
           UNION ALL
-          SELECT 'domain ' || oid, 0, 'the constraint ' || conname FROM used, pg_constraint WHERE contypid = type_oid AND contype = 'c'
+          SELECT 'domain not null ' || oid, min(column_number), 'NOT NULL on ' || oid::regtype, bool_or(is_generated)
+          FROM used JOIN pg_type ON oid = type_oid LEFT JOIN attribute ON atttypid = type_oid WHERE typnotnull GROUP BY oid
+          UNION ALL
+          SELECT 'domain ' || oid, 0, 'the constraint ' || conname, false FROM used, pg_constraint WHERE contypid = type_oid AND contype = 'c'
           """;
 
   static TableDefinition read(Connection connection, Table table) throws SQLException {
@@ -114,7 +124,9 @@ record TableDefinition(
         Sql.query(
             connection,
             CONSTRAINTS,
-            row -> new Constraint(row.getString(1), row.getInt(2), row.getString(3)),
+            row ->
+                new Constraint(
+                    row.getString(1), row.getInt(2), row.getString(3), row.getBoolean(4)),
             table.name());
     return Sql.queryOne(
         connection,
