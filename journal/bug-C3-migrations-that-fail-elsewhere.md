@@ -29,3 +29,11 @@ changes by table ID, also those of an unknown schema version.
 **Tests.** `MigrationReplayIT`, `DiscardedValuesIT`, `FirstCopyMigrationIT`, `BlockedMigrationUpgradeIT`.
 
 **Cost.** A script that mentions `setval` blocks `nextval` on all ranged sequences until it commits.
+
+## Index predicates
+
+The tester of operations added a table whose unique index had another predicate at a hub, and the copies then differed. The digests
+now include the unique indexes, exclusion constraints, generation expressions and partition bounds as `verify` describes them, which
+is the same on each PostgreSQL version and after a restore. A draft compared the text without casts and parentheses, and so took
+`(a OR b) AND c` for `a OR b AND c`. The bodies of functions are left to `verify`, since an office can replace them at any time.
+Tests: `MigrationReplayIT.addsATableOnce*`.

@@ -206,6 +206,39 @@ final class MigrationReplayIT {
   }
 
   @Test
+  void addsATableOnceItsIndexHasThePredicateOfTheHeadOffice() throws Exception {
+    String index = "CREATE UNIQUE INDEX invoice_code ON invoice (code) WHERE ";
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(
+          office, "CREATE TABLE invoice (id int PRIMARY KEY DEFAULT 0, code text DEFAULT '', state varchar)");
+      cluster.execute(
+          office, index + (office.equals("depot-1") ? "state <> 'c'" : "state IN ('a', 'b')"));
+    }
+    cluster.execute("hub-1", "ALTER TABLE invoice ADD CHECK (id > 0), ALTER code SET NOT NULL");
+    cluster.runCommand("table", "add", "invoice").assertSuccess();
+    waitUntilFailure("depot-1", "unique indexes of public.invoice differ");
+    String dumpedIndex = cluster.queryString("head", "SELECT pg_get_indexdef('invoice_code'::regclass)");
+    cluster.execute("depot-1", "DROP INDEX invoice_code; " + dumpedIndex);
+    waitUntilEqual("invoice");
+  }
+
+  @Test
+  void addsATableOnceItHasTheBoundsAndGeneratedValuesOfTheHeadOffice() throws Exception {
+    String script =
+        """
+        DROP TABLE IF EXISTS pallet;
+        CREATE TABLE pallet (id int PRIMARY KEY DEFAULT 0, multiple int GENERATED ALWAYS AS (id * %1$s) STORED) PARTITION BY RANGE (id);
+        CREATE TABLE pallet_0 PARTITION OF pallet FOR VALUES FROM (0) TO (%1$s)""";
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(office, script.formatted(office.equals("depot-1") ? 20 : 10));
+    }
+    cluster.runCommand("table", "add", "pallet").assertSuccess();
+    waitUntilFailure("depot-1", "generation expressions of public.pallet and the partition bounds");
+    cluster.execute("depot-1", script.formatted(10));
+    waitUntilEqual("pallet");
+  }
+
+  @Test
   void refusesToAddATableOfAnExtension() throws Exception {
     cluster.execute("head", "CREATE TABLE projection (id int PRIMARY KEY)");
     cluster.executeAsAdmin("head", "ALTER EXTENSION plpgsql ADD TABLE projection");

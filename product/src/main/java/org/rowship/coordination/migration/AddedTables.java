@@ -1,12 +1,17 @@
 package org.rowship.coordination.migration;
 
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.SchemaDescription;
 import org.rowship.storage.catalog.TableInstaller;
 
 /**
@@ -20,6 +25,16 @@ final class AddedTables {
       WHERE key IN ('columns', 'column types', 'partitions', 'unique or exclusion constraints')
       """;
 
+  /**
+   * Selects the text to compare from the definitions of a {@link SchemaDescription}. An office can
+   * have its own CHECK, NOT NULL and foreign key constraints.
+   */
+  private static final Map<String, Pattern> EXPRESSION_PATTERNS =
+      Map.of(
+          "definitions of the unique indexes", Pattern.compile("^(PRIMARY KEY|UNIQUE|EXCLUDE) .*"),
+          "generation expressions", Pattern.compile(" GENERATED AS .*"),
+          "partition bounds", Pattern.compile("^a table .*"));
+
   private AddedTables() {}
 
   /** Returns a digest for each part of each table's definition, by a name for messages. */
@@ -32,8 +47,26 @@ final class AddedTables {
           DIGESTS,
           row -> digests.put(row.getString(1) + " of " + name, row.getString(2)),
           name);
+      SchemaDescription description = SchemaDescription.read(connection, List.of(name));
+      EXPRESSION_PATTERNS.forEach(
+          (part, pattern) ->
+              digests.put(part + " of " + name, computeDigest(description, pattern)));
     }
     return digests;
+  }
+
+  private static String computeDigest(SchemaDescription description, Pattern pattern) {
+    StringBuilder text = new StringBuilder();
+    description
+        .objects()
+        .forEach(
+            (identity, object) -> {
+              Matcher matcher = pattern.matcher(object.definition());
+              if (matcher.find()) {
+                text.append(identity).append('\n').append(matcher.group()).append('\n');
+              }
+            });
+    return Hashing.sha256().hashString(text, StandardCharsets.UTF_8).toString().substring(0, 16);
   }
 
   static void checkDigests(
