@@ -83,6 +83,19 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   WHERE nspname = node ->> 'Schema' OR n.oid = pg_my_temp_schema() AND node ->> 'Schema' = 'pg_temp';
 $$;
 
+-- The planner check of MovedRowGuard. pg_partition_root reads the current catalog, and the query reads the MVCC snapshot.
+-- A READ COMMITTED statement runs with a later snapshot than its planner.
+CREATE OR REPLACE FUNCTION rowship.refuse_snapshot_before_partition(partition_oid oid) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') AND pg_partition_root(partition_oid) <> partition_oid
+    AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = partition_oid) THEN
+    RAISE serialization_failure USING HINT = 'Retry the transaction.',
+      MESSAGE = format('a migration has moved rows to the partition %s since this transaction took its snapshot', partition_oid::regclass);
+  END IF;
+  RETURN true;
+END $$;
+
 -- Renames the keys of an object. new_names maps old names to new ones.
 CREATE OR REPLACE FUNCTION rowship.rename_keys(object jsonb, new_names jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE STRICT
 RETURN coalesce((SELECT jsonb_object_agg(coalesce(new_names ->> key, key), value) FROM jsonb_each(object)), '{}');

@@ -3,6 +3,7 @@ package org.rowship.coordination.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -142,9 +144,37 @@ final class MigrationReplayIT {
   }
 
   @Test
+  void refusesASnapshotThatLacksTheMovedRows() throws Exception {
+    String countQuery = "SELECT count(*) FROM scan WHERE id = 45";
+    waitUntilEqual("scan");
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.execute("depot-1", "INSERT INTO scan VALUES (45, 1)");
+    issueScript("CREATE TABLE scan_40 PARTITION OF scan FOR VALUES FROM (40) TO (50)");
+    try (Connection reader = cluster.connect("depot-1")) {
+      Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      cluster.start("depot-1", ProcessKind.AGENT);
+      waitUntilEqual("scan");
+      assertThatThrownBy(() -> Sql.queryLong(reader, countQuery))
+          .hasFieldOrPropertyWithValue("SQLState", "40001");
+      Sql.execute(reader, "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ");
+      assertThat(Sql.queryLong(reader, countQuery)).isEqualTo(1);
+    }
+    cluster.execute("depot-1", "DELETE FROM scan WHERE id = 45");
+    waitUntilEqual("scan");
+    try (Connection admin = cluster.connectAsAdmin("depot-1")) {
+      Waits.waitUntilAsserted(
+          () -> {
+            MovedRowGuard.tryRemoveChecks(admin);
+            assertThat(Sql.queryStrings(admin, "SELECT stxname FROM pg_statistic_ext")).isEmpty();
+          });
+    }
+  }
+
+  @Test
   void keepsLocalRowsWhoseParentsAreBeingMoved() throws Exception {
     cluster.kill("depot-1", ProcessKind.AGENT);
-    cluster.execute("depot-1", "INSERT INTO scan VALUES (35, 1); INSERT INTO scan_note VALUES (35)");
+    cluster.execute(
+        "depot-1", "INSERT INTO scan VALUES (35, 1); INSERT INTO scan_note VALUES (35)");
     issueScript(
         """
         CREATE TABLE scan_30 PARTITION OF scan FOR VALUES FROM (30) TO (40);
@@ -153,7 +183,8 @@ final class MigrationReplayIT {
         END IF; END'""");
     cluster.start("depot-1", ProcessKind.AGENT);
     waitUntilFailure("depot-1", "move those local rows");
-    assertThat(cluster.queryStrings("depot-1", "DELETE FROM scan_note RETURNING scan_id")).containsExactly("35");
+    assertThat(cluster.queryStrings("depot-1", "DELETE FROM scan_note RETURNING scan_id"))
+        .containsExactly("35");
     waitUntilEqual("scan");
     cluster.execute("depot-1", "DELETE FROM scan WHERE id = 35");
     waitUntilEqual("scan");
@@ -210,14 +241,15 @@ final class MigrationReplayIT {
     String index = "CREATE UNIQUE INDEX invoice_code ON invoice (code) WHERE ";
     for (String office : cluster.getOfficeNames()) {
       cluster.execute(
-          office, "CREATE TABLE invoice (id int PRIMARY KEY DEFAULT 0, code text DEFAULT '', state varchar)");
+          office, "CREATE TABLE invoice (id int PRIMARY KEY, code text, state varchar)");
       cluster.execute(
           office, index + (office.equals("depot-1") ? "state <> 'c'" : "state IN ('a', 'b')"));
     }
     cluster.execute("hub-1", "ALTER TABLE invoice ADD CHECK (id > 0), ALTER code SET NOT NULL");
     cluster.runCommand("table", "add", "invoice").assertSuccess();
     waitUntilFailure("depot-1", "unique indexes of public.invoice differ");
-    String dumpedIndex = cluster.queryString("head", "SELECT pg_get_indexdef('invoice_code'::regclass)");
+    String dumpedIndex =
+        cluster.queryString("head", "SELECT pg_get_indexdef('invoice_code'::regclass)");
     cluster.execute("depot-1", "DROP INDEX invoice_code; " + dumpedIndex);
     waitUntilEqual("invoice");
   }

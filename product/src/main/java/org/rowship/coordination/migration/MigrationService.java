@@ -95,6 +95,7 @@ public final class MigrationService {
         Duration.ZERO,
         () -> {
           runPendingMigrations();
+          pool.run(MovedRowGuard::tryRemoveChecks);
           arrival.await(Duration.ofMinutes(1));
         });
   }

@@ -93,6 +93,9 @@ final class MigrationTransaction {
     if (!defersConstraints && !copies.isEmpty()) {
       DeferredConstraints.createConstraints(connection);
     }
+    if (!copies.isEmpty()) {
+      MovedRowGuard.installChecks(connection);
+    }
     boolean hasRows = LocalState.hasRows(connection);
     if (!hasRows || !copies.isEmpty()) {
       MaterializedViews.refreshViews(connection, hasRows);

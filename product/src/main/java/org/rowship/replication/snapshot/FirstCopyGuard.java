@@ -41,7 +41,7 @@ public final class FirstCopyGuard {
       """;
 
   private static final String DROP_CHECKS =
-      "SELECT format('DROP STATISTICS IF EXISTS rowship.%I', stxname) FROM pg_statistic_ext WHERE stxnamespace = 'rowship'::regnamespace";
+      "SELECT format('DROP STATISTICS IF EXISTS rowship.%I', stxname) FROM pg_statistic_ext WHERE stxnamespace = 'rowship'::regnamespace AND starts_with(stxname, 'first_copy_check_')";
 
   private FirstCopyGuard() {}
 
