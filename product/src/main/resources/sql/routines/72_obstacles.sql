@@ -7,6 +7,17 @@ CREATE OR REPLACE FUNCTION rowship.get_oid_columns(tables regclass[]) RETURNS SE
     AND 'oid'::regtype IN (t.oid, (rowship.get_base_type(typelem, -1)).base_oid);
 $$;
 
+-- Names the application's objects that make PostgreSQL refuse to change a column's type, or returns null.
+CREATE OR REPLACE FUNCTION rowship.describe_column_dependents(relation regclass, column_name name) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT string_agg(DISTINCT CASE WHEN rulename = '_RETURN' THEN pg_describe_object(refclassid, ev_class, 0) ELSE pg_describe_object(classid, objid, 0) END, ' and ')
+  FROM rowship.get_table_tree(relation) member JOIN pg_attribute ON attrelid = member AND attname = column_name
+    JOIN pg_depend ON (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
+    LEFT JOIN pg_rewrite r ON (classid, objid) = (r.tableoid, r.oid) LEFT JOIN pg_trigger g ON (classid, objid) = (g.tableoid, g.oid)
+  WHERE classid = ANY ('{pg_rewrite,pg_trigger,pg_policy,pg_proc}'::regclass[])
+    AND (g.oid IS NULL OR tgparentid = 0 AND tgfoid::regproc::text !~ '^rowship[.]|[.]lo_manage$');
+$$;
+
 -- Returns the columns whose type must change. Their fixes run while the objects that depend on them are dropped.
 CREATE OR REPLACE FUNCTION rowship.find_column_obstacles(tables regclass[])
 RETURNS TABLE (message text, fix text, relation regclass, column_name name) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -24,7 +35,9 @@ RETURNS TABLE (message text, fix text, relation regclass, column_name name) LANG
           WHERE tgrelid = attrelid AND proname = 'lo_manage'),
         format('ALTER TABLE %s ALTER %I DROP DEFAULT, ALTER %2$I TYPE bytea USING lo_get(%2$I)', attrelid::regclass, attname)) END
     FROM rowship.get_oid_columns(tables) JOIN pg_type t ON t.oid = atttypid)
-  SELECT format('table %s %s; %s', relation, cause, coalesce(blocker, 'run ' || statement, 'store the contents as bytea')),
+  SELECT format('table %s %s; %s', relation, cause, coalesce(blocker,
+      'drop ' || rowship.describe_column_dependents(relation, column_name) || ', run ' || statement || ', and create what you dropped again, as --fix-script does',
+      'run ' || statement, 'store the contents as bytea')),
     CASE WHEN blocker IS NULL THEN statement || ';' END, relation, column_name
   FROM obstacle LEFT JOIN LATERAL (
     SELECT 'it is part of a partition key, so create the table again with the new type'

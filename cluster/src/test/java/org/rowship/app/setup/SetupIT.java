@@ -131,6 +131,22 @@ final class SetupIT {
   }
 
   @Test
+  void namesTheViewThatKeepsAnAddedKeyFromWidening() throws Exception {
+    try (var head = new TestDatabase(cluster, "viewed").create()) {
+      head.execute(ITEM + "CREATE TABLE tag (id serial PRIMARY KEY); CREATE VIEW tag_id AS SELECT id FROM tag");
+      head.runSetup("init", "--config", writeNetwork("item")).assertSuccess();
+      head.startAgent();
+      Path script = directory.resolve("fix.sql");
+      head.runCommand("table", "add", "tag", "--fix-script", script)
+          .assertFailure("drop view public.tag_id, run ALTER TABLE public.tag ALTER id TYPE bigint");
+      applyMigration(head, Files.readString(script));
+      head.runCommand("table", "add", "tag", "--assume-current").assertSuccess();
+      head.execute("INSERT INTO tag DEFAULT VALUES");
+      assertThat(head.queryStrings("SELECT id >> 51 FROM tag_id")).containsExactly("1");
+    }
+  }
+
+  @Test
   void joinsWithTheCurrentSchemaOfASuperusersTablesAndStoresNoSuperuser() throws Exception {
     try (var head = new TestDatabase(cluster, "owned").create();
         var depot = new TestDatabase(cluster, "owned_depot")) {
