@@ -9,3 +9,7 @@ Found by the testers of operator tools and of the network.
   retention stops at the first segment that is too young. It now compares the distance from the present in both directions.
 
 `ErasureIT` has both, and runs the statements that it reads from the runbook. There is no cost.
+
+The tester of operations then found a customer's value of a dropped column in `rowship.discarded_value`, which nothing expires. The
+runbook now deletes the key's entries, parts and other offices' copies included, and that delete replicates. Deleting them with the row
+was rejected: an ordinary delete would destroy the only copy of an offline edit. `ErasureIT` has this too.

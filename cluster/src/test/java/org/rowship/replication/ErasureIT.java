@@ -29,7 +29,7 @@ class ErasureIT {
       new TestCluster(
               TestCluster.CHAIN,
               "customer: {}",
-              "CREATE TABLE customer (id int PRIMARY KEY, address text)")
+              "CREATE TABLE customer (id int PRIMARY KEY, address text, former_address text)")
           .withSeed("INSERT INTO customer VALUES (1, 'Trubarjeva 1'), (2, 'other')");
 
   private static final String STREET = "Trubarjeva";
@@ -52,6 +52,7 @@ class ErasureIT {
     cluster.waitUntilConverged();
     assertThat(findTables("depot-1")).contains("rowship.segment", "rowship.conflict_entry");
     addSupersededLoser();
+    addDiscardedValues();
     // As if the clock had been ahead while the hub logged them.
     cluster.executeAsAdmin(
         "hub-1", "UPDATE rowship.segment SET logged_at = logged_at + interval '30 days'");
@@ -60,9 +61,10 @@ class ErasureIT {
         "head",
         "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE state = 'open' AND row_key = '{\"id\": 1}'");
     cluster.execute("head", "DELETE FROM customer WHERE id = 1");
+    cluster.executeAsAdmin("hub-1", readRunbookStatements("DELETE FROM rowship.discarded_entry"));
     cluster.waitUntilConverged();
     for (String office : cluster.getOfficeNames()) {
-      cluster.executeAsAdmin(office, readRunbookStatements());
+      cluster.executeAsAdmin(office, readRunbookStatements("UPDATE rowship.retention"));
     }
     for (String office : cluster.getOfficeNames()) {
       Waits.waitUntilAsserted(
@@ -88,6 +90,18 @@ class ErasureIT {
     cluster.waitUntilConverged();
     assertThat(cluster.queryStrings("depot-1", "SELECT address FROM customer ORDER BY id"))
         .containsExactly("other", "new");
+    assertThat(
+            cluster.queryStrings("depot-1", "SELECT row_key ->> 'id' FROM rowship.discarded_value"))
+        .containsExactly("2");
+  }
+
+  private static void addDiscardedValues() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.execute("depot-1", "UPDATE customer SET former_address = address");
+    cluster.applyMigration("ALTER TABLE customer DROP former_address").assertSuccess();
+    cluster.start("depot-1", ProcessKind.AGENT);
+    cluster.runCommand("wait").assertSuccess();
+    assertThat(findTables("head")).contains("rowship.discarded_entry");
   }
 
   /** The head office sees two edits of the depot that both lose. */
@@ -112,10 +126,10 @@ class ErasureIT {
         .contains("superseded");
   }
 
-  /** Returns the block that the runbook has for each office. */
-  private static String readRunbookStatements() throws IOException {
+  /** Returns the runbook's block that contains {@code statement}. */
+  private static String readRunbookStatements(String statement) throws IOException {
     Matcher block =
-        Pattern.compile("```sql\n([^`]*UPDATE rowship.retention[^`]*)```")
+        Pattern.compile("```sql\n([^`]*" + Pattern.quote(statement) + "[^`]*)```")
             .matcher(Files.readString(Path.of("docs/runbooks.md")));
     assertThat(block.find()).isTrue();
     return block.group(1);
