@@ -79,21 +79,17 @@ def run_subscriber_case(column_list):
         cluster.run_sql("warehouse", "CREATE TABLE invoice (id bigint PRIMARY KEY, amount int)",
                         f"CREATE SUBSCRIPTION warehouse CONNECTION '{cluster.urls[HEAD]['admin_url']}' PUBLICATION warehouse "
                         "WITH (create_slot = false, copy_data = false)", is_admin=True)
-        try:
-            output = add_tables(cluster, "invoice")
-        except Refused as refusal:
-            output = str(refusal)
+        output = add_tables(cluster, "invoice")
         cluster.run_sql(HEAD, "INSERT INTO invoice VALUES (1, 70)")
         if poll_condition(lambda: cluster.run_sql("warehouse", "TABLE invoice", is_admin=True), 15):
             return "the subscriber has the row"
         error_count = cluster.get_value("warehouse", "SELECT apply_error_count FROM pg_stat_subscription_stats")
-        assert_true("warehouse" in output, f"the subscriber lacks the row after {error_count} apply errors, and table add printed only: {output}")
-        return "table add warned about the publication"
+        raise AssertionError(f"the subscriber lacks the row after {error_count} apply errors; table add printed: {output}")
 
 
 @register_case
 def check_existing_subscriber():
-    """After `table add`, an existing subscriber of the table still gets its rows, or the command has named the publication."""
+    """After `table add`, an existing subscriber of the table still gets its rows."""
     return run_subscriber_case("")
 
 

@@ -133,16 +133,36 @@ final class SetupIT {
   @Test
   void namesTheViewThatKeepsAnAddedKeyFromWidening() throws Exception {
     try (var head = new TestDatabase(cluster, "viewed").create()) {
-      head.execute(ITEM + "CREATE TABLE tag (id serial PRIMARY KEY); CREATE VIEW tag_id AS SELECT id FROM tag");
+      head.execute(
+          ITEM
+              + "CREATE TABLE tag (id serial PRIMARY KEY); CREATE VIEW tag_id AS SELECT id FROM tag");
       head.runSetup("init", "--config", writeNetwork("item")).assertSuccess();
       head.startAgent();
       Path script = directory.resolve("fix.sql");
       head.runCommand("table", "add", "tag", "--fix-script", script)
-          .assertFailure("drop view public.tag_id, run ALTER TABLE public.tag ALTER id TYPE bigint");
+          .assertFailure(
+              "drop view public.tag_id, run ALTER TABLE public.tag ALTER id TYPE bigint");
       applyMigration(head, Files.readString(script));
       head.runCommand("table", "add", "tag", "--assume-current").assertSuccess();
       head.execute("INSERT INTO tag DEFAULT VALUES");
       assertThat(head.queryStrings("SELECT id >> 51 FROM tag_id")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void namesThePublicationsThatWouldSendTheStampColumns() throws Exception {
+    try (var head = new TestDatabase(cluster, "published").create()) {
+      head.execute(ITEM);
+      head.executeAsAdmin(
+          """
+          CREATE PUBLICATION by_table FOR TABLE item; CREATE PUBLICATION by_schema FOR TABLES IN SCHEMA public;
+          CREATE PUBLICATION by_column FOR TABLE item (id, name)""");
+      assertThat(
+              head.runSetup("init", "--config", writeNetwork("item"), "--dry-run")
+                  .assertSuccess()
+                  .stderr())
+          .contains("publication by_table", "publication by_schema")
+          .doesNotContain("by_column");
     }
   }
 
