@@ -37,9 +37,14 @@ WHERE e.table_id <> 1 AND CASE WHEN c.oid IS NULL THEN has_table_privilege('rows
   ELSE has_schema_privilege(c.relnamespace, 'USAGE') AND has_table_privilege(c.oid, 'SELECT') AND NOT row_security_active(c.oid) END;
 GRANT SELECT ON rowship.discarded_value TO PUBLIC;
 
--- Inside a function, a script cannot commit or roll back a part of its migration.
+-- Inside a function, a script cannot commit or roll back a part of its migration. PostgreSQL parses a whole script before it runs
+-- the first statement, so a statement that is passed alone must not be parsed with a setting of the statements before it.
 CREATE OR REPLACE FUNCTION rowship.run_script(script text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  IF NOT pg_catalog.current_setting('standard_conforming_strings')::boolean THEN
+    SET LOCAL standard_conforming_strings = on;
+    script := pg_catalog.concat('SET LOCAL standard_conforming_strings = off;', script);
+  END IF;
   EXECUTE script;
 END $$;
 
@@ -68,7 +73,8 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 $$;
 
 -- Plans statement with the caller's role and search path.
-CREATE OR REPLACE FUNCTION rowship.explain_statement(statement text, OUT plan jsonb) LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION rowship.explain_statement(statement text, OUT plan jsonb)
+LANGUAGE plpgsql SET standard_conforming_strings = on AS $$
 BEGIN
   EXECUTE pg_catalog.concat('EXPLAIN (VERBOSE, FORMAT JSON) ', statement) INTO plan;
 END $$;

@@ -80,6 +80,8 @@ final class MigrationReplayIT {
           ALTER DOMAIN amount SET NOT NULL | --allow-constraints
           ALTER TABLE item ADD half int GENERATED ALWAYS AS (id % 2) STORED NOT NULL | --allow-constraints
           DROP FUNCTION get_contract_kind | token_condition
+          ALTER TABLE item ADD height int; /* Replaces legacy/*.sql */ CREATE INDEX ON item (height); | unterminated /* comment
+          `ALTER TABLE item ADD height int;\u3000` | syntax error
           """)
   void refusesScript(String script, String expectedError) throws Exception {
     cluster.execute("head", "INSERT INTO item VALUES (nextval('item_seq'))");
@@ -117,6 +119,22 @@ final class MigrationReplayIT {
     waitUntilEqual("item");
     assertThat(cluster.queryStrings("head", "SELECT DISTINCT id >> 51 FROM item WHERE id > 1"))
         .containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
+  void parsesEachLiteralEquallyAtEachOffice() throws Exception {
+    issueScript(
+        """
+        SET standard_conforming_strings = off;
+        CREATE TABLE pattern (source text);
+        INSERT INTO pattern VALUES ('\\\\d');
+        DO $$ BEGIN INSERT INTO pattern VALUES ('\\\\w'); END $$; -- The end
+        """);
+    waitUntilEqual("item");
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryStrings(office, "TABLE pattern"))
+          .containsExactlyInAnyOrder("\\\\d", "\\w");
+    }
   }
 
   @Test

@@ -76,8 +76,9 @@ final class ScriptText {
         .toArray(String[]::new);
   }
 
+  /** Returns the whole text, since PostgreSQL can refuse a part that has no code. */
   List<Statement> getStatements() {
-    return statements.stream().filter(statement -> !statement.code().isEmpty()).toList();
+    return List.copyOf(statements);
   }
 
   /** Also searches the literals, which can be function bodies or dynamic SQL. */
