@@ -100,6 +100,9 @@ final class MigrationReplayIT {
         ALTER TABLE item ADD remark text DEFAULT 'call today';
         ALTER TABLE item ADD tags text[] NOT NULL DEFAULT '{a,b}', ADD code varchar(3) DEFAULT 'a';
         ALTER TABLE item ALTER code TYPE text;
+        ALTER TABLE item ADD valid_from date DEFAULT '2020-01-01', ADD hint text DEFAULT 'Ship it now';
+        COMMENT ON TABLE item IS 'Items are now versioned';
+        CREATE TYPE urgency AS ENUM ('today', 'tomorrow');
         ALTER TABLE item ADD parity int GENERATED ALWAYS AS (id % 2) STORED;
         CREATE DOMAIN grade AS int NOT NULL;
         ALTER TABLE claim ADD grade grade DEFAULT 1;

@@ -2,6 +2,7 @@ package org.rowship.coordination.migration;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -25,6 +26,12 @@ final class AddedColumns {
       Pattern.compile("(?i)\\bDEFAULT\\b[^;,']*'(now|today|tomorrow|yesterday)'");
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b");
+  private static final Pattern DEFAULT_KEYWORD = Pattern.compile("(?i)\\bDEFAULT\\b");
+
+  /** Separates the elements of an array, a range or a composite value. */
+  private static final Pattern ELEMENT_DELIMITER = Pattern.compile("[\\[\\]{}(),\"\\\\]");
+
+  private static final String DATA_EXCEPTION = "22.*";
 
   /** A date or a time of day, as PostgreSQL prints it in any {@code DateStyle}. */
   private static final Pattern PRINTED_TIME = Pattern.compile("\\d\\d([-/.:])\\d\\d\\1\\d\\d");
@@ -64,7 +71,7 @@ final class AddedColumns {
             attribute.number());
     if (expression.equals("NULL")
         ? attribute.isNotNull()
-        : hasRelativeTime(column, expression, script)) {
+        : hasRelativeTime(connection, column, expression, script)) {
       throw refusal;
     }
     String definition = column.getQuotedName() + " " + column.declaredType();
@@ -121,10 +128,46 @@ final class AddedColumns {
   }
 
   /** PostgreSQL replaces a literal such as {@code 'now'} with a constant when it parses it. */
-  private static boolean hasRelativeTime(Column column, String expression, String script) {
+  private static boolean hasRelativeTime(
+      Connection connection, Column column, String expression, String script) throws SQLException {
     return (column.baseType().matches("date|time.*") && RELATIVE_DEFAULT.matcher(script).find())
-        || (PRINTED_TIME.matcher(expression).find()
-            && new ScriptText(script).containsLiteral(RELATIVE_TIME));
+        || (PRINTED_TIME.matcher(expression).find() && hasRelativeLiteral(connection, script));
+  }
+
+  /** Searches the statements that can set a default, also the elements of their literals. */
+  private static boolean hasRelativeLiteral(Connection connection, String script)
+      throws SQLException {
+    List<String> elements =
+        new ScriptText(script)
+            .getStatements().stream()
+                .map(statement -> new ScriptText(statement.text()))
+                .filter(statement -> statement.containsCode(DEFAULT_KEYWORD))
+                .flatMap(statement -> statement.listLiterals().stream())
+                .flatMap(ELEMENT_DELIMITER::splitAsStream)
+                .filter(RELATIVE_TIME.asPredicate())
+                .toList();
+    for (String element : elements) {
+      if (isTimestamp(connection, element)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isTimestamp(Connection connection, String text) throws SQLException {
+    Savepoint start = connection.setSavepoint();
+    try {
+      Sql.call(connection, "SELECT ?::text::timestamptz", text);
+      connection.releaseSavepoint(start);
+      return true;
+    } catch (SQLException e) {
+      if (!SqlStates.hasState(e, DATA_EXCEPTION)) {
+        throw e;
+      }
+      connection.rollback(start);
+      connection.releaseSavepoint(start);
+      return false;
+    }
   }
 
   private static boolean hasOtherValue(

@@ -87,17 +87,14 @@ final class ScriptText {
         || literals.stream().anyMatch(literal -> new ScriptText(literal).containsCode(pattern));
   }
 
-  /** Searches the innermost literals, so not the code of a function body that has literals. */
-  boolean containsLiteral(Pattern pattern) {
+  /** Returns the innermost literals, so not the code of a function body that has literals. */
+  List<String> listLiterals() {
+    List<String> innermost = new ArrayList<>();
     for (String literal : literals) {
-      ScriptText nested = new ScriptText(literal);
-      if (nested.literals.isEmpty()
-          ? pattern.matcher(literal).find()
-          : nested.containsLiteral(pattern)) {
-        return true;
-      }
+      List<String> nested = new ScriptText(literal).listLiterals();
+      innermost.addAll(nested.isEmpty() ? List.of(literal) : nested);
     }
-    return false;
+    return innermost;
   }
 
   /** Returns the last index of the comment or quoted token at {@code index}, or else that index. */
