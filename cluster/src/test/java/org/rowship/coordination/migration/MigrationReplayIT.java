@@ -42,7 +42,13 @@ final class MigrationReplayIT {
               CREATE TABLE rate (id int PRIMARY KEY, kind text);
               CREATE FUNCTION get_contract_kind() RETURNS text IMMUTABLE RETURN 'contract';
               CREATE FUNCTION is_contract(kind text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE
-                AS 'BEGIN RETURN kind = public.get_contract_kind(); END';
+                AS $$ BEGIN
+                  IF kind = 'legacy' THEN RETURN (SELECT count(*) FROM public.legacy_kind) > public.get_legacy_limit (); END IF;
+                  RETURN kind = public.get_contract_kind(); -- Not public.get_spot_kind().
+                END $$;
+              CREATE TABLE legacy_kind (name text);
+              CREATE FUNCTION get_legacy_limit() RETURNS int RETURN 1;
+              CREATE FUNCTION get_spot_kind() RETURNS text RETURN 'spot';
               CREATE FUNCTION reset_keys() RETURNS bigint LANGUAGE sql AS $$ SELECT setval('item_seq', max(id)) FROM item $$;
               CREATE FUNCTION repair_database() RETURNS bigint LANGUAGE sql AS 'SELECT reset_keys()';
               """)
@@ -80,6 +86,8 @@ final class MigrationReplayIT {
           ALTER DOMAIN amount SET NOT NULL | --allow-constraints
           ALTER TABLE item ADD half int GENERATED ALWAYS AS (id % 2) STORED NOT NULL | --allow-constraints
           DROP FUNCTION get_contract_kind | token_condition
+          ALTER FUNCTION get_legacy_limit RENAME TO get_old_limit | still uses public.get_legacy_limit()
+          ALTER TABLE legacy_kind RENAME TO old_kind | still uses public.legacy_kind
           ALTER TABLE item ADD height int; /* Replaces legacy/*.sql */ CREATE INDEX ON item (height); | unterminated /* comment
           `ALTER TABLE item ADD height int;\u3000` | syntax error
           """)
@@ -110,6 +118,8 @@ final class MigrationReplayIT {
         INSERT INTO archive VALUES (1, 1), (2, 2);
         UPDATE archive SET weight = 3 WHERE id NOT IN (SELECT scan_id FROM scan_note);
         WITH removed AS (DELETE FROM archive WHERE id = 2 RETURNING id) SELECT count(*) FROM removed;
+        DROP FUNCTION get_spot_kind, get_legacy_limit;
+        CREATE FUNCTION get_legacy_limit() RETURNS bigint RETURN 2;
         CREATE SEQUENCE label_seq;
         SELECT setval('label_seq', 100);
         ALTER SEQUENCE item_seq CACHE 1;
@@ -262,7 +272,8 @@ final class MigrationReplayIT {
     String index = "CREATE UNIQUE INDEX invoice_code ON invoice (code) WHERE ";
     for (String office : cluster.getOfficeNames()) {
       cluster.execute(
-          office, "CREATE TABLE invoice (id int PRIMARY KEY, code text, state varchar)");
+          office,
+          "CREATE TABLE invoice (id int PRIMARY KEY DEFAULT 0, code text DEFAULT '', state varchar)");
       cluster.execute(
           office, index + (office.equals("depot-1") ? "state <> 'c'" : "state IN ('a', 'b')"));
     }

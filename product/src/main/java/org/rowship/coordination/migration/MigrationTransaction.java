@@ -110,10 +110,11 @@ final class MigrationTransaction {
    */
   Effect issueChange(SchemaChange change, int version, int migrationId, boolean allowsConstraints)
       throws SQLException {
+    TokenConditions conditions = new TokenConditions(connection);
     List<TableDefinition> definitions =
         runScript(change, () -> ScriptRunner.runCheckedScript(connection, change));
     if (!change.script().isEmpty()) {
-      TokenConditions.checkConditions(connection);
+      conditions.checkConditions(connection);
     }
     // The altered tables are locked, and the migration has not written its own entries, which
     // other offices can apply only after it.

@@ -1,8 +1,13 @@
 package org.rowship.coordination.migration;
 
+import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
@@ -12,11 +17,33 @@ import org.rowship.platform.database.SqlStates;
  * the catalog, so the script need not have altered its table.
  */
 final class TokenConditions {
+  /**
+   * Each function as {@code name(} and each relation as {@code name}, with and without a schema.
+   */
+  private static final String NAMES =
+      """
+      SELECT unnest(ARRAY[name, namespace::regnamespace || '.' || name]) FROM (
+        SELECT pronamespace, proname || '(' FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT relnamespace, relname::text FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f')) object (namespace, name)
+      WHERE EXISTS (SELECT FROM rowship.replicated_table WHERE token_condition IS NOT NULL)
+      """;
+
+  /** Matches a function's or a relation's name in the form of {@link #NAMES}. */
+  private static final Pattern REFERENCE =
+      Pattern.compile("(?U)[\\w.]+\\(|(?<=\\b(?:from|join) )[\\w.]++(?!\\()");
+
+  private final Set<String> earlierNames;
+
   private record Condition(String tableName, String expression) {}
 
-  private TokenConditions() {}
+  /** Must precede the script. */
+  TokenConditions(Connection connection) throws SQLException {
+    earlierNames = Set.copyOf(Sql.queryStrings(connection, NAMES));
+  }
 
-  static void checkConditions(Connection connection) throws SQLException {
+  void checkConditions(Connection connection) throws SQLException {
+    Set<String> removedNames =
+        Sets.difference(earlierNames, Set.copyOf(Sql.queryStrings(connection, NAMES)));
     for (Condition condition :
         Sql.query(
             connection,
@@ -28,6 +55,7 @@ final class TokenConditions {
             "SELECT FROM %s t WHERE (\n%s\n) LIMIT 0"
                 .formatted(condition.tableName(), condition.expression()));
         evaluateCondition(connection, condition);
+        checkReferences(connection, condition, removedNames);
       } catch (SQLException e) {
         if (SqlStates.isLockFailure(e)) {
           throw e;
@@ -36,6 +64,23 @@ final class TokenConditions {
             "the migration is refused for %s: its token_condition '%s' would fail: %s"
                 .formatted(condition.tableName(), condition.expression(), e.getMessage()),
             e);
+      }
+    }
+  }
+
+  /** One row does not reach each branch of a function, so its body is searched too. */
+  private static void checkReferences(
+      Connection connection, Condition condition, Set<String> removedNames) throws SQLException {
+    for (String source : ScriptText.readSources(connection, condition.expression())) {
+      for (ScriptText.Statement statement : new ScriptText(source).getStatements()) {
+        String code =
+            statement.code().toLowerCase(Locale.ROOT).replaceAll("\\s+", " ").replace(" (", "(");
+        for (Matcher reference = REFERENCE.matcher(code); reference.find(); ) {
+          if (removedNames.contains(reference.group())) {
+            throw new SQLException(
+                "a function that it calls still uses " + reference.group().replace("(", "()"));
+          }
+        }
       }
     }
   }
