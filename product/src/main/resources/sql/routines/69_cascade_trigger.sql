@@ -57,6 +57,12 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     AND prosrc ~ '^BEGIN (IF TG_OP = ''\w+'' AND [^;]*; END IF; )+RETURN NULL; END$';
 $$;
 
+-- Returns a command that replaces each such trigger. "rowship doctor" reports those whose owner the caller's role lacks.
+CREATE OR REPLACE FUNCTION rowship.list_cascade_replacements() RETURNS SETOF text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT format('DO %L', format('BEGIN EXECUTE %L; EXCEPTION WHEN insufficient_privilege THEN END', fix)) FROM rowship.find_outdated_cascades();
+$$;
+
 -- Refuses to update a key of a table with such a trigger. Other offices would get a delete, and cascade it.
 CREATE OR REPLACE FUNCTION rowship.check_key_update(relation regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

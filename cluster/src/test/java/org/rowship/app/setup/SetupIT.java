@@ -131,6 +131,34 @@ final class SetupIT {
   }
 
   @Test
+  void joinReplacesACascadeTriggerOfAnEarlierRelease() throws Exception {
+    try (var head = new TestDatabase(cluster, "cascading").create();
+        var depot = new TestDatabase(cluster, "cascading_depot")) {
+      head.execute(ITEM + "CREATE TABLE note (item_id bigint CONSTRAINT parent REFERENCES item)");
+      head.runSetup("init", "--config", writeNetwork("item")).assertSuccess();
+      head.execute(
+          """
+          CREATE FUNCTION "%1$s"() RETURNS trigger LANGUAGE plpgsql AS
+            $$BEGIN IF TG_OP = 'DELETE' AND (true) THEN DELETE FROM public.note t WHERE OLD.id = t.item_id; END IF; RETURN NULL; END$$;
+          CREATE TRIGGER "%1$s" AFTER DELETE ON item FOR EACH ROW EXECUTE FUNCTION "%1$s"();
+          ALTER TABLE item ENABLE ALWAYS TRIGGER "%1$s"
+          """
+              .formatted(
+                  head.queryStrings(
+                          "SELECT format('Cascade_%s_parent', left(md5('noteparent'), 6))")
+                      .get(0)));
+      head.startAgent();
+      joinDepot(head, depot);
+
+      depot.execute(
+          """
+          INSERT INTO item VALUES (1), (2); INSERT INTO note VALUES (1), (2);
+          ALTER TABLE note RENAME TO memo; DELETE FROM item WHERE id = 1""");
+      assertThat(depot.queryStrings("TABLE memo")).containsExactly("2");
+    }
+  }
+
+  @Test
   void namesTheViewThatKeepsAnAddedKeyFromWidening() throws Exception {
     try (var head = new TestDatabase(cluster, "viewed").create()) {
       head.execute(

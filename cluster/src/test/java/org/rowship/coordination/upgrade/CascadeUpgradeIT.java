@@ -20,6 +20,28 @@ class CascadeUpgradeIT {
       """;
 
   @Test
+  void upgradedOfficeReplacesTheTriggersOfAnEarlierHeadOfficesMigration() throws Exception {
+    try (TestCluster cluster =
+        new TestCluster("head: {id: 1}\ndepot: {id: 2, parent: head}", "item: {}", SCHEMA)
+            .startReleased(ReleasedVersion.FORMAT_2)) {
+      cluster.runReleasedCommand("wait").assertSuccess();
+      cluster.upgradeOffice("depot");
+      Path script = cluster.getDirectory().resolve("fix.sql");
+      cluster
+          .runReleasedCommand("table", "add", "shipment", "--fix-script", script.toString())
+          .assertFailure("cascades from");
+      cluster.runReleasedCommand("schema", "apply", script.toString()).assertSuccess();
+      cluster.runReleasedCommand("table", "add", "shipment").assertSuccess();
+      cluster.execute("head", "INSERT INTO shipment VALUES (1, 1, 1), (2, 2, 2)");
+      cluster.runReleasedCommand("wait").assertSuccess();
+
+      cluster.execute("depot", "INSERT INTO note VALUES (1), (2); ALTER TABLE note RENAME TO memo");
+      cluster.execute("depot", "DELETE FROM shipment WHERE id = 1");
+      assertThat(cluster.queryStrings("depot", "TABLE memo")).containsExactly("2");
+    }
+  }
+
+  @Test
   void upgradedTriggersKeepTheirActionsAndSurviveEvictionsAndRenames() throws Exception {
     try (TestCluster cluster =
         new TestCluster("head: {id: 1}\ndepot: {id: 2, parent: head}", "item: {}", SCHEMA)

@@ -12,6 +12,7 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.snapshot.FirstCopyGuard;
+import org.rowship.storage.catalog.CascadeTriggers;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.ObstacleFinder;
 import org.rowship.storage.catalog.SchemaDescription;
@@ -70,6 +71,7 @@ public record JoinTableSetup(
 
   @Override
   public void enableTables(Connection connection, ChangeId seed) throws SQLException {
+    CascadeTriggers.replaceOutdatedTriggers(connection);
     ObstacleFinder.findJoinObstacles(connection, existingTables).requireNoObstacles();
     if (template == null) {
       ExistingTables.enableTables(connection, existingTables, seed);
@@ -93,6 +95,7 @@ public record JoinTableSetup(
     SchemaDump dump = current.dump();
     if (dump != null && existingTables.isEmpty()) {
       DumpRestorer.restoreSchema(connection, dump, notices);
+      CascadeTriggers.replaceOutdatedTriggers(connection);
       requireCurrentSchema(connection, current);
     }
     SerialColumns.assignRanges(connection, current.listUserTables());

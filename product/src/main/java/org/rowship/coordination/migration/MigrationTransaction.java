@@ -20,6 +20,7 @@ import org.rowship.replication.exchange.ShadowCleaner;
 import org.rowship.replication.snapshot.FirstCopyGuard;
 import org.rowship.storage.catalog.AgentRole;
 import org.rowship.storage.catalog.CaptureTriggers;
+import org.rowship.storage.catalog.CascadeTriggers;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.DdlGuard;
@@ -208,6 +209,7 @@ final class MigrationTransaction {
 
   /** Puts the altered and added tables under the guards again, and returns them. */
   List<Table> finishChange() throws SQLException {
+    CascadeTriggers.replaceOutdatedTriggers(connection);
     List<Table> tables = new ArrayList<>();
     for (int tableId : AlteredTables.findAlteredIds(connection)) {
       Table table = TableReader.readTable(connection, tableId);
