@@ -95,7 +95,10 @@ BEGIN
     SELECT 'the temporary relation ' || quote_ident(c.relname) INTO description
     FROM pg_depend d JOIN pg_class c ON c.oid = d.objid
     WHERE (d.refclassid, d.refobjid, d.classid) = ('pg_namespace'::regclass, pg_my_temp_schema(), c.tableoid)
-      AND EXISTS (SELECT FROM pg_class o WHERE o.relname = c.relname AND o.relpersistence <> 't') LIMIT 1;
+      AND EXISTS (SELECT FROM pg_class o JOIN pg_namespace n ON n.oid = o.relnamespace WHERE o.relname = c.relname AND o.relpersistence <> 't'
+        -- These schemas are searched only by a function that names them in its own path.
+        AND CASE WHEN nspname NOT IN ('information_schema', 'rowship') THEN true
+          ELSE EXISTS (SELECT FROM pg_proc, unnest(proconfig) setting WHERE pg_proc.oid >= 16384 AND setting ~* ('^search_path=.*' || nspname)) END) LIMIT 1;
   END IF;
   RETURN description;
 END $$;

@@ -108,6 +108,14 @@ final class RoleIsolationIT {
         .hasMessageContaining("the temporary relation banned_name");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"parameters", "office"})
+  void acceptsATemporaryTableWhoseNameIsInNoSearchPath(String name) throws SQLException {
+    executeAsWriter(
+        "CREATE TEMP TABLE %s (id int);".formatted(name) + REPLACE_ROW.formatted("city"));
+    assertThat(cluster.queryString(HEAD, "SELECT name FROM city WHERE id = 1")).isEqualTo("b");
+  }
+
   @Test
   void acceptsTemporaryObjectsWhereNoTableFunctionRuns() throws SQLException {
     executeAsWriter(HIDE_TEXT_TYPE + REPLACE_ROW.formatted("note"));
