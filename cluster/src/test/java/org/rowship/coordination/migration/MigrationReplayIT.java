@@ -151,6 +151,14 @@ final class MigrationReplayIT {
   }
 
   @Test
+  void appliesANewIncrementToTheNextKey() throws Exception {
+    long lastKey = cluster.queryLong("depot-1", "SELECT nextval('item_seq')");
+    issueScript("ALTER SEQUENCE item_seq INCREMENT BY 50");
+    waitUntilEqual("item");
+    assertThat(cluster.queryLong("depot-1", "SELECT nextval('item_seq')")).isEqualTo(lastKey + 50);
+  }
+
+  @Test
   void movesRowsFromTheDefaultPartitionIntoANewOne() throws Exception {
     cluster.kill("depot-1", ProcessKind.AGENT);
     cluster.execute("depot-1", "INSERT INTO scan VALUES (15, 1), (25, 2)");

@@ -24,7 +24,8 @@ final class RangedSequences {
   private final Connection connection;
   private final List<State> savedStates = new ArrayList<>();
 
-  private record State(long oid, String name, long min, long max, long start, long next) {}
+  private record State(
+      long oid, String name, long min, long max, long start, long lastValue, boolean isCalled) {}
 
   /** Removes the bounds of the sequences that {@code script} may set. That blocks their users. */
   RangedSequences(Connection connection, String script) throws SQLException {
@@ -36,9 +37,18 @@ final class RangedSequences {
       // This locks the sequence, so its next value is read afterwards.
       State state = readStates(oid).get(0);
       alterSequence(state.name(), Long.MIN_VALUE, Long.MAX_VALUE, state.start(), "");
-      long next = readStates(oid).get(0).next();
-      Sql.execute(connection, "ALTER SEQUENCE " + state.name() + " RESTART " + next);
-      savedStates.add(new State(oid, state.name(), state.min(), state.max(), state.start(), next));
+      State locked = readStates(oid).get(0);
+      Sql.execute(connection, "ALTER SEQUENCE " + state.name() + " RESTART");
+      setValue(locked);
+      savedStates.add(
+          new State(
+              oid,
+              state.name(),
+              state.min(),
+              state.max(),
+              state.start(),
+              locked.lastValue(),
+              locked.isCalled()));
     }
   }
 
@@ -47,20 +57,32 @@ final class RangedSequences {
     List<String> changedNames = new ArrayList<>();
     for (State saved : savedStates) {
       for (State state : readStates(saved.oid())) {
-        if (state.next() != saved.next()
+        if (state.lastValue() != saved.lastValue()
+            || state.isCalled() != saved.isCalled()
             || state.start() != saved.start()
             || state.max() != Long.MAX_VALUE) {
           changedNames.add(state.name());
         }
         // The script may also have drawn values.
-        long next =
-            state.next() > saved.next() && state.next() <= saved.max()
-                ? state.next()
-                : saved.next();
-        alterSequence(state.name(), saved.min(), saved.max(), saved.start(), "RESTART " + next);
+        boolean hasAdvanced =
+            state.lastValue() <= saved.max()
+                && (state.lastValue() > saved.lastValue()
+                    || (state.lastValue() == saved.lastValue() && state.isCalled()));
+        alterSequence(state.name(), saved.min(), saved.max(), saved.start(), "RESTART");
+        setValue(hasAdvanced ? state : saved);
       }
     }
     return changedNames;
+  }
+
+  /** Keeps {@code is_called}, so that the next value follows an increment that the script sets. */
+  private void setValue(State state) throws SQLException {
+    Sql.call(
+        connection,
+        "SELECT setval(?::int8::oid::regclass, ?, ?)",
+        state.oid(),
+        state.lastValue(),
+        state.isCalled());
   }
 
   private void alterSequence(String name, long min, long max, long start, String restart)
@@ -82,12 +104,18 @@ final class RangedSequences {
       states.add(
           Sql.queryOne(
               connection,
-              "SELECT seqmin, seqmax, seqstart, last_value + is_called::int * seqincrement FROM pg_sequence, "
+              "SELECT seqmin, seqmax, seqstart, last_value, is_called FROM pg_sequence, "
                   + name
                   + " v WHERE seqrelid = v.tableoid",
               row ->
                   new State(
-                      oid, name, row.getLong(1), row.getLong(2), row.getLong(3), row.getLong(4))));
+                      oid,
+                      name,
+                      row.getLong(1),
+                      row.getLong(2),
+                      row.getLong(3),
+                      row.getLong(4),
+                      row.getBoolean(5))));
     }
     return states;
   }
