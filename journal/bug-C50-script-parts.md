@@ -10,3 +10,7 @@ later literals at the head office only.
 rejected, because an office with 0.2.0 would still differ.
 
 **Tests.** `MigrationReplayIT.refusesScript` and `parsesEachLiteralEquallyAtEachOffice`. There is no cost.
+
+The same tester's leads had the same cause or were near it. The head office refused a comment that starts with `/*/`, and `SELECT INTO`
+before the last statement, which 0.2.0 accepted. And a script with `PREPARE` failed for good where it ran twice in one transaction,
+because a rollback keeps prepared statements; each attempt now deallocates them. `ScriptTextTest` and `MigrationReplayIT` have these.

@@ -77,6 +77,8 @@ final class MigrationReplayIT {
           CREATE TABLE scan_50 PARTITION OF scan FOR VALUES FROM (50) TO (60); DELETE FROM scan_note WHERE scan_id NOT IN (SELECT id FROM scan WHERE id = 50) | reads replicated rows
           DO 'BEGIN INSERT INTO archive SELECT id FROM item WHERE weight < 0; END' | reads replicated rows
           CREATE MATERIALIZED VIEW ids AS SELECT id FROM item; DELETE FROM archive WHERE id NOT IN (TABLE ids) | reads replicated rows
+          SELECT id INTO copy FROM claim; SELECT 1 | reads replicated rows
+          SELECT id INTO copy FROM archive; -- The end | not implemented
           CREATE TABLE copy AS TABLE claim | reads replicated rows
           INSERT INTO archive SELECT id, weight FROM item WHERE id = 1 | reads replicated rows
           DO 'BEGIN INSERT INTO archive SELECT max(id) FROM item; END' | reads replicated rows
@@ -120,6 +122,7 @@ final class MigrationReplayIT {
         WITH removed AS (DELETE FROM archive WHERE id = 2 RETURNING id) SELECT count(*) FROM removed;
         DROP FUNCTION get_spot_kind, get_legacy_limit;
         CREATE FUNCTION get_legacy_limit() RETURNS bigint RETURN 2;
+        /*/ A copy; of local rows */ SELECT * INTO archive_copy FROM archive;
         CREATE SEQUENCE label_seq;
         SELECT setval('label_seq', 100);
         ALTER SEQUENCE item_seq CACHE 1;
@@ -251,6 +254,8 @@ final class MigrationReplayIT {
   void buildsAnIndexAndAViewWhoseFunctionsHaveUnqualifiedNames() throws Exception {
     issueScript(
         """
+        PREPARE add_weight AS INSERT INTO archive VALUES (9, $1);
+        EXECUTE add_weight(9);
         CREATE FUNCTION get_factor() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1000';
         CREATE FUNCTION to_grams(bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT $1 * get_factor()';
         CREATE INDEX ON item (to_grams(weight));

@@ -20,7 +20,7 @@ final class RestrictedSearchPath {
   private RestrictedSearchPath() {}
 
   static void runScript(Connection connection, String script) throws SQLException {
-    if (connection.getMetaData().getDatabaseMajorVersion() < FIRST_MAJOR_VERSION) {
+    if (!isRestricted(connection)) {
       ScriptRunner.executeSql(connection, script);
       return;
     }
@@ -32,6 +32,7 @@ final class RestrictedSearchPath {
         throw e;
       }
       connection.rollback(start);
+      ScriptRunner.deallocateStatements(connection);
       // An earlier statement may create the function.
       for (ScriptText.Statement statement : new ScriptText(script).getStatements()) {
         runStatement(connection, statement.text());
@@ -41,11 +42,15 @@ final class RestrictedSearchPath {
   }
 
   /** Each retry gives the script's search path to the functions in the error's context. */
-  private static void runStatement(Connection connection, String statement) throws SQLException {
+  static void runStatement(Connection connection, String statement) throws SQLException {
+    if (!isRestricted(connection)) {
+      ScriptRunner.executeInnerStatement(connection, statement);
+      return;
+    }
     for (boolean isDone = false; !isDone; ) {
       Savepoint start = connection.setSavepoint();
       try {
-        ScriptRunner.executeSql(connection, statement);
+        ScriptRunner.executeInnerStatement(connection, statement);
         isDone = true;
       } catch (SQLException e) {
         ServerErrorMessage error = SqlStates.getServerError(Throwables.getRootCause(e));
@@ -65,5 +70,9 @@ final class RestrictedSearchPath {
       }
       connection.releaseSavepoint(start);
     }
+  }
+
+  private static boolean isRestricted(Connection connection) throws SQLException {
+    return connection.getMetaData().getDatabaseMajorVersion() >= FIRST_MAJOR_VERSION;
   }
 }

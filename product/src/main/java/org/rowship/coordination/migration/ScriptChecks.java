@@ -2,6 +2,7 @@ package org.rowship.coordination.migration;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.rowship.platform.database.Sql;
 
@@ -12,6 +13,7 @@ final class ScriptChecks {
   private static final Pattern CREATE_TABLE_AS =
       Pattern.compile(
           "(?is)CREATE(\\s+\\w+){0,2}\\s+TABLE\\b.*\\bAS[\\s(]+(SELECT|WITH|TABLE)\\b.*");
+  private static final Pattern SELECT_INTO = Pattern.compile("(?is)SELECT\\b.*\\bINTO\\b.*");
 
   /** Other statements scan a replicated table only to index or validate it, or to fill a view. */
   private static final Pattern QUERY =
@@ -41,15 +43,25 @@ final class ScriptChecks {
       throw new IllegalArgumentException(
           "CONCURRENTLY fails at an office whose materialized view is not populated; refresh the view without it");
     }
-    for (ScriptText.Statement statement : text.getStatements()) {
-      boolean createsTable = CREATE_TABLE_AS.matcher(statement.code()).matches();
+    List<ScriptText.Statement> statements = text.getStatements();
+    for (int index = 0; index < statements.size(); index++) {
+      ScriptText.Statement statement = statements.get(index);
+      boolean isInnerSelectInto =
+          SELECT_INTO.matcher(statement.code()).matches()
+              && statements.stream().skip(index + 1L).anyMatch(later -> !later.code().isEmpty());
+      boolean createsTable =
+          isInnerSelectInto || CREATE_TABLE_AS.matcher(statement.code()).matches();
       if (!createsTable && !QUERY.matcher(statement.code()).matches()) {
         ScriptRunner.executeSql(connection, statement.text());
         continue;
       }
       boolean derivesLocalRows = derivesLocalRows(statement);
       AccessCounts before = readAccessCounts();
-      ScriptRunner.executeSql(connection, statement.text());
+      if (isInnerSelectInto) {
+        ScriptRunner.executeInnerStatement(connection, statement.text());
+      } else {
+        ScriptRunner.executeSql(connection, statement.text());
+      }
       AccessCounts after = readAccessCounts();
       if (derivesLocalRows
           || (after.scanCount() > before.scanCount()
@@ -68,9 +80,7 @@ final class ScriptChecks {
   void replayWithoutRows(String script) throws SQLException {
     for (ScriptText.Statement statement : new ScriptText(script).getStatements()) {
       AccessCounts before = QUERY.matcher(statement.code()).matches() ? readAccessCounts() : null;
-      // EXECUTE refuses SELECT INTO as its last statement, and release 0.2.0 accepted an earlier
-      // one.
-      RestrictedSearchPath.runScript(connection, statement.text() + "\n;SELECT");
+      RestrictedSearchPath.runStatement(connection, statement.text());
       if (before == null) {
         continue;
       }

@@ -73,8 +73,21 @@ final class ScriptRunner {
     }
   }
 
+  /** PL/pgSQL refuses {@code SELECT INTO} only as the last statement of a script. */
+  static void executeInnerStatement(Connection connection, String statement) throws SQLException {
+    executeSql(connection, statement + "\n;SELECT");
+  }
+
+  /** A rollback keeps the statements that an earlier attempt at the script has prepared. */
+  static void deallocateStatements(Connection connection) throws SQLException {
+    Sql.executeGenerated(
+        connection,
+        "SELECT pg_catalog.format('DEALLOCATE %I'::pg_catalog.text, name) FROM pg_catalog.pg_prepared_statements WHERE from_sql");
+  }
+
   private static void runAsOwner(Connection connection, SchemaChange change, Sql.Action action)
       throws SQLException {
+    deallocateStatements(connection);
     String role = change.role() != null ? change.role() : findOwner(connection);
     Set<Integer> emptiedTableIds = readWrittenTables(connection).keySet();
     List<String> functions = Sql.queryStrings(connection, PARTITION_TRIGGER_FUNCTIONS, role);

@@ -104,9 +104,28 @@ final class ScriptText {
       case '"' -> Parser.parseDoubleQuotes(characters, index);
       case '$' -> Parser.parseDollarQuotes(characters, index);
       case '-' -> Parser.parseLineComment(characters, index);
-      case '/' -> Parser.parseBlockComment(characters, index);
+      case '/' -> findCommentEnd(characters, index);
       default -> index;
     };
+  }
+
+  /** The driver's function takes the asterisk that opens a comment for one that closes it. */
+  private static int findCommentEnd(char[] characters, int index) {
+    int depth = 0;
+    for (int last = index + 1; last < characters.length; last++) {
+      if (characters[last - 1] == '/' && characters[last] == '*') {
+        depth++;
+        last++;
+      } else if (depth == 0) {
+        return index;
+      } else if (characters[last - 1] == '*' && characters[last] == '/') {
+        if (--depth == 0) {
+          return last;
+        }
+        last++;
+      }
+    }
+    return characters.length;
   }
 
   /** The driver's function ends at a doubled quote, and then forgets the prefix {@code E}. */

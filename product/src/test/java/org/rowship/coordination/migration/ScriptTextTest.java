@@ -13,6 +13,7 @@ final class ScriptTextTest {
         List.of(
             "SELECT ';', 'a'';', E'a''\\';', '\\', \"a;\"\"b\", $x$;$$;$x$, a$b, 1 ?? 2 - 3 / 4;",
             " -- a;b\n/* ; /* ; */ ; */ SELECT $1;",
+            "/*/ ; /*/ ; */ ; */ SELECT /**/ 1;",
             "CREATE RULE r AS ON INSERT TO t DO (SELECT 1; SELECT 2);",
             "CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT CASE WHEN a THEN 1 END; SELECT 2; END;",
             "CREATE PROCEDURE p() BEGIN ATOMIC END;",
