@@ -45,7 +45,8 @@ final class SetupIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster("head: {id: 1}", "item: {}", ITEM)
-          .withPostgresSetting("max_replication_slots", "20");
+          .withPostgresSetting("max_replication_slots", "20")
+          .withPostgresSetting("max_wal_senders", "20");
 
   @TempDir Path directory;
 
