@@ -3,6 +3,13 @@ CREATE SCHEMA IF NOT EXISTS rowship;
 GRANT USAGE ON SCHEMA rowship TO PUBLIC;
 CREATE SEQUENCE IF NOT EXISTS rowship.key_counter MAXVALUE 2251799813685247;
 
+-- Only its lock is used, which unlike an advisory lock needs a privilege. ANALYZE would take that lock on a table.
+DO $$ BEGIN
+  IF to_regclass('rowship.key_counter_lock') IS NULL THEN
+    CREATE VIEW rowship.key_counter_lock AS SELECT;
+  END IF;
+END $$;
+
 -- The office ID above a 51-bit counter. The counter is kept within 100 ms of the microseconds since
 -- 2025, so a restored database continues above the keys that it issued after the backup.
 CREATE OR REPLACE FUNCTION rowship.next_key() RETURNS bigint
@@ -14,7 +21,7 @@ BEGIN
   IF counter < clock_micros - 100000 THEN
     -- The lock keeps two callers from setting the counter back. The exception releases it at once.
     BEGIN
-      PERFORM pg_advisory_xact_lock('rowship.key_counter'::regclass::int, 0);
+      LOCK TABLE rowship.key_counter_lock IN SHARE UPDATE EXCLUSIVE MODE;
       IF nextval('rowship.key_counter') < clock_micros - 100000 THEN
         -- The function does not exist before the rest is installed.
         IF to_regproc('rowship.record_key_floor') IS NOT NULL THEN

@@ -8,6 +8,22 @@
 CREATE OR REPLACE FUNCTION rowship.has_statistics() RETURNS boolean LANGUAGE sql STABLE
 RETURN current_setting('track_counts')::boolean;
 
+-- Shows that the transaction may own any counter, by the first lock of this class that no other role holds exclusively.
+CREATE OR REPLACE FUNCTION rowship.lock_all_counters() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  lock_key int := 0;
+BEGIN
+  WHILE NOT pg_try_advisory_xact_lock_shared('rowship.change_counter'::regclass::int, lock_key) LOOP
+    lock_key := lock_key + 1;
+  END LOOP;
+  RETURN true;
+END $$;
+
+-- Shows in open_counters that the transaction draws above start. Any role can hold that lock, so it never waits.
+CREATE OR REPLACE FUNCTION rowship.lock_counters(start bigint) RETURNS boolean LANGUAGE sql
+RETURN pg_try_advisory_xact_lock_shared(${counter_lock_prefix} + start) OR rowship.lock_all_counters();
+
 -- Draws from change_counter in a window of its own, for a change whose counter must show when it was made.
 CREATE OR REPLACE FUNCTION rowship.draw_ordered_counter() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -18,7 +34,7 @@ BEGIN
   LOOP
     -- Aligned windows keep the number of locks low.
     window_start := coalesce(pg_sequence_last_value('rowship.change_counter'), 0) / ${block_size} * ${block_size};
-    PERFORM pg_advisory_xact_lock_shared(${counter_lock_prefix} + window_start);
+    PERFORM rowship.lock_counters(window_start);
     counter := nextval('rowship.change_counter');
     IF counter <= window_start + ${block_size} THEN
       RETURN counter;
@@ -33,7 +49,7 @@ RETURN CASE WHEN setval('rowship.counter_owner', txid_current()) IS NOT NULL THE
 CREATE OR REPLACE FUNCTION rowship.reserve_first_block() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${counter_lock_prefix} + coalesce(pg_sequence_last_value('rowship.counter_block'), ${first_block_counter})),
+  PERFORM rowship.lock_counters(coalesce(pg_sequence_last_value('rowship.counter_block'), ${first_block_counter})),
     set_config('rowship.counter_window', 'block', true);
   RETURN rowship.reserve_block() + (nextval('rowship.block_offset') - ${min_block_offset});
 END $$;
@@ -76,7 +92,7 @@ RETURN counter > window_start AND counter <= window_start + ${block_size}
   AND setval('rowship.counter_owner', -txid_current()) IS NOT NULL;
 
 CREATE OR REPLACE FUNCTION rowship.draw_window_counter(window_start bigint) RETURNS bigint LANGUAGE sql
-RETURN CASE WHEN pg_advisory_xact_lock_shared(${counter_lock_prefix} + window_start) IS NOT NULL THEN nextval('rowship.change_counter') END;
+RETURN CASE WHEN rowship.lock_counters(window_start) THEN nextval('rowship.change_counter') END;
 
 CREATE OR REPLACE FUNCTION rowship.has_counter_block() RETURNS boolean LANGUAGE sql
 RETURN current_setting('rowship.counter_window', true) = 'block';
@@ -102,7 +118,8 @@ BEGIN
   RETURN drawn_counter;
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.has_statistics, rowship.draw_ordered_counter, rowship.reserve_block, rowship.reserve_first_block,
+REVOKE ALL ON FUNCTION rowship.lock_all_counters, rowship.lock_counters,
+  rowship.has_statistics, rowship.draw_ordered_counter, rowship.reserve_block, rowship.reserve_first_block,
   rowship.may_own_counters, rowship.get_window_start, rowship.accept_window_counter,
   rowship.can_read_lastval, rowship.draws_unobserved_block,
   rowship.read_lastval, rowship.draw_window_counter, rowship.has_counter_block, rowship.draw_block_counter, rowship.draw_counter FROM PUBLIC;
@@ -110,10 +127,14 @@ REVOKE ALL ON FUNCTION rowship.has_statistics, rowship.draw_ordered_counter, row
 -- The counters that open transactions may own. prepared_id is null unless the transaction is prepared.
 CREATE OR REPLACE VIEW rowship.open_counters AS
 WITH lock AS MATERIALIZED (TABLE pg_locks)
-SELECT start + (start < ${first_block_counter})::int AS first_counter,
-  CASE WHEN start < ${first_block_counter} THEN start + ${block_size} ELSE ${max_counter} END AS last_counter,
+SELECT first_counter, last_counter,
   (SELECT p.transaction FROM lock x JOIN pg_prepared_xacts p ON p.transaction = x.transactionid
     WHERE l.pid IS NULL AND x.virtualtransaction = l.virtualtransaction LIMIT 1) AS prepared_id
-FROM lock l, LATERAL (SELECT (l.classid::bigint << 32 | l.objid::bigint) # ${counter_lock_prefix} AS start) s
-WHERE l.locktype = 'advisory' AND l.objsubid = 1 AND start BETWEEN 0 AND ${max_counter}
-  AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database());
+FROM lock l, LATERAL (
+  SELECT start + (start < ${first_block_counter})::int, CASE WHEN start < ${first_block_counter} THEN start + ${block_size} ELSE ${max_counter} END
+  FROM (SELECT (l.classid::bigint << 32 | l.objid::bigint) # ${counter_lock_prefix} AS start) s
+  WHERE l.objsubid = 1 AND start BETWEEN 0 AND ${max_counter}
+  UNION ALL
+  SELECT * FROM (VALUES (1, ${first_block_counter} - 1), (${first_block_counter}, ${max_counter})) all_counters
+  WHERE l.objsubid = 2 AND l.classid = 'rowship.change_counter'::regclass) c (first_counter, last_counter)
+WHERE l.locktype = 'advisory' AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database());

@@ -6,7 +6,7 @@ BEGIN
   IF pg_sequence_last_value('rowship.key_floor_origin') IS DISTINCT FROM rowship.get_origin() THEN
     -- The exception releases the lock at once.
     BEGIN
-      PERFORM pg_advisory_xact_lock('rowship.key_counter'::regclass::int, 0);
+      LOCK TABLE rowship.key_counter_lock IN SHARE UPDATE EXCLUSIVE MODE;
       IF pg_sequence_last_value('rowship.key_floor_origin') IS DISTINCT FROM rowship.get_origin() THEN
         key_floor := nextval('rowship.key_counter') + 100000
           + rowship.compute_counter_jump(clock_micros,

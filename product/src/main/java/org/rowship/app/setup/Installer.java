@@ -45,6 +45,7 @@ public record Installer(
           FROM pg_proc WHERE pronamespace = 'rowship'::regnamespace AND proname IN ('next_key', 'is_merging'));
       END $$;
       ALTER SEQUENCE rowship.key_counter SET SCHEMA rowship_keys;
+      ALTER VIEW IF EXISTS rowship.key_counter_lock SET SCHEMA rowship_keys;
       DROP SCHEMA rowship CASCADE;
       ALTER SCHEMA rowship_keys RENAME TO rowship;
       GRANT USAGE ON SCHEMA rowship TO PUBLIC;

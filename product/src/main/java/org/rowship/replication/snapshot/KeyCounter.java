@@ -62,7 +62,7 @@ public final class KeyCounter {
           DO $$ BEGIN
             -- Records the key floor, which next_key() cannot do while the counter is ahead of the clock.
             PERFORM rowship.next_key();
-            PERFORM pg_advisory_xact_lock('rowship.key_counter'::regclass::int, 0);
+            LOCK TABLE rowship.key_counter_lock IN SHARE UPDATE EXCLUSIVE MODE;
             PERFORM setval('rowship.key_counter', %d) WHERE nextval('rowship.key_counter') <= %d;
           END $$"""
               .formatted(maxKey - firstKey + MARGIN, maxKey - firstKey));
