@@ -9,6 +9,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.postgresql.PGConnection;
+import org.rowship.core.version.CounterBlocks;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
@@ -112,6 +113,49 @@ class CaptureSessionIT {
     for (String office : cluster.getOfficeNames()) {
       assertThat(cluster.queryString(office, row))
           .isEqualTo(expected.replace("loaded", "loaded|(Dock,Split)"));
+    }
+  }
+
+  @Test
+  void advisoryLocksOfAnotherSessionDelayNoWriter() throws Exception {
+    try (Connection locker = cluster.connect("depot");
+        Connection writer = cluster.connect("depot");
+        Connection admin = cluster.connectAsAdmin("depot")) {
+      long counter = Sql.queryLong(admin, "SELECT nextval('rowship.change_counter')");
+      Sql.execute(locker, "SELECT pg_advisory_lock('rowship.key_counter'::regclass::int, 0)");
+      Sql.call(locker, "SELECT pg_advisory_lock(?)", CounterBlocks.LOCK_PREFIX + counter);
+      Sql.execute(locker, "SELECT pg_advisory_lock('rowship.change_counter'::regclass::int, 0)");
+      Sql.execute(
+          writer,
+          """
+          BEGIN; SET LOCAL lock_timeout = '1 min'; SET LOCAL rowship.counter_window = %s;
+          INSERT INTO item (name) VALUES ('beside locks')
+          """
+              .formatted(counter));
+      Sql.execute(locker, "SELECT pg_advisory_unlock_all()");
+      assertThat(
+              Sql.queryBoolean(
+                  admin,
+                  "SELECT count(*) > 0 FROM rowship.open_counters WHERE ? BETWEEN first_counter AND last_counter",
+                  Sql.queryLong(writer, "SELECT _counter FROM item WHERE name = 'beside locks'")))
+          .isTrue();
+      Sql.execute(writer, "COMMIT");
+    }
+    cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE name = 'beside locks'", 1);
+    cluster.execute("head", "DELETE FROM item");
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void returningGivesTheStoredVersionOfADeletedKey() throws Exception {
+    String insert = "INSERT INTO item SELECT generate_series(1, 3000)";
+    try (Connection admin = cluster.connectAsAdmin("head")) {
+      Sql.execute(admin, "INSERT INTO item SELECT generate_series(1, 3000, 7); DELETE FROM item");
+      Sql.execute(admin, "SELECT setval('rowship.lookup_limit', 1)");
+      assertThat(Sql.queryLongs(admin, insert + " RETURNING _version"))
+          .contains(3L)
+          .isEqualTo(Sql.queryLongs(admin, "SELECT _version FROM item ORDER BY id"));
+      Sql.execute(admin, "DELETE FROM item");
     }
   }
 
