@@ -12,8 +12,15 @@ A secret lock key was rejected, because `pg_locks` shows it. So was reading the 
 stack contains the text of the caller's statement.
 
 **What remains.** A merge runs with the caller's privileges, so a role that may merge an open conflict can keep `is_merging()`
-true until that transaction ends. The conflict log then names that role. Other advisory locks, such as that of `next_key()`,
-can still be held by any role, which delays writers until its session ends.
+true until that transaction ends. The conflict log then names that role. Any role can still hold the advisory locks of token
+calls and table tokens, which need a queue, or a counter lock, which keeps gaps open. PostgreSQL also lets it fill the shared lock table.
 
 **Cost.** `is_merging()` is a PL/pgSQL call for each row, and no longer inlined (not measured). A start beside a held lock
 takes 3 s longer.
+
+## Advisory locks blocked all writers
+
+Any role could hold the lock of `next_key()`, or that of the next counter window. `next_key()` now locks a view, which needs a privilege.
+A writer only tries its counter lock, and otherwise takes the first free lock of a class that stands for all counters.
+
+**Test.** `CaptureSessionIT.advisoryLocksOfAnotherSessionDelayNoWriter`. The cost was not measured.

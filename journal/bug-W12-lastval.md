@@ -12,3 +12,23 @@ had written over 1,024 rows.
 **Test.** `CaptureSessionIT.superusersLastvalIsTheLastKeyOfALargeTransaction`.
 
 **Cost.** A privilege check for each row of a large transaction, and two more sequence calls for those roles; not measured.
+
+## `RETURNING _version` was too low
+
+**Cause.** Most inserts skip the lookup of their key's tombstone, and capture corrects the version afterwards.
+
+**Fix.** Only a top-level `INSERT` or `COPY` without the word `RETURNING` and without a second statement may skip it.
+
+**Test.** `CaptureSessionIT.returningGivesTheStoredVersionOfADeletedKey`.
+
+**Cost.** The backend's CPU time in microseconds a row, in three alternating runs on a host with a load of up to 100:
+
+| Insert | Before | After | With a lookup for each row |
+|---|---|---|---|
+| 100,000 rows | 18.9, 14.9, 18.7 | 18.6, 15.4, 19.5 | 25.4, 19.5, 22.2 |
+| 100,000 rows with `RETURNING` | 19.6, 16.7, 18.0 | 26.2, 33.4, 27.4 | 28.5, 21.4, 26.2 |
+| One row | 265, 250, 209 | 199, 260, 253 | 281, 207, 288 |
+| One row with `RETURNING` | 259, 230, 232 | 280, 288, 251 | 266, 234, 262 |
+
+**Open.** A delete by the same statement has no tombstone yet, and a concurrent one can commit between the lookup and the index insert.
+`RETURNING` is computed before any trigger that could know. A function that a plain `INSERT` calls is not searched.

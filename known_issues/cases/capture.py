@@ -27,6 +27,25 @@ def check_migration_computes_inexact_value():
 
 
 @register_case
+def check_advisory_lock_delays_protected_insert():
+    """A session cannot block the inserts of a protected table by taking its advisory lock."""
+    with SmallCluster([HEAD], ITEM_SCHEMA, ["item"], "", ["item"]) as cluster, cluster.open_connection(HEAD) as connection:
+        cluster.run_sql(HEAD, ACQUISITION)
+        table_id = cluster.get_value(HEAD, "SELECT table_id FROM rowship.replicated_table WHERE token", is_admin=True)
+        connection.cursor().execute(f"SELECT pg_advisory_lock('rowship.table_token_lock'::regclass::int, {table_id})")
+        assert_equal(cluster.try_sql(HEAD, "SET lock_timeout = '1s'; INSERT INTO item VALUES (2)"), None, "the insert's error")
+
+
+@register_case
+def check_returning_version_of_replaced_row():
+    """`RETURNING _version` is the stored version if the statement also deletes the key."""
+    with SmallCluster([HEAD], ITEM_SCHEMA, ["item"], "INSERT INTO item VALUES (1);") as cluster:
+        returned_version = cluster.get_value(
+            HEAD, "WITH removed AS (DELETE FROM item RETURNING id) INSERT INTO item SELECT id FROM removed RETURNING _version")
+        assert_equal(returned_version, cluster.get_value(HEAD, "SELECT _version FROM item"), "the returned version")
+
+
+@register_case
 def check_trigger_copies_and_cascades():
     """An evicted row returns although one delete trigger both maintains a local copy and cascades."""
     schema = """

@@ -339,28 +339,6 @@ def check_restamped_orphan_control():
     return run_restamped_orphan(is_orphan=False)
 
 
-def run_returning_version(is_deleted_before):
-    with SmallCluster(("head",), ITEM_SCHEMA, ["item"], build_seed_sql(20) if is_deleted_before else "") as cluster:
-        cluster.run_sql("head", "DELETE FROM item")
-        returned = {key: cluster.get_value("head", f"INSERT INTO item VALUES ({key}, 'new') RETURNING _version") for key in range(1, 21)}
-        stored = dict(cluster.run_sql("head", "SELECT id, _version FROM item"))
-        differences = [(key, returned[key], stored[key]) for key in returned if returned[key] != stored[key]]
-        assert_true(not differences, f"{len(differences)} of 20 inserts returned another version; (id, returned, stored): {differences[:2]}")
-        return "20 inserts returned the stored version"
-
-
-@register_case
-def check_returning_version():
-    """`INSERT ... RETURNING _version` returns the stored version for a key that was deleted before."""
-    return run_returning_version(is_deleted_before=True)
-
-
-@register_case
-def check_returning_version_control():
-    """The same for new keys."""
-    return run_returning_version(is_deleted_before=False)
-
-
 def run_small_snapshot_relay(is_log_expired):
     cold_row_count = 200_000
     schema = ITEM_SCHEMA + "CREATE TABLE archive (id bigint PRIMARY KEY);"

@@ -65,13 +65,5 @@ def check_removed_table_keeps_offline_edit():
         cluster.assert_rows("SELECT id FROM note", [(1,)])
 
 
-@register_case
-def check_advisory_lock_delays_next_key():
-    """A session cannot block next_key() by taking its advisory lock."""
-    with SmallCluster(PAIR, ITEM_SCHEMA, ["item"]) as cluster, cluster.open_connection("head") as connection:
-        connection.cursor().execute("SELECT pg_advisory_lock('rowship.key_counter'::regclass::int, 0)")
-        assert_true(is_accepted(cluster, "head", "SET lock_timeout = '1s'; SELECT rowship.next_key()"), "next_key() waited for the lock")
-
-
 if __name__ == "__main__":
     sys.exit(run_cases(sys.argv[1:]))
