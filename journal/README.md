@@ -131,6 +131,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [L29](bug-L29-snapshot-before-table-token.md): a snapshot from before the upgrade ignored the table token.
 - [L30](bug-L30-skipped-return.md): a replica trigger destroyed a returning row.
 - [L40](bug-L40-empty-token-cascade.md): a token call without a write deleted local rows.
+- [L50](bug-L50-cascade-from-earlier-head.md): an office got the cascade triggers of 0.2.0 from its head office.
 - [S1](bug-S1-join-text.md): `join` ran users' text as SQL.
 - [S2](bug-S2-code-as-the-agent.md): an ordinary role ran code as the agent's role.
 - [S3](bug-S3-guard-escalation.md): the agent's role, and so any table's owner, became a superuser.
@@ -164,7 +165,9 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [C18](bug-C18-trigger-condition-operator.md): a replica trigger's `WHEN` clause stopped the upgrade.
 - [C19](bug-C19-trigger-pair.md): an evicted row never returned beside two trigger functions.
 - [C26](bug-C26-edits-after-revocation.md): an edit after a revocation could stop its office's channel.
+- [C30](bug-C30-frozen-xmin.md): migrations failed after 2^31 transactions.
 - [C31](bug-C31-expired-tree-row.md): a saved row of `tree.json` outlived its change.
+- [C50](bug-C50-script-parts.md): the head office accepted a script that no other office could parse.
 - [W1](bug-W1-trigger-reads-stale-row.md): a replica trigger read stale rows.
 - [W2](bug-W2-merge-hides-row.md): a merge in place hid an existing row from writers.
 - [W3](bug-W3-false-receipts.md): receipts confirmed what the destination lacked, and denied what it had.
@@ -183,15 +186,21 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W14](bug-W14-standby-dump.md): outbox truncation cancelled a dump on a standby.
 - [W14](bug-W14-decoded-filler-row.md): a logical slot decoded a filler row.
 - [W14](bug-W14-uninstall-tablespace.md): `uninstall` in a copy revoked the live agent's tablespace privilege.
+- [W14](bug-W14-unflagged-constraints.md): three kinds of constraint needed no `--allow-constraints`.
+- [W14](bug-W14-existing-subscriber.md): `table add` stops a subscriber that lacks the stamp columns (open).
 - [W15](bug-W15-flyway-repeatable.md): the Flyway recipe recorded a repeatable migration that ran nowhere.
 - [W16](bug-W16-receipt-of-format-1.md): a head office with 0.1.0 confirmed no receipt of a depot.
 - [W17](bug-W17-setval-outside-range.md): Django's `loaddata` failed on a key's sequence.
 - [W18](bug-W18-renumbered-composite-key.md): set-up and the upgrade renumbered each office's own invoices.
 - [W19](bug-W19-array-nulls.md): each delete failed under `array_nulls = off`.
 - [W26](bug-W26-late-retired-holder.md): a late row kept its retired holder.
+- [W30](bug-W30-moved-row.md): an old snapshot missed a row that a migration had moved.
 - [W35](bug-W35-reference-after-restore.md): after a restore, a reference to an existing key was refused.
 - [W37](bug-W37-conflicts-after-first-copy.md): applications saw no conflicts after a first copy.
 - [W36](bug-W36-adopted-resolution.md): an adopted resolution claimed a write that had lost.
+- [W50](bug-W50-date-default-beside-comment.md): a constant date was refused as a default.
+- [W51](bug-W51-temporary-table-name.md): a temporary table's name made valid writes fail.
+- [W52](bug-W52-sequence-increment.md): a migration's sequence increment took effect one call late.
 - [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
 - [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.
@@ -207,5 +216,6 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [T70](bug-T70-dropped-trigger.md): a dropped replica trigger kept its table on the slow path.
 - [X1](bug-X1-port-reservation.md): a local cluster failed with "Address already in use".
 - [X3](bug-X3-contradictions.md): the documents contradicted each other.
+- [X5](bug-X5-key-under-view.md): `table add` printed a statement that fails under a view.
 
 [experiments/unfinished](experiments/unfinished) has fixes that the whole suite has not run.

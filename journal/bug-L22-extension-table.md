@@ -11,3 +11,12 @@
 **Test.** `MigrationReplayIT.refusesToAddATableOfAnExtension`.
 
 **Cost.** A network that replicates such a table must remove it before another office joins.
+
+## Changes to a table that was removed with `--allow-offline` (open)
+
+They stay at their origin, and every office lists them in `rowship.discarded_value`. No fix keeps the option's meaning. When the command
+returns, the head office's table is a plain one, which its owner can edit, alter or drop, and it has no stamps. A late change then
+cannot be told from a concurrent one. Applying it would overwrite a local edit silently, or bring back a deleted row, and the late
+changes of two offices would have no common winner. Keeping the stamps and capture until the last office has answered is correct, and is
+what the command does without the option. This is argued, not built.
+The same holds for a change that is saved after the command's wait: it is concurrent with the removal.

@@ -10,3 +10,6 @@ their schema, so a temporary relation cannot hide them.
 **Test.** `RoleIsolationIT.acceptsATemporaryTableWhoseNameIsInNoSearchPath`.
 
 **Cost.** A scan of the users' functions in a session that has such a table.
+
+**A related lead is no bug.** The name guard refuses an untrusted role's `CREATE TYPE mode`. With such a type, PostgreSQL takes
+`mode() WITHIN GROUP (ORDER BY a_text)` for a cast and fails, so the type can break a table's function.

@@ -1,11 +1,11 @@
-"""Migrations, `table add` and upgrades."""
+"""Migrations."""
 
 import sys
-import re
-import time
-from pathlib import Path
+from concurrent.futures import ThreadPoolExecutor
 
-from harness import ITEM_SCHEMA, ROWSHIP, assert_equal, register_case, run_cases
+import psycopg2
+
+from harness import CheckFailed, assert_equal, register_case, run_cases
 from operator_tools import BRANCH, SmallCluster, poll_condition
 
 SCAN_SCHEMA = """
@@ -15,115 +15,82 @@ CREATE TABLE scan_default PARTITION OF scan DEFAULT;
 NEW_PARTITION = "CREATE TABLE scan_2028 PARTITION OF scan FOR VALUES IN (2028);"
 
 
-def run_orphan_cleanup(year):
+def run_conditional_copy(year):
     with SmallCluster(BRANCH[:2], SCAN_SCHEMA + "CREATE TABLE local_note (scan_id bigint);", ["scan"]) as cluster:
         cluster.assert_converged()
         cluster.cut_link("hub-1")
-        cluster.run_sql("hub-1", f"INSERT INTO scan VALUES (1, {year}), (2, 2020); INSERT INTO local_note VALUES (1), (2)")
-        result = cluster.apply_migration(NEW_PARTITION + "DELETE FROM local_note WHERE scan_id NOT IN (SELECT id FROM scan);", check=False)
+        cluster.run_sql("hub-1", f"INSERT INTO scan VALUES (1, {year}); INSERT INTO local_note VALUES (0)")
+        cluster.apply_migration(NEW_PARTITION + "DO 'BEGIN IF EXISTS (TABLE local_note) THEN INSERT INTO local_note SELECT id FROM scan; END IF; END'")
         cluster.heal_link("hub-1")
-        cluster.assert_converged(20)
-        assert_equal(cluster.run_sql("hub-1", "TABLE local_note ORDER BY 1"), [(1,), (2,)], "local_note at hub-1")
-        return f"schema apply exited with {result.returncode}"
+        cluster.assert_converged()
+        assert_equal(cluster.run_sql("hub-1", "TABLE local_note ORDER BY 1"), [(0,), (1,)], "local_note at hub-1")
 
 
 @register_case
-def check_migration_deletes_local_rows():
-    """A migration that deletes orphaned local rows keeps those whose parents are in the default partition."""
-    return run_orphan_cleanup(2028)
+def check_migration_branch_copies_no_rows():
+    """A branch that only hub-1 reaches copies the rows that the migration moves to a new partition."""
+    run_conditional_copy(2028)
 
 
 @register_case
-def check_migration_deletes_local_rows_control():
+def check_migration_branch_copies_no_rows_control():
     """The same if no row belongs to the new partition."""
-    return run_orphan_cleanup(2027)
+    run_conditional_copy(2027)
 
 
-def run_report_across_partition_move(year):
-    with SmallCluster(BRANCH[:2], SCAN_SCHEMA, ["scan"]) as cluster:
+def run_function_across_partition_move(year):
+    function = f"CREATE FUNCTION count_scans() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT count(*) FROM scan WHERE year = {year}); END';"
+    with SmallCluster(BRANCH[:2], SCAN_SCHEMA + function, ["scan"]) as cluster:
         cluster.assert_converged()
         cluster.cut_link("hub-1")
         cluster.run_sql("hub-1", f"INSERT INTO scan VALUES (1, {year})")
         cluster.apply_migration(NEW_PARTITION)
-        with cluster.open_connection("hub-1") as connection:
-            cursor = connection.cursor()
-            cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        with ThreadPoolExecutor() as executor, cluster.open_connection("hub-1") as lock_holder:
+            lock_holder.cursor().execute("SELECT pg_advisory_lock(1)")
+            row_count = executor.submit(cluster.get_value, "hub-1", "SELECT CASE WHEN pg_advisory_xact_lock(1)::text = '' THEN count_scans() END")
+            poll_condition(lambda: cluster.get_value("hub-1", "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"), 120)
             cluster.heal_link("hub-1")
-            poll_condition(lambda: cluster.get_value("hub-1", "SELECT to_regclass('scan_2028')"), 20)
-            cursor.execute(f"SELECT (SELECT count(*) FROM scan), (SELECT count(*) FROM scan WHERE year = {year})")
-            assert_equal(cursor.fetchone(), (1, 1), "the row count without and with the condition on year")
+            poll_condition(lambda: cluster.get_value("hub-1", "SELECT to_regclass('scan_2028')"), 120)
+            lock_holder.cursor().execute("SELECT pg_advisory_unlock(1)")
+            assert_equal(row_count.result(), 1, "the result of count_scans()")
 
 
 @register_case
-def check_report_misses_moved_row():
-    """A REPEATABLE READ transaction finds a saved row that a migration moves out of the default partition."""
-    run_report_across_partition_move(2028)
+def check_stable_function_misses_moved_row():
+    """A STABLE function finds a saved row that a migration moves out of the default partition during its statement."""
+    run_function_across_partition_move(2028)
 
 
 @register_case
-def check_report_misses_moved_row_control():
+def check_stable_function_misses_moved_row_control():
     """The same for a row that stays in the default partition."""
-    run_report_across_partition_move(2027)
+    run_function_across_partition_move(2027)
 
 
-def run_table_add(hub_predicate):
-    with SmallCluster(BRANCH[:2], ITEM_SCHEMA + "CREATE TABLE invoice (id bigint PRIMARY KEY, code text, state text);", ["item"]) as cluster:
-        cluster.run_sql("head", "CREATE UNIQUE INDEX ON invoice (code) WHERE state = 'open'")
-        cluster.run_sql("hub-1", f"CREATE UNIQUE INDEX ON invoice (code) WHERE {hub_predicate}")
-        cluster.run_command("table", "add", "invoice")
-        if cluster.run_command("wait", "--timeout", "15s", check=False).returncode != 0:
-            return "the migration waits at hub-1"
-        cluster.run_sql("head", "INSERT INTO invoice VALUES (1, 'A', 'paid')", "INSERT INTO invoice VALUES (2, 'A', 'open')")
-        cluster.assert_converged(20)
-        time.sleep(10)
-        print({office: cluster.run_sql(office, "SELECT id FROM invoice") for office in cluster.offices})
-        cluster.assert_rows("SELECT id FROM invoice ORDER BY 1", [(1,), (2,)])
-
-
-@register_case
-def check_added_index_predicate():
-    """`table add` fails at an office whose unique index has another predicate."""
-    return run_table_add("state <> 'void'")
+def run_column_rename(seeded_kind):
+    schema = """CREATE TABLE item (id bigint PRIMARY KEY); CREATE TABLE rate (id bigint PRIMARY KEY, kind text); CREATE TABLE contract (name text);
+        CREATE FUNCTION is_contended(kind text) RETURNS boolean LANGUAGE plpgsql
+        AS $$ BEGIN IF kind = 'spot' THEN RETURN false; END IF; RETURN EXISTS (SELECT FROM public.contract WHERE name = kind); END $$;"""
+    with SmallCluster(BRANCH[:2], schema, ["item"]) as cluster:
+        cluster.run_sql("head", f"INSERT INTO rate VALUES (1, '{seeded_kind}')")
+        cluster.run_command("table", "add", "rate", "--token", "--token-condition", "public.is_contended(kind)")
+        cluster.apply_migration("ALTER TABLE contract RENAME name TO title", check=False)
+        try:
+            cluster.run_sql("head", "INSERT INTO rate VALUES (2, 'annual')")
+        except psycopg2.errors.UndefinedColumn as error:
+            raise CheckFailed(f"an insert fails after the migration: {error.diag.message_primary}") from error
 
 
 @register_case
-def check_added_index_predicate_control():
-    """With equal predicates, both offices have both rows."""
-    return run_table_add("state = 'open'")
-
-
-def run_erasure(drops_column):
-    schema = "CREATE TABLE customer (id bigint PRIMARY KEY, name text, phone text);"
-    with SmallCluster(BRANCH[:2], schema, ["customer"], "INSERT INTO customer VALUES (1, 'seed');") as cluster:
-        cluster.assert_converged()
-        cluster.cut_link("hub-1")
-        cluster.run_sql("hub-1", "UPDATE customer SET phone = 'personal data'")
-        cluster.run_sql("head", "UPDATE customer SET name = 'personal data'")
-        cluster.heal_link("hub-1")
-        cluster.assert_converged()
-        if drops_column:
-            cluster.apply_migration("ALTER TABLE customer DROP phone")
-            cluster.assert_converged()
-        runbook = (Path(ROWSHIP).parent.parent / "docs" / "runbooks.md").read_text()
-        scripts = re.findall(r"(?s)```sql\n(.*?)```", runbook[runbook.index("## Erase"):])
-        cluster.run_sql("head", scripts[0])
-        cluster.assert_converged()
-        for office in cluster.offices:
-            cluster.run_sql(office, *scripts[1:], is_admin=True)
-        time.sleep(135)
-        cluster.assert_rows("SELECT losing_row FROM rowship.conflict UNION ALL SELECT row_values FROM rowship.discarded_value", [])
+def check_condition_branch_reads_renamed_column():
+    """A migration is refused if it renames a column that a token_condition reads in a branch which the first row does not take."""
+    run_column_rename("spot")
 
 
 @register_case
-def check_erasure_keeps_discarded_value():
-    """The erasure runbook removes a customer's value of a dropped column."""
-    run_erasure(True)
-
-
-@register_case
-def check_erasure_keeps_discarded_value_control():
-    """The same without the migration."""
-    run_erasure(False)
+def check_condition_branch_reads_renamed_column_control():
+    """The same if the first row takes that branch."""
+    run_column_rename("annual")
 
 
 if __name__ == "__main__":

@@ -4,9 +4,9 @@ import subprocess
 import sys
 import time
 
-from harness import assert_equal, assert_true, build_random_text_sql, format_line, register_case, run_cases, run_writers
+from harness import CheckFailed, assert_equal, assert_true, build_random_text_sql, format_line, register_case, run_cases, run_writers
 from reports_support import (
-    HEAD, HUB, Refused, add_tables, create_cluster, create_other_database, poll_condition,
+    HEAD, HUB, add_tables, create_cluster, create_other_database, poll_condition,
     start_standby)
 
 
@@ -84,7 +84,7 @@ def run_subscriber_case(column_list):
         if poll_condition(lambda: cluster.run_sql("warehouse", "TABLE invoice", is_admin=True), 15):
             return "the subscriber has the row"
         error_count = cluster.get_value("warehouse", "SELECT apply_error_count FROM pg_stat_subscription_stats")
-        raise AssertionError(f"the subscriber lacks the row after {error_count} apply errors; table add printed: {output}")
+        raise CheckFailed(f"the subscriber lacks the row after {error_count} apply errors; table add printed: {output}")
 
 
 @register_case
