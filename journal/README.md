@@ -201,6 +201,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W50](bug-W50-date-default-beside-comment.md): a constant date was refused as a default.
 - [W51](bug-W51-temporary-table-name.md): a temporary table's name made valid writes fail.
 - [W52](bug-W52-sequence-increment.md): a migration's sequence increment took effect one call late.
+- [W71](bug-W71-moved-replaced-row.md): a conflict whose token had moved showed no replaced row.
 - [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
 - [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.

@@ -150,7 +150,12 @@ BEGIN
       'conflict %s is provisional: its row may return when this office has applied the earlier changes of the others', conflict_id);
   ELSIF conflict.moved_conflict_id IS NOT NULL THEN
     PERFORM rowship.resolve_conflict(conflict.moved_conflict_id, keep, winning_change);
-    PERFORM rowship.insert_resolutions(ARRAY[conflict_id], keep);
+    IF rowship.insert_resolutions(ARRAY[conflict_id], keep) > 0 THEN
+      SELECT CASE moved.resolved_winning_row WHEN 'null' THEN '{}' ELSE moved.resolved_winning_row END
+        || jsonb_build_object('_origin', moved.resolved_winning_origin, '_edited_at', moved.resolved_winning_edited_at)
+      INTO winner FROM rowship.get_resolvable_conflict(conflict.moved_conflict_id) moved;
+      PERFORM rowship.log_replaced_rows(conflict.relation, keep, ARRAY[conflict_id], '{0}', ARRAY[winner], ARRAY[saves_loser]);
+    END IF;
     RETURN;
   END IF;
   winner := rowship.lock_stamped_row(conflict.relation, conflict.row_key, saves_loser);
