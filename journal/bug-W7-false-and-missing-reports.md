@@ -8,6 +8,8 @@
 | `row_key` differed between offices | It was formatted in the session's time zone | A key with a time zone is formatted in UTC |
 | A foreign key that was added during an exchange was not checked | The keys were read at its start | They are read under the final lock |
 | A token move reopened an accepted orphan, and an acceptance hid a later loss of another parent | The ID follows from the change ID | The head office passes the resolution on to the new entry, and deletes it when the parents are back |
+| The restore of the head office's dump deleted the acceptances at every office (found by the tester of the core) | The dump's orphans kept the foreign key from being created, which looked like a repair | The head office records the table's foreign keys with each orphan, and ends an acceptance only if they all still exist |
+| An acceptance that arrived after the token had moved was not passed on (same tester) | The old entry was deleted at the move | It stays, hidden, while the moved entry is open |
 
 Putting the foreign key into the ID was rejected, because offices of 0.2.0 would disagree. Only the head office writes, so the offices make no
 conflicts in `rowship.resolution`; tokens cannot move without it anyway.

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
 import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
 
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.operations.conflict.ConcurrentEdits;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
 /** Token moves and invitations change no collision's winner, and undo no resolution. */
@@ -23,7 +25,7 @@ class ProtectedViolationIT {
                 customer_id int REFERENCES customer, payer_id int REFERENCES customer)
               """)
           .withSeed(
-              "INSERT INTO customer SELECT generate_series(1, 3); INSERT INTO account SELECT n, true FROM generate_series(1, 5) n");
+              "INSERT INTO customer SELECT generate_series(1, 5); INSERT INTO account SELECT n, true FROM generate_series(1, 9) n");
 
   private static void acquireToken(String office, int id) throws SQLException {
     cluster.execute(
@@ -55,6 +57,59 @@ class ProtectedViolationIT {
             + ", 'winner'); DELETE FROM account WHERE id = 2");
     cluster.waitUntilConverged();
     assertEverywhere(cluster, "SELECT id FROM account WHERE id IN (1, 2)");
+  }
+
+  @Test
+  void conflictThatWasReadBeforeItsTokenMovedShowsTheReplacedRow() throws Exception {
+    evictProtectedRow(6);
+    long conflictId = cluster.queryLong("head", selectOpen("conflict_id", 6));
+    acquireToken("head", 6);
+    cluster.execute("head", "SELECT rowship.resolve_conflict(" + conflictId + ", 'loser')");
+    cluster.waitUntilConverged();
+    assertEverywhere(
+        cluster,
+        "SELECT replaced_row ->> 'id' FROM rowship.conflict WHERE conflict_id = " + conflictId,
+        "7");
+  }
+
+  @Test
+  void acceptanceOfAnOrphanMayArriveAfterItsTokenHasMoved() throws Exception {
+    editConcurrently(
+        cluster,
+        "DELETE FROM customer WHERE id = 4",
+        "UPDATE account SET customer_id = 4 WHERE id = 8");
+    String conflictId = cluster.queryString("depot", selectOpen("conflict_id", 8));
+    try (Connection application = cluster.connect("head")) {
+      application.setAutoCommit(false);
+      Sql.execute(application, "SELECT rowship.resolve_conflict(" + conflictId + ", 'winner')");
+      acquireToken("depot", 8);
+      cluster.waitUntilValue("head", selectOpen("conflict_id <> " + conflictId, 8), "t");
+      application.commit();
+    }
+    cluster.waitUntilValue(
+        "depot", "SELECT state FROM rowship.conflict WHERE row_key = '{\"id\": 8}'", "resolved");
+  }
+
+  /** The restore of a dump with orphans omits the foreign key too. */
+  @Test
+  void acceptanceOfAnOrphanOutlastsTheForeignKeyOfTheHeadOffice() throws Exception {
+    editConcurrently(
+        cluster,
+        "DELETE FROM customer WHERE id = 5",
+        "UPDATE account SET customer_id = 5 WHERE id = 9");
+    cluster.execute("depot", selectOpen("rowship.resolve_conflict(conflict_id, 'winner')", 9));
+    cluster.waitUntilConverged();
+    String state = "SELECT state FROM rowship.conflict WHERE row_key = '{\"id\": 9}'";
+    cluster.execute("head", "ALTER TABLE account DROP CONSTRAINT account_customer_id_fkey");
+    try {
+      cluster.waitUntilValue("head", "SELECT EXISTS (" + state + ")", "f");
+      cluster.waitUntilConverged();
+      assertThat(cluster.queryString("depot", state)).isEqualTo("resolved");
+    } finally {
+      cluster.execute(
+          "head",
+          "ALTER TABLE account ADD FOREIGN KEY (customer_id) REFERENCES customer NOT VALID");
+    }
   }
 
   @Test

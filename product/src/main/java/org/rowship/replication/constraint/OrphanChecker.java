@@ -6,46 +6,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
-import org.rowship.platform.database.WireType;
 import org.rowship.replication.constraint.Evictor.Version;
 import org.rowship.replication.constraint.TableConstraints.ForeignKey;
 import org.rowship.replication.constraint.ViolationStore.Entry;
 import org.rowship.replication.constraint.ViolationStore.Scope;
 import org.rowship.storage.store.ChangeRelation;
-import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.TombstoneStore;
 import org.rowship.storage.store.WinnerReader;
 
 /** Logs the rows of one table whose foreign key has no parent. The rows themselves stay. */
 final class OrphanChecker {
-
-  /**
-   * An orphan's ID follows from its change ID. So the head office passes an acceptance on to the
-   * entry that a token transfer has made. It ends that of a row whose parents are back, which may
-   * lose one again.
-   */
-  private static final String UPDATE_ACCEPTANCES =
-      """
-      WITH accepted AS (
-        SELECT r.conflict_id, r.keep, r.resolved_at, r.resolved_by, u.is_stored, (
-          SELECT n.conflict_id FROM rowship.violation n WHERE (n.table_id, n.cause, n.key) = (v.table_id, v.cause, v.key)
-            AND n.edited_at = v.edited_at AND n.token_epoch > v.token_epoch ORDER BY n.token_epoch DESC LIMIT 1) AS moved_id
-        FROM %s, LATERAL (SELECT * FROM rowship.violation v
-            WHERE (v.table_id, v.cause, v.key, v.origin, v.counter) = (u.table_id, 'orphan', u.key, u.origin, u.counter) OFFSET 0) v,
-          LATERAL (SELECT * FROM rowship.resolution r WHERE r.conflict_id = v.conflict_id OFFSET 0) r
-        WHERE EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0)),
-      ended AS (DELETE FROM rowship.resolution WHERE conflict_id = ANY (ARRAY(SELECT conflict_id FROM accepted WHERE is_stored = 1))),
-      unlogged AS (DELETE FROM rowship.replaced_row WHERE conflict_id = ANY (ARRAY(SELECT conflict_id FROM accepted WHERE is_stored = 1)))
-      INSERT INTO rowship.resolution (conflict_id, keep, resolved_at, resolved_by)
-      SELECT moved_id, keep, resolved_at, resolved_by FROM accepted WHERE moved_id IS NOT NULL ON CONFLICT DO NOTHING
-      """;
-
   private final Connection connection;
   private final TableConstraints table;
   private final ViolationStore violations;
@@ -90,9 +67,14 @@ final class OrphanChecker {
 
   /** Deletes the entries of rows that are no longer orphans, and reports the certain ones. */
   void settleOrphans(VersionVector applied, int officeId) throws SQLException {
-    violations.forEachPage(Scope.ALL, page -> settlePage(page, applied, officeId));
+    OrphanAcceptances acceptances = OrphanAcceptances.createAtHeadOffice(connection, table);
+    violations.forEachPage(Scope.ALL, page -> settlePage(page, applied, officeId, acceptances));
     // The first pass can add entries.
-    violations.forEachPage(Scope.UNREPORTED, page -> settlePage(page, applied, officeId));
+    violations.forEachPage(
+        Scope.UNREPORTED, page -> settlePage(page, applied, officeId, acceptances));
+    if (acceptances != null) {
+      acceptances.passOnAcceptances();
+    }
     if (hasLocalDelete) {
       // The delete may be a local change of the orphan's primary key, which is not queued.
       for (ForeignKey key : table.foreignKeys()) {
@@ -101,7 +83,11 @@ final class OrphanChecker {
     }
   }
 
-  private void settlePage(List<Entry> page, VersionVector applied, int officeId)
+  private void settlePage(
+      List<Entry> page,
+      VersionVector applied,
+      int officeId,
+      @Nullable OrphanAcceptances acceptances)
       throws SQLException {
     Result result = findOrphans(page.stream().map(Entry::change).toList());
     Set<Version> orphans = result.orphans().stream().map(Version::new).collect(Collectors.toSet());
@@ -127,26 +113,11 @@ final class OrphanChecker {
     // A local edit of an orphan's other columns is not queued, and leaves it an orphan.
     logOrphans(
         result.orphans().stream().filter(row -> !logged.contains(new Version(row))).toList());
-    updateAcceptances(cleared);
-    violations.deleteEntries(cleared);
-  }
-
-  private void updateAcceptances(List<Change> cleared) throws SQLException {
-    if (!cleared.isEmpty()) {
-      Set<Version> stored =
-          new RowStore(connection, table.schemaVersion())
-              .readStamps(cleared, false).stream().map(Version::new).collect(Collectors.toSet());
-      ChangeRelation relation =
-          new ChangeRelation(cleared)
-              .withRowKey()
-              .withId()
-              .withNumber(
-                  "is_stored", WireType.INT4, row -> stored.contains(new Version(row)) ? 1 : 0);
-      // The replica role would keep the writes from the other offices.
-      Sql.execute(connection, "SET LOCAL session_replication_role = origin");
-      Sql.update(
-          connection, UPDATE_ACCEPTANCES.formatted(relation.toSql()), relation.getParameters());
-      Sql.execute(connection, "SET LOCAL session_replication_role = replica");
+    if (acceptances == null) {
+      violations.deleteEntries(cleared);
+    } else {
+      acceptances.recordForeignKeys(result.orphans());
+      acceptances.closeEntries(cleared);
     }
   }
 

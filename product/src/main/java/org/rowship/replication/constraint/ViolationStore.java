@@ -251,7 +251,7 @@ final class ViolationStore {
     }
   }
 
-  private void updateEntries(ChangeRelation relation, String assignments, String filter)
+  void updateEntries(ChangeRelation relation, String assignments, String filter)
       throws SQLException {
     executeUpdate("UPDATE " + tableName + " t SET " + assignments + " FROM ", relation, filter);
   }
