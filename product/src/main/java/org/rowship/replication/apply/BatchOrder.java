@@ -73,6 +73,12 @@ final class BatchOrder implements ApplyPipeline.RowOrder {
     keys = new KeyHashes(edits);
     keysPublished.countDown();
     List<Blocker> blockers = findBlockers(edits);
+    if (scheduled.getLockPolicy().isQueued()) {
+      // The LockMonitor cannot see these unlimited waits, so they precede the first row lock.
+      for (Blocker blocker : blockers) {
+        awaitPredecessor(blocker.batch());
+      }
+    }
     BitSet pending = new BitSet(edits.size());
     pending.set(0, edits.size());
     int minEditCount = 1;
