@@ -10,9 +10,11 @@
 | Each evicting transaction examined all unreported evictions | It examines its own |
 | `a = x OR a IS NULL AND x IS NULL` used no index and no hash | One branch for each combination of nulls in the first four columns; a shadow uses a window |
 | A batch of swaps was bisected down to single swaps | If its net effect collides and a key repeats, its changes are written in order, by the loop that replica triggers use |
+| An `ANALYZE` during the apply transaction recorded no rows for `rowship.violation`. The monitor then scanned it as the outer relation, and `ANY` became a join filter | The monitor disables sequential scans like apply, except to find the children of removed parents. The import test now sets such statistics |
 
 **Open.** `secondary_index_probe`: with stale statistics, the planner probes a smaller non-unique index instead of the primary key. A row
-comparison would exclude that index, but before PostgreSQL 18 it scans all entries that share the first key column. It was not built.
+comparison would exclude that index, but before PostgreSQL 18 it scans all entries that share the first key column. `BETWEEN` on the last key column would
+raise that index's estimate, but prunes no hash partition, and does nothing against an index on the first column. Neither was built.
 
 **Tests.** The last four of `CollisionRecoveryIT`. Three count rows read, statements or subtransactions; one imports 40,000 colliding rows.
 

@@ -240,6 +240,12 @@ class CollisionRecoveryIT {
     editConcurrently(cluster, insert.formatted(100_000), insert.formatted(200_000));
     assertEverywhere(
         cluster, "SELECT count(*) || ' ' || min(id) FROM parcel WHERE id > 100000", "40000 200001");
+    // An ANALYZE during the apply transaction leaves these statistics.
+    cluster.executeAsAdmin(
+        "head",
+        """
+        ALTER TABLE rowship.violation SET (autovacuum_enabled = off);
+        UPDATE pg_class SET reltuples = 0, relpages = 100 WHERE oid = 'rowship.violation'::regclass""");
     cluster.execute("head", "DELETE FROM parcel WHERE id > 100000");
     cluster.waitUntilConverged();
     assertEverywhere(

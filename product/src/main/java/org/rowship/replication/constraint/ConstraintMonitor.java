@@ -40,9 +40,12 @@ public final class ConstraintMonitor {
   /** Limits the time spent on open violations to a fifth. */
   private static final int PAUSE_FACTOR = 4;
 
-  /** Like an apply transaction, it gives way to applications. */
+  /**
+   * Like an apply transaction, it gives way to applications and probes an index for each key. A
+   * table that was analyzed while its rows were uncommitted would be scanned as the outer relation.
+   */
   private static final String SETTINGS =
-      "SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = 100; SET LOCAL plan_cache_mode = force_custom_plan; SET CONSTRAINTS ALL IMMEDIATE";
+      "SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = 100; SET LOCAL plan_cache_mode = force_custom_plan; SET LOCAL enable_seqscan = off; SET CONSTRAINTS ALL IMMEDIATE";
 
   /** Lock timeouts are expected under contention, so fewer failures than this are not reported. */
   private static final int REPORTED_FAILURE_COUNT = 10;
@@ -222,6 +225,8 @@ public final class ConstraintMonitor {
             .map(Check::dependencyVector)
             .reduce(DependencyVector.EMPTY, DependencyVector::union);
     if (group.get(0).foreignKey() != null) {
+      // The referencing columns may have no index.
+      Sql.execute(connection, "SET LOCAL enable_seqscan = on");
       for (ForeignKey key : table.foreignKeys()) {
         if (key.name().equals(group.get(0).foreignKey())) {
           checks.addReferencingRows(table.schemaVersion(), key, checkIds, dependencyVector);

@@ -191,8 +191,10 @@ final class ViolationStore {
     ChangeRelation relation = new ChangeRelation(changes).withRowKey();
     Sql.update(
         connection,
-        "UPDATE %s.conflict_entry t SET is_examined = false FROM %s%s AND t.is_head AND t.is_examined"
-            .formatted(schemaVersion.getSideSchema(), relation.toSql(), ChangeRelation.KEY_MATCH),
+        // In a plain join, the partial index on is_head could be scanned whole as the outer
+        // relation.
+        "UPDATE %s SET is_examined = false WHERE ctid = ANY (ARRAY(SELECT t.ctid FROM %s, LATERAL (SELECT ctid FROM %1$s t WHERE (t.table_id, t.key) = (u.table_id, u.key) AND t.is_head AND t.is_examined OFFSET 0) t))"
+            .formatted(schemaVersion.getSideSchema() + ".conflict_entry", relation.toSql()),
         relation.getParameters());
   }
 
@@ -209,7 +211,7 @@ final class ViolationStore {
       updateEntries(
           new ChangeRelation(changes),
           "is_head = false",
-          "NOT EXISTS (SELECT FROM %s d WHERE (d.compact_key, d.origin, d.counter) = (%s, t.origin, t.counter))"
+          "NOT EXISTS (SELECT FROM %s d WHERE (d.compact_key, d.origin, d.counter) = (%s, t.origin, t.counter) OFFSET 0)"
               .formatted(tombstones.getName(), tombstones.compactImage("t.key")));
       deleteEntries(changes, "NOT t.is_head AND NOT t.is_reported");
       requeueMerges(changes);
