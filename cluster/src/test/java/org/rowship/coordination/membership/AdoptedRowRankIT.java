@@ -45,17 +45,30 @@ class AdoptedRowRankIT {
     assertThat(cluster.queryStrings("head", "SELECT name FROM item WHERE id <= 3"))
         .containsExactly("first", "first", "first");
     cluster.waitUntilValue("head", "SELECT max(name) FROM item WHERE id = 4", "late");
+
+    cluster.runCommand("office", "retire", "office3").assertSuccess();
+    try (Connection connection = new Database(getUrl("office3")).connectWithDefaults()) {
+      Sql.execute(
+          connection, "DELETE FROM item WHERE id = 1; UPDATE item SET name = 'own' WHERE id = 2");
+    }
+    runAgent(
+        "office3", "SELECT count(*) = 2 FROM rowship.conflict WHERE losing_office = 'office3'");
+    assertThat(cluster.queryStrings("head", "SELECT name FROM item WHERE id <= 3"))
+        .containsExactly("first", "first", "first");
+  }
+
+  private static String getUrl(String name) {
+    return cluster
+        .getOffice("head")
+        .getServer()
+        .getAdminUrl()
+        .replaceFirst("/\\w+(\\?|$)", "/" + name + "$1");
   }
 
   private void adoptRows(int officeId, String rows, String completionQuery) throws Exception {
     String name = "office" + officeId;
     cluster.executeAsAdmin("head", "CREATE DATABASE " + name);
-    String url =
-        cluster
-            .getOffice("head")
-            .getServer()
-            .getAdminUrl()
-            .replaceFirst("/\\w+(\\?|$)", "/" + name + "$1");
+    String url = getUrl(name);
     try (Connection connection = new Database(url).connectWithDefaults()) {
       Sql.execute(connection, SCHEMA + "; INSERT INTO item VALUES " + rows);
     }
@@ -77,6 +90,11 @@ class AdoptedRowRankIT {
             "--adopt")
         .assertSuccess();
     runRowship("office", "adopt", "--directory=" + directory).assertSuccess();
+    runAgent(name, completionQuery);
+  }
+
+  private void runAgent(String name, String completionQuery) throws Exception {
+    Path directory = root.resolve(name);
     Process agent = CommandResult.startAgent(directory, directory.resolve("agent.log"));
     try {
       cluster.waitUntilValue("head", completionQuery, "t");

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.Segment;
+import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
+import org.rowship.storage.log.VersionVectorStore;
 
 /**
  * Publishes the approved rows that were set aside. Their change IDs are stored with them, so the
@@ -51,15 +53,22 @@ public final class AdoptionPublisher {
         Sql.queryLongs(
             connection,
             "SELECT origin FROM rowship.approved_adoption, rowship.local_state WHERE has_rows");
+    // The rows of an earlier adoption are the network's.
+    VersionVector networkChanges =
+        origins.isEmpty()
+            ? VersionVector.EMPTY
+            : VersionVectorStore.APPLIED
+                .read(connection)
+                .filterOrigins(origin -> !origins.contains(origin));
     for (long origin : origins) {
-      publishOrigin(catalog, headId, origin);
+      publishOrigin(catalog, headId, origin, networkChanges);
     }
   }
 
-  private void publishOrigin(Catalog catalog, int headId, long origin)
+  private void publishOrigin(Catalog catalog, int headId, long origin, VersionVector networkChanges)
       throws SQLException, InterruptedException, ExecutionException {
     for (List<Change> page = readPage(origin, 0); !page.isEmpty(); ) {
-      publishPage(catalog, headId, page);
+      publishPage(catalog, headId, page, networkChanges);
       long lastCounter = page.get(page.size() - 1).id().counter();
       Sql.update(
           connection,
@@ -83,7 +92,8 @@ public final class AdoptionPublisher {
     return counters.isEmpty() ? List.of() : rows.readPage(counters.get(0) - 1);
   }
 
-  private void publishPage(Catalog catalog, int headId, List<Change> page)
+  private void publishPage(
+      Catalog catalog, int headId, List<Change> page, VersionVector networkChanges)
       throws SQLException, InterruptedException, ExecutionException {
     long origin = page.get(0).id().origin();
     List<Change> changes = new ArrayList<>();
@@ -96,6 +106,6 @@ public final class AdoptionPublisher {
     demoted.appendSegment(
         origin,
         Segment.collectCounters(page),
-        DemotedRank.rankBelowStoredRows(connection, catalog, changes));
+        DemotedRank.rankBelowStoredRows(connection, catalog, changes, networkChanges));
   }
 }

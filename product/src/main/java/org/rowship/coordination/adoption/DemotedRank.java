@@ -9,6 +9,7 @@ import java.util.Map;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.change.Stamp;
+import org.rowship.core.version.VersionVector;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.RowStore;
@@ -22,10 +23,15 @@ public final class DemotedRank {
   private DemotedRank() {}
 
   /**
-   * Dates each change before the stored version of its row, if another office's demotion is that.
+   * Dates each change before the stored version of its row, unless that is a demotion of the same
+   * office which is not in {@code networkChanges}.
+   *
+   * @param networkChanges what the demoted office had in its own log, such as the rows that it once
+   *     adopted
    */
   public static List<Change> rankBelowStoredRows(
-      Connection connection, Catalog catalog, List<Change> demoted) throws SQLException {
+      Connection connection, Catalog catalog, List<Change> demoted, VersionVector networkChanges)
+      throws SQLException {
     Map<RowKey, Stamp> storedStamps = new HashMap<>();
     for (List<Change> group : Change.groupByTable(demoted)) {
       SchemaVersion schemaVersion = catalog.getTable(group.get(0).key().tableId()).schemaVersion();
@@ -37,13 +43,21 @@ public final class DemotedRank {
       }
     }
     return demoted.stream()
-        .map(change -> rankBelow(change, storedStamps.getOrDefault(change.key(), change.stamp())))
+        .map(
+            change ->
+                rankBelow(
+                    change,
+                    storedStamps.getOrDefault(change.key(), change.stamp()),
+                    networkChanges))
         .toList();
   }
 
-  private static Change rankBelow(Change change, Stamp stored) {
+  private static Change rankBelow(Change change, Stamp stored, VersionVector networkChanges) {
     Stamp stamp = change.stamp();
-    if (stored.id().getOfficeId() == stamp.id().getOfficeId() || stored.compareTo(stamp) > 0) {
+    boolean isOwnEarlierEdit =
+        stored.id().getOfficeId() == stamp.id().getOfficeId()
+            && !networkChanges.contains(stored.id());
+    if (isOwnEarlierEdit || stored.compareTo(stamp) > 0) {
       return change;
     }
     Stamp earlier =

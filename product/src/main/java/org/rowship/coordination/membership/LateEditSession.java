@@ -65,6 +65,7 @@ public final class LateEditSession implements LinkListener {
   /** The peer's changes of active offices that those have lost. */
   private VersionVector lostChanges = VersionVector.EMPTY;
 
+  private VersionVector peerLogged = VersionVector.EMPTY;
   private VersionVector stated = VersionVector.EMPTY;
 
   /** Asks the active offices what they have. */
@@ -138,7 +139,8 @@ public final class LateEditSession implements LinkListener {
     List<Message> messages = MessageCodec.decodeFrame(decompressor.decompressFrame(frame));
     for (Message message : messages) {
       if (message instanceof Message.Hello hello) {
-        findLostChanges(hello.logged());
+        peerLogged = hello.logged();
+        findLostChanges();
       } else if (message instanceof Message.SnapshotOffer offer) {
         answerOffer(offer.withheld());
       } else if (message instanceof Message.SnapshotMessage snapshotMessage) {
@@ -160,8 +162,7 @@ public final class LateEditSession implements LinkListener {
     return !(messages.get(0) instanceof Message.Acknowledgement);
   }
 
-  private void findLostChanges(VersionVector peerLogged)
-      throws InterruptedException, ExecutionException {
+  private void findLostChanges() throws InterruptedException, ExecutionException {
     VersionVector relayed = peerLogged.subtract(stated).filterOrigins(origin -> !isRetired(origin));
     VersionVector unknown = subtractLogged(relayed);
     stateChanges(relayed.subtract(unknown));
@@ -294,7 +295,8 @@ public final class LateEditSession implements LinkListener {
             .toList();
     return pool.call(
         connection ->
-            DemotedRank.rankBelowStoredRows(connection, local.catalogs().get(), demotedChanges));
+            DemotedRank.rankBelowStoredRows(
+                connection, local.catalogs().get(), demotedChanges, peerLogged));
   }
 
   /** States each demoted change under its original ID too, so that it is not sent again. */
