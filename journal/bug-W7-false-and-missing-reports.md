@@ -10,6 +10,7 @@
 | A token move reopened an accepted orphan, and an acceptance hid a later loss of another parent | The ID follows from the change ID | The head office passes the resolution on to the new entry, and deletes it when the parents are back |
 | The restore of the head office's dump deleted the acceptances at every office (found by the tester of the core) | The dump's orphans kept the foreign key from being created, which looked like a repair | The head office records the table's foreign keys with each orphan, and ends an acceptance only if they all still exist |
 | An acceptance that arrived after the token had moved was not passed on (same tester) | The old entry was deleted at the move | It stays, hidden, while the moved entry is open |
+| A second acceptance failed with `23505` if two offices had made the first (same tester) | The late office's logged winner outlived the acceptance | An acceptance logs no winner, which is the orphan itself |
 
 Putting the foreign key into the ID was rejected, because offices of 0.2.0 would disagree. Only the head office writes, so the offices make no
 conflicts in `rowship.resolution`; tokens cannot move without it anyway.

@@ -51,6 +51,7 @@ FROM rowship.conflict_log e
   LEFT JOIN rowship.resolution r USING (conflict_id)
   LEFT JOIN LATERAL (
     SELECT * FROM rowship.replaced_row_log p WHERE r.conflict_id IS NOT NULL AND p.conflict_id = r.conflict_id AND p.row_index = 0
+      AND e.kind <> 'foreign_key_violation'
     ORDER BY p.result_epoch DESC, p.result_version DESC, p.result_edited_at DESC, p.resolver_origin DESC LIMIT 1) p ON true
 -- DuplicateLosers withdraws an entry by that time.
 WHERE (e.is_reported OR e.is_head AND e.colliders IS NOT NULL) AND r.resolved_at IS DISTINCT FROM 'epoch';

@@ -172,7 +172,10 @@ BEGIN
     PERFORM rowship.resolve_conflict(conflict_id, keep, winning_change);
     RETURN;
   END IF;
-  PERFORM rowship.log_replaced_rows(conflict.relation, keep, ARRAY[conflict_id], '{0}', ARRAY[winner], ARRAY[saves_loser]);
+  -- An orphan is its own winner, and can be accepted again after its acceptance has ended.
+  IF conflict.kind <> 'foreign_key_violation' THEN
+    PERFORM rowship.log_replaced_rows(conflict.relation, keep, ARRAY[conflict_id], '{0}', ARRAY[winner], ARRAY[saves_loser]);
+  END IF;
   IF saves_loser THEN
     PERFORM rowship.save_loser(conflict, row_exists);
   END IF;

@@ -113,6 +113,32 @@ class ProtectedViolationIT {
   }
 
   @Test
+  void orphanThatTwoOfficesHadAcceptedCanBeAcceptedAgain() throws Exception {
+    cluster.execute("head", "INSERT INTO customer VALUES (21)");
+    editConcurrently(
+        cluster,
+        "DELETE FROM customer WHERE id = 21",
+        "INSERT INTO account (id, is_protected, customer_id) VALUES (21, false, 21)");
+    String state = "SELECT state FROM rowship.conflict WHERE row_key = '{\"id\": 21}'";
+    String accept = selectOpen("rowship.resolve_conflict(conflict_id, 'winner')", 21);
+    cluster.cutLink("depot");
+    cluster.execute("depot", accept);
+    cluster.execute("head", accept + "; INSERT INTO customer VALUES (21)");
+    cluster.waitUntilValue("head", "SELECT EXISTS (" + state + ")", "f");
+    cluster.healLink("depot");
+    cluster.waitUntilConverged();
+
+    cluster.execute(
+        "head",
+        """
+        ALTER TABLE account DROP CONSTRAINT account_customer_id_fkey; DELETE FROM customer WHERE id = 21;
+        ALTER TABLE account ADD FOREIGN KEY (customer_id) REFERENCES customer NOT VALID""");
+    cluster.waitUntilValue("depot", state, "open");
+    cluster.execute("depot", accept);
+    assertThat(cluster.queryString("depot", state)).isEqualTo("resolved");
+  }
+
+  @Test
   void invitationKeepsTheRank() throws Exception {
     evictProtectedRow(3);
     String invitation = cluster.getDirectory().resolve("invitation").toString();
