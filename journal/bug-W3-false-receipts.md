@@ -5,6 +5,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | True for an asynchronous commit that a backend's crash had lost | Crash recovery under the same postmaster keeps the origin | A receipt also has the checkpointer's start time, which each recovery changes |
+| True at the head office for an asynchronous commit that a crash then lost | The head office confirmed its own receipts at once | A receipt has the WAL insert position, and counts once that is flushed or the agent has logged it |
 | True in `INSERT ... RETURNING` | The guard looked for a lock on the outbox, which a statement takes at its end | It also looks for write locks on replicated tables |
 | True after the head office's restore | An earlier response confirmed a new receipt | A response counts only for receipts that precede its request |
 | Never true over a round trip above 5 s | Late responses were discarded | They count for 2 minutes |
@@ -13,5 +14,5 @@
 
 **Test.** `ReceiptIT`.
 
-**Cost.** A receipt's text has a third number. Receipts of 0.2.0 keep their confirmations, and an unconfirmed one becomes null.
+**Cost.** A receipt's text has two more numbers. At the head office, `has_reached` can be false until the next flush. Receipts of 0.2.0 keep their confirmations, and an unconfirmed one becomes null.
 A transaction whose write to a replicated table matched no row is refused too.

@@ -7,6 +7,9 @@ RETURN (SELECT (extract(epoch FROM max(backend_start)) * 1000000)::bigint FROM p
 -- Returns a receipt for all transactions that have committed at this office.
 CREATE OR REPLACE FUNCTION rowship.create_receipt() RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  -- The head office is its own destination, and has a commit once the WAL is flushed up to here.
+  insert_position numeric := pg_current_wal_insert_lsn() - '0/0';
 BEGIN
   -- A running statement has locked its table, and not yet the outbox.
   IF pg_current_xact_id_if_assigned() IS NOT NULL AND EXISTS (
@@ -16,25 +19,26 @@ BEGIN
     RAISE active_sql_transaction USING MESSAGE = 'this transaction has uncommitted changes to a replicated table',
       HINT = 'Commit first. A receipt covers the transactions that committed before it.';
   END IF;
-  RETURN rowship.get_origin() || '/' || nextval('rowship.receipt_counter') || '/' || rowship.get_crash_epoch();
+  RETURN concat_ws('/', rowship.get_origin(), nextval('rowship.receipt_counter'), rowship.get_crash_epoch(), insert_position);
 END $$;
 
 -- Returns null if the receipt was unconfirmed when the database restarted, since a restore may have lost its transactions.
 CREATE OR REPLACE FUNCTION rowship.has_reached(destination text, receipt text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  numbers numeric[] := regexp_match(receipt, '^([0-9]{1,19})/([0-9]{1,19})(?:/([0-9]{1,19}))?$');
+  numbers numeric[] := regexp_match(receipt, '^([0-9]{1,19})/([0-9]{1,19})(?:/([0-9]{1,19})/([0-9]{1,20}))?$');
 BEGIN
   IF (destination IN ('parent', 'head')) IS NOT TRUE THEN
     RAISE invalid_parameter_value USING MESSAGE = format('destination is %L, expected ''parent'' or ''head''', destination);
   ELSIF div(numbers[1], 1::bigint << 48) IS DISTINCT FROM rowship.get_office_id() THEN
     RAISE invalid_parameter_value USING MESSAGE = format('receipt is %L, expected a result of rowship.create_receipt() at this office', receipt);
   END IF;
-  RETURN EXISTS (SELECT FROM rowship.confirmed_receipt c
+  RETURN EXISTS (SELECT FROM (SELECT *, 0 AS crash_epoch FROM rowship.confirmed_receipt UNION ALL TABLE rowship.confirmed_epoch_receipt) c
       WHERE c.origin = numbers[1]::bigint AND c.destination = has_reached.destination AND c.last_number >= numbers[2]
         AND c.crash_epoch = coalesce(numbers[3], 0))
     OR CASE WHEN numbers[1] = rowship.get_origin() AND numbers[3] = rowship.get_crash_epoch()
-      THEN EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0) END;
+      THEN EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0)
+        AND pg_current_wal_flush_lsn() - '0/0' >= numbers[4] END;
 END $$;
 
 -- Returns false after the timeout. Without a receipt, it waits for all transactions that have committed.

@@ -1,3 +1,4 @@
--- See rowship.get_crash_epoch. A receipt of release 0.2.0 has none, which counts as 0.
-ALTER TABLE rowship.confirmed_receipt ADD crash_epoch bigint NOT NULL DEFAULT 0,
-  DROP CONSTRAINT confirmed_receipt_pkey, ADD PRIMARY KEY (origin, destination, crash_epoch);
+-- Like confirmed_receipt, which keeps the receipts of release 0.2.0. See rowship.get_crash_epoch.
+-- Waiting calls of that release lock their table until the agent confirms them, so an upgrade cannot alter it.
+CREATE TABLE rowship.confirmed_epoch_receipt (LIKE rowship.confirmed_receipt, crash_epoch bigint NOT NULL,
+  PRIMARY KEY (origin, destination, crash_epoch));

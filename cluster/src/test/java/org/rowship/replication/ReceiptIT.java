@@ -92,6 +92,26 @@ class ReceiptIT {
   }
 
   @Test
+  void headOfficeConfirmsAnAsynchronousCommitOnceItIsFlushed() throws Exception {
+    cluster.kill("head", ProcessKind.AGENT);
+    try (Connection connection = cluster.connect("head")) {
+      Sql.execute(connection, "SET synchronous_commit = off");
+      for (int id = 500; id < 510; id++) {
+        String insertLsn =
+            Sql.queryString(
+                connection,
+                "INSERT INTO item VALUES (?) RETURNING pg_current_wal_insert_lsn()",
+                id);
+        assertThat(Sql.queryBoolean(connection, WAIT, "head", "2 min", null)).isTrue();
+        assertThat(
+                Sql.queryBoolean(
+                    connection, "SELECT pg_current_wal_flush_lsn() > ?::pg_lsn", insertLsn))
+            .isTrue();
+      }
+    }
+  }
+
+  @Test
   void newReceiptIgnoresWhatTheHeadOfficeHadBeforeItsRestore() throws Exception {
     cluster.execute("head", "INSERT INTO item VALUES (40, 1)");
     cluster.waitUntilConverged();

@@ -135,7 +135,7 @@ public final class Receipts {
     if (number > 0) {
       Sql.update(
           connection,
-          "INSERT INTO rowship.confirmed_receipt VALUES (?, ?, ?, ?) ON CONFLICT (origin, destination, crash_epoch) DO UPDATE SET last_number = excluded.last_number",
+          "INSERT INTO rowship.confirmed_epoch_receipt VALUES (?, ?, ?, ?) ON CONFLICT (origin, destination, crash_epoch) DO UPDATE SET last_number = excluded.last_number",
           replication.getOrigin(),
           destination,
           number,
