@@ -14,3 +14,7 @@ Capturing the write was not built: the role would also have skipped the table's 
 **Test.** `CaptureSessionIT.triggerCannotWriteInTheReplicaRoleOfASubscription`.
 
 **Cost.** A longer `WHEN` clause in each applied statement; not measured.
+
+**Sibling.** A tester of clients found that a replica trigger could `TRUNCATE` a replicated table at one office. The ordinary guard
+does not fire in the replica role, and the guard of nested writes omitted that event. It now has it.
+`InternalWriteIT.replicaTriggerCannotTruncateAReplicatedTable` shows it.

@@ -27,7 +27,7 @@ RETURN (SELECT bool_and(EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid
 -- a dependency, a trigger or a conventional name shows its use.
 CREATE OR REPLACE FUNCTION rowship.get_key_sequences(tables regclass[])
 RETURNS TABLE (sequence regclass, relation regclass, column_name name, is_assignable boolean, is_bound boolean)
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
   WITH unique_column AS MATERIALIZED (
     SELECT attrelid, attnum, attname, relname, base_oid::regtype AS type,
       NOT atthasdef AND attidentity = '' AS lacks_default,
@@ -111,7 +111,7 @@ $$;
 
 -- Returns the columns that hold 64-bit keys once the tables replicate: generated keys, and all that references them.
 CREATE OR REPLACE FUNCTION rowship.get_global_key_columns(tables regclass[])
-RETURNS TABLE (relation regclass, column_name name, source text) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+RETURNS TABLE (relation regclass, column_name name, source text) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
   WITH RECURSIVE assigned AS (SELECT * FROM rowship.get_key_sequences(tables) WHERE is_assignable),
   reference AS MATERIALIZED (
     SELECT rowship.get_column_root(tables, conrelid, c.attname) AS child, c.attname AS child_column,

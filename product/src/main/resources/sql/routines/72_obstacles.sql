@@ -104,7 +104,7 @@ $$;
 
 -- Returns the sequences that would give the same unique value at two offices.
 CREATE OR REPLACE FUNCTION rowship.find_sequence_obstacles(tables regclass[], is_bound_only boolean) RETURNS TABLE (message text, fix text)
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
   SELECT format('the sequence %1$s may feed %2$s, and gives the same values at each office; use rowship.next_key(), '
       'or an unbounded sequence that is OWNED BY a bigint column; if equal values are harmless, run COMMENT ON SEQUENCE %1$s IS ''rowship: local''',
     sequence, string_agg(format('%s.%I', relation, column_name), ', ' ORDER BY relation::text, column_name)), NULL
@@ -126,7 +126,7 @@ $$;
 
 -- Names the functions that may break. Their bodies are searched for words, so an operator has to read them.
 CREATE OR REPLACE FUNCTION rowship.find_function_warnings(tables regclass[]) RETURNS SETOF text
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
   WITH routine AS MATERIALIZED (
     SELECT p.oid, prorettype, body, pg_get_function_arguments(p.oid) || ' ' || coalesce(pg_get_function_result(p.oid), '') AS signature
     FROM pg_proc p, lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc)) body

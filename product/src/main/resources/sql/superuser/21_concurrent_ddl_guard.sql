@@ -21,7 +21,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION rowship.check_concurrent_ddl(query text, schemas name[]) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
   command text := rowship.strip_comments(query);
   identifier constant text := $r$(?:(?:U&)?(?:"[^"]*")+(?: ?UESCAPE ?'.')?|[^ ".()*]+)$r$;

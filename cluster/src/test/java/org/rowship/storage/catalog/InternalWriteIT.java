@@ -16,6 +16,7 @@ import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** Replica triggers do not take Rowship's own writes for an application's. */
 class InternalWriteIT {
@@ -98,6 +99,43 @@ class InternalWriteIT {
     cluster.execute("head", "INSERT INTO parcel VALUES (41)");
     cluster.execute("head", "SET array_nulls = off; DELETE FROM parcel");
     cluster.waitUntilValue("depot", AUDIT, "INSERT DELETE");
+  }
+
+  @Test
+  void nestedDeleteIsCapturedWithoutArrayNulls() throws Exception {
+    cluster.execute("head", "INSERT INTO parcel VALUES (42)");
+    cluster.execute(
+        "head",
+        """
+        CREATE TEMPORARY TABLE request (id int);
+        CREATE FUNCTION pg_temp.delete_parcels() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM public.parcel; RETURN NULL; END';
+        CREATE TRIGGER delete_parcels AFTER INSERT ON request EXECUTE FUNCTION pg_temp.delete_parcels();
+        SET array_nulls = off; INSERT INTO request VALUES (1)
+        """);
+    cluster.waitUntilValue("depot", AUDIT, "INSERT DELETE");
+  }
+
+  @Test
+  void replicaTriggerCannotTruncateAReplicatedTable() throws Exception {
+    cluster.execute("head", "INSERT INTO rate VALUES (43)");
+    cluster.waitUntilConverged();
+    cluster.execute(
+        "depot",
+        """
+        CREATE FUNCTION truncate_rates() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN TRUNCATE public.rate; RETURN NULL; END';
+        CREATE TRIGGER truncate_rates AFTER INSERT ON parcel FOR EACH ROW EXECUTE FUNCTION truncate_rates();
+        ALTER TABLE parcel ENABLE REPLICA TRIGGER truncate_rates
+        """);
+    try {
+      cluster.execute("head", "INSERT INTO parcel VALUES (43)");
+      Waits.waitUntilAsserted(
+          () -> assertThat(cluster.readAgentLog("depot")).contains("TRUNCATE on the replicated"));
+    } finally {
+      cluster.execute("depot", "DROP TRIGGER truncate_rates ON parcel");
+    }
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM rate WHERE id = 43")).isOne();
+    cluster.execute("head", "DELETE FROM rate WHERE id = 43");
   }
 
   @Test
