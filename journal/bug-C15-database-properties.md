@@ -13,4 +13,7 @@ that are missing. It replaces only an owner that is a superuser, and no setting 
 
 **Test.** `RestoredEditsIT.restoredDumpRegainsDatabaseOwnerAndSettings`.
 
+**Second fix.** The same tester ran `rowship upgrade` between the restore and the agent's start, which created the table again.
+The command now keeps a table that a superuser owns. `RestoredDumpUpgradeIT.upgradeCommandKeepsTheRecordedOwner` shows it.
+
 **Limit.** A dump from before `rowship upgrade` has no record. `ALTER DATABASE ... OWNER TO` lets its migration continue.

@@ -1,8 +1,14 @@
 -- Without it: a restored dump lacks the database's owner, privileges and settings, so migrations can fail
 -- pg_dump omits these without --create, so this table carries them. The agent's role must not be able to write it.
 DROP FUNCTION IF EXISTS rowship.synchronize_database_properties();
-DROP TABLE IF EXISTS rowship.database_property;
-CREATE TABLE rowship.database_property (
+DO $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_catalog.pg_class c JOIN pg_catalog.pg_roles r ON r.oid = c.relowner
+      WHERE c.oid = pg_catalog.to_regclass('rowship.database_property') AND NOT r.rolsuper) THEN
+    DROP TABLE rowship.database_property;
+  END IF;
+END $$;
+CREATE TABLE IF NOT EXISTS rowship.database_property (
   database_id text NOT NULL,
   kind text NOT NULL CHECK (kind IN ('owner', 'privilege', 'setting')),
   -- Null for all roles.
