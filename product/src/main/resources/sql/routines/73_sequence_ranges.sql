@@ -62,20 +62,20 @@ BEGIN
 END $$;
 
 -- For tables that already replicate. A sequence stays as it is if its use is a guess, or a column is too narrow for the range.
+CREATE OR REPLACE FUNCTION rowship.find_missing_bound_ranges(tables regclass[]) RETURNS SETOF regclass
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY SELECT missing.sequence FROM (
+    SELECT sequence, array_agg(relation) AS relations FROM rowship.get_key_sequences(tables) JOIN pg_sequence s ON seqrelid = sequence
+    WHERE is_bound AND NOT rowship.has_office_range(s) GROUP BY sequence HAVING bool_and(is_assignable)) missing
+  WHERE NOT EXISTS (SELECT FROM rowship.get_global_key_columns(missing.relations) JOIN pg_attribute ON attrelid = relation AND attname = column_name
+    WHERE (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype));
+END $$;
+
 CREATE OR REPLACE FUNCTION rowship.assign_bound_ranges(tables regclass[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  missing record;
 BEGIN
-  FOR missing IN
-    SELECT sequence, array_agg(relation) AS relations FROM rowship.get_key_sequences(tables) JOIN pg_sequence s ON seqrelid = sequence
-    WHERE is_bound AND NOT rowship.has_office_range(s) GROUP BY sequence HAVING bool_and(is_assignable)
-  LOOP
-    IF NOT EXISTS (SELECT FROM rowship.get_global_key_columns(missing.relations) JOIN pg_attribute ON attrelid = relation AND attname = column_name
-        WHERE (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype)) THEN
-      PERFORM rowship.assign_sequence_range(missing.sequence);
-    END IF;
-  END LOOP;
+  PERFORM rowship.assign_sequence_range(sequence) FROM rowship.find_missing_bound_ranges(tables) sequence;
 END $$;
 
 -- A base backup, a dump and a standby lack the slot, until the agent has started.

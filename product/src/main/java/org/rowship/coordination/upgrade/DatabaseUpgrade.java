@@ -3,12 +3,15 @@ package org.rowship.coordination.upgrade;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.config.TableConfig;
+import org.rowship.platform.database.ScriptDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.AgentRole;
@@ -42,6 +45,8 @@ import org.rowship.storage.store.SurplusTombstones;
  *   <li>{@code upgrade/format3/before} and {@code upgrade/format3/after}: in each upgrade, before
  *       the routines are replaced and after the tables have their new triggers. The old triggers
  *       must work in between.
+ *   <li>{@code upgrade/format3/commands}: queries, before {@code after}. Each returns the commands
+ *       that are still needed, and each command locks one object in its own transaction.
  *   <li>{@code upgrade/before} and {@code upgrade/after}: ahead of those, in a database of format
  *       1.
  * </ul>
@@ -78,6 +83,9 @@ public final class DatabaseUpgrade {
   private final int officeId;
   private final Consumer<String> progress;
 
+  /** Each transaction starts with the timeout that the earlier ones have needed. */
+  private final Map<Duration, LockBackoff> backoffsByMaxTimeout = new HashMap<>();
+
   /** {@code connection} must exclude all agents, and is not usable for other work afterwards. */
   public DatabaseUpgrade(Connection connection, int officeId, Consumer<String> progress) {
     this.connection = connection;
@@ -90,8 +98,11 @@ public final class DatabaseUpgrade {
     // The replica role turns off the DDL guard.
     Sql.execute(connection, "SET session_replication_role = replica");
     if (StoredFormat.readVersion(connection) < FormatVersion.CURRENT) {
-      runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::upgradeOutbox);
-      runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::upgradeSharedObjects);
+      runTransaction(MAX_TABLE_LOCK_TIMEOUT, this::upgradeOutbox);
+      if (StoredFormat.readVersion(connection) == 2) {
+        upgradeSideTables();
+      }
+      runTransaction(MAX_TABLE_LOCK_TIMEOUT, this::upgradeSharedObjects);
     }
     Catalog catalog = CatalogReader.readCatalog(connection);
     for (Table table : catalog.getTables()) {
@@ -101,6 +112,11 @@ public final class DatabaseUpgrade {
     }
     runTransaction(
         LockBackoff.DEADLOCK_SAFE_TIMEOUT, () -> SurplusTombstones.deleteTombstones(connection));
+    for (String script : ScriptDirectory.listScripts("upgrade/format3/commands")) {
+      for (String command : Sql.queryStrings(connection, Sql.readScript(script))) {
+        runTransaction(MAX_TABLE_LOCK_TIMEOUT, () -> Sql.execute(connection, command));
+      }
+    }
     runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::finishUpgrade);
     reportProgress("is complete");
   }
@@ -115,8 +131,22 @@ public final class DatabaseUpgrade {
     }
   }
 
+  /**
+   * Each script locks one table, which writers may hold. An agent of format 2 can use the result.
+   */
+  private void upgradeSideTables() throws SQLException, InterruptedException {
+    for (String script : ScriptDirectory.listScripts(SchemaScripts.TABLES)) {
+      runTransaction(
+          MAX_TABLE_LOCK_TIMEOUT,
+          () -> SchemaScripts.runNewScripts(connection, List.of(script), officeId));
+    }
+  }
+
   /** The version rises at once, because an earlier agent cannot use the result. */
   private void upgradeSharedObjects() throws SQLException {
+    // This only waits for the view's readers. LOCK TABLE would also lock the relations below it.
+    Sql.execute(connection, "ALTER VIEW rowship.conflict RESET (check_option)");
+    new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(connection);
     Sql.execute(connection, Sql.readScript("upgrade/pending_tables.sql"));
     if (StoredFormat.readVersion(connection) == 1) {
       Sql.execute(connection, Sql.readScript("upgrade/baseline.sql"));
@@ -135,9 +165,13 @@ public final class DatabaseUpgrade {
         == 0) {
       return;
     }
-    Sql.execute(connection, "LOCK TABLE " + table.name());
+    boolean hasFormat1Triggers = CaptureUpgrade.hasFormat1Triggers(connection, table);
+    // Calls that wait for this agent read rowship.office, so they must not delay its upgrade.
+    String lockMode =
+        table.isInternal() && !hasFormat1Triggers ? "SHARE ROW EXCLUSIVE" : "ACCESS EXCLUSIVE";
+    Sql.execute(connection, "LOCK TABLE %s IN %s MODE".formatted(table.name(), lockMode));
     new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(connection);
-    if (CaptureUpgrade.hasFormat1Triggers(connection, table)) {
+    if (hasFormat1Triggers) {
       CaptureUpgrade.upgradeTable(connection, table);
     }
     CaptureTriggers.install(connection, table, officeId);
@@ -176,7 +210,8 @@ public final class DatabaseUpgrade {
 
   private void runTransaction(Duration maxLockTimeout, Sql.Action transaction)
       throws SQLException, InterruptedException {
-    for (LockBackoff backoff = new LockBackoff(maxLockTimeout);
+    for (LockBackoff backoff =
+            backoffsByMaxTimeout.computeIfAbsent(maxLockTimeout, LockBackoff::new);
         !tryTransaction(backoff, transaction);
         backoff.waitForRetry(connection)) {
       reportProgress("waits for the locks of " + backoff.describeBlockers(connection));

@@ -21,7 +21,7 @@ public final class LockBackoff {
   /** Repeated attempts block applications for at most a sixth of the time. */
   private static final int DELAY_TO_TIMEOUT_RATIO = 5;
 
-  /** A prepared transaction has no process. */
+  /** A prepared transaction has no process. A call that waits for a receipt blocks no attempt. */
   private static final String BLOCKERS =
       """
       SELECT CASE WHEN l.pid IS NULL THEN format('a prepared transaction on %s (see pg_prepared_xacts)', min(l.relation::regclass::text))
@@ -30,6 +30,8 @@ public final class LockBackoff {
       WHERE d.datname = current_database() AND l.granted AND l.mode <> 'SIReadLock' AND c.relkind IN ('r', 'p', 'v')
         AND (l.pid IS NULL OR a.backend_type = 'client backend' AND a.xact_start < now() - ? * interval '1 ms')
         AND (c.relnamespace = 'rowship'::regnamespace OR coalesce(pg_partition_root(c.oid), c.oid) IN (SELECT relation FROM rowship.replicated_table))
+        AND NOT (c.relnamespace = 'rowship'::regnamespace
+          AND c.relname IN ('confirmed_receipt', 'confirmed_epoch_receipt', 'local_state', 'office', 'replicated_table'))
       GROUP BY l.pid ORDER BY min(a.xact_start) NULLS FIRST LIMIT 3
       """;
 
