@@ -144,8 +144,12 @@ public final class DatabaseUpgrade {
 
   /** The version rises at once, because an earlier agent cannot use the result. */
   private void upgradeSharedObjects() throws SQLException {
-    // This only waits for the view's readers. LOCK TABLE would also lock the relations below it.
-    Sql.execute(connection, "ALTER VIEW rowship.conflict RESET (check_option)");
+    // The first lock is the busiest. LOCK TABLE of the view would also lock the relations below it.
+    Sql.execute(
+        connection,
+        StoredFormat.readVersion(connection) == 1
+            ? "LOCK TABLE rowship.tombstone IN SHARE ROW EXCLUSIVE MODE"
+            : "ALTER VIEW rowship.conflict RESET (check_option)");
     new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(connection);
     Sql.execute(connection, Sql.readScript("upgrade/pending_tables.sql"));
     if (StoredFormat.readVersion(connection) == 1) {
