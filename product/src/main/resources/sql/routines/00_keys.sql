@@ -1,5 +1,11 @@
 -- The key generator. It can be installed before the rest, so that a column default can name it.
-CREATE SCHEMA IF NOT EXISTS rowship;
+DO $$
+BEGIN
+  -- IF NOT EXISTS would need the privilege to create it, which the agent lacks in a restored dump.
+  IF pg_catalog.to_regnamespace('rowship') IS NULL THEN
+    CREATE SCHEMA rowship;
+  END IF;
+END $$;
 GRANT USAGE ON SCHEMA rowship TO PUBLIC;
 CREATE SEQUENCE IF NOT EXISTS rowship.key_counter MAXVALUE 2251799813685247;
 

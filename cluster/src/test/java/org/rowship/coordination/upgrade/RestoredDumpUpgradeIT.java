@@ -1,0 +1,49 @@
+package org.rowship.coordination.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.coordination.membership.Backups;
+import org.rowship.testing.ReleasedVersion;
+import org.rowship.testing.TestCluster;
+
+/** A dump lacks the database's owner and privileges. */
+class RestoredDumpUpgradeIT {
+  private static final String OWNER =
+      "SELECT datdba::regrole FROM pg_database WHERE datname = current_database()";
+
+  private static TestCluster createCluster() {
+    return new TestCluster(
+        "head: {id: 1}\ndepot: {id: 2, parent: head}",
+        "item: {}",
+        "CREATE TABLE item (id int PRIMARY KEY)");
+  }
+
+  @Test
+  void upgradesWithoutThePrivilegeToCreateSchemas() throws Exception {
+    try (TestCluster cluster = createCluster().startReleased(ReleasedVersion.FORMAT_2)) {
+      Backups backups = new Backups(cluster, "depot");
+      backups.restoreDump(backups.createDump(), "postgres");
+      cluster.upgradeOffice("depot");
+
+      cluster.execute("head", "INSERT INTO item VALUES (1)");
+      cluster.waitUntilValue("depot", "SELECT count(*) FROM item", 1);
+    }
+  }
+
+  @Test
+  void upgradeCommandKeepsTheRecordedOwner() throws Exception {
+    try (TestCluster cluster = createCluster().start()) {
+      String owner = cluster.queryString("depot", OWNER);
+      assertThat(owner).isNotEqualTo("postgres");
+      Backups backups = new Backups(cluster, "depot");
+      backups.restoreDump(backups.createDump(), "postgres");
+
+      cluster.runCommand("upgrade", "--office", "depot").assertSuccess();
+
+      cluster.start("depot", ProcessKind.AGENT);
+      cluster.waitUntilValue("depot", OWNER, owner);
+    }
+  }
+}
