@@ -23,9 +23,10 @@ edit's ID, and overwrites it.
 
 The first fix compared this office's edit time with `detected_at`. A backward clock step defeats that, and the tester of operator
 tools showed that a restore or a rebuild does too, because the office logs its conflicts again. Skipping every winner with a higher
-version would be simpler, but leaves ordinary conflicts unresolved, as `ConsoleIT` showed.
+version would be simpler, but leaves ordinary conflicts unresolved, as `ConsoleIT` showed. The tester of that fix then restored a dump on a
+new server, whose transaction IDs are lower. So the entry also has the server's start time.
 
 **Test.** `BulkResolutionIT`. Its test of late entries first hid them by changing `is_head`, and failed whenever anti-entropy repaired
 that. It now makes them by real edits.
 
-**Cost.** More conflicts are left for individual review. The browser holds all IDs. Each entry has 8 more bytes.
+**Cost.** More conflicts are left for individual review. The browser holds all IDs. Each entry has 16 more bytes.

@@ -17,9 +17,10 @@ class BulkResolutionIT {
   static final TestCluster cluster =
       new TestCluster(
               TestCluster.CHAIN,
-              "stepped: {}\nrestored: {}\nskipped: {}\nlocked: {}\ncounted: {}",
+              "moved: {}\nstepped: {}\nrestored: {}\nskipped: {}\nlocked: {}\ncounted: {}",
               """
               CREATE TABLE restored (id int PRIMARY KEY, note text);
+              CREATE TABLE moved (id int PRIMARY KEY, note text);
               CREATE TABLE stepped (id int PRIMARY KEY, note text);
               CREATE TABLE skipped (id int PRIMARY KEY, note text);
               CREATE TABLE locked (id int PRIMARY KEY, note text);
@@ -28,6 +29,7 @@ class BulkResolutionIT {
           .withSeed(
               """
               INSERT INTO restored SELECT generate_series(1, 2);
+              INSERT INTO moved SELECT generate_series(1, 2);
               INSERT INTO stepped SELECT generate_series(1, 2);
               INSERT INTO skipped SELECT generate_series(1, 4);
               INSERT INTO locked SELECT generate_series(1, 2);
@@ -74,6 +76,18 @@ class BulkResolutionIT {
     cluster.start("head", ProcessKind.BOTH);
     cluster.waitUntilConverged();
     assertKeepsLaterEdit("restored");
+  }
+
+  @Test
+  void skipsALaterEditOnAServerWithLowerTransactionIds() throws Exception {
+    editAfterConflict("moved");
+    cluster.kill("head", ProcessKind.BOTH);
+    cluster.start("head", ProcessKind.BOTH);
+    // As after the restore of a dump on a new server.
+    cluster.executeAsAdmin("head", "UPDATE rowship.conflict_entry SET detection_xmin = '1000000'");
+    cluster.execute("head", "UPDATE moved SET note = 'other' WHERE id = 1");
+    cluster.execute("head", "UPDATE moved SET note = 'later edit' WHERE id = 1");
+    assertKeepsLaterEdit("moved");
   }
 
   private static void editAfterConflict(String table) throws Exception {

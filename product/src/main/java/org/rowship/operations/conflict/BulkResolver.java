@@ -24,7 +24,8 @@ public final class BulkResolver {
         rowship.get_stamped_row(t.relation, e.row_key) stamped_row,
         jsonb_to_record(stamped_row) w (_origin bigint, _version bigint, _token_epoch bigint)
       WHERE e.conflict_id = ANY (?) AND e.is_head AND e.row_values IS NOT NULL AND coalesce(w._token_epoch, 0) = e.token_epoch
-        AND (w._version = e.version OR w._origin = rowship.get_origin() AND rowship.is_row_older(t.relation, e.row_key, e.detection_xmin))
+        AND (w._version = e.version OR w._origin = rowship.get_origin()
+          AND e.detection_server_start = pg_postmaster_start_time() AND rowship.is_row_older(t.relation, e.row_key, e.detection_xmin))
         AND NOT EXISTS (
           SELECT FROM rowship.conflict_entry o WHERE (o.table_id, o.key) = (e.table_id, e.key) AND o.is_head AND o.conflict_id <> e.conflict_id
             AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = o.conflict_id) OFFSET 0)
