@@ -29,7 +29,7 @@ $$;
 
 -- Returns the statements that replace the actions of a foreign key with a trigger.
 CREATE OR REPLACE FUNCTION rowship.format_cascade_trigger(k pg_constraint) RETURNS text
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
   SELECT format(E'ALTER TABLE %1$s DROP CONSTRAINT %2$I, ADD CONSTRAINT %2$I %3$s;\n%4$s', k.conrelid::regclass, k.conname,
     regexp_replace(pg_get_constraintdef(k.oid), ' ON (UPDATE|DELETE) (CASCADE|SET (NULL|DEFAULT)( \([^)]*\))?)', '', 'g'),
     rowship.format_cascade_objects(k, k.confdeltype::text, k.confupdtype::text,
@@ -39,7 +39,7 @@ $$;
 -- Returns the triggers that the fix script of release 0.2.0 made, whose functions name tables and columns, with their
 -- replacements. The actions exist only in that text. A function that someone has rewritten is left alone.
 CREATE OR REPLACE FUNCTION rowship.find_outdated_cascades() RETURNS TABLE (message text, fix text)
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
   SELECT format('the cascade trigger %I on %s fails after a rename, and can delete local rows whose parent returns; replace it', tgname, tgrelid::regclass),
     format(E'DROP TRIGGER %I ON %s; DROP FUNCTION %s;\n%s', tgname, tgrelid::regclass, tgfoid::regprocedure, rowship.format_cascade_objects(k,
       CASE WHEN on_delete ~ '^DELETE' THEN 'c' WHEN on_delete ~ '= NULL$' THEN 'n' WHEN on_delete ~ '= DEFAULT$' THEN 'd' ELSE 'a' END,

@@ -116,6 +116,20 @@ class InternalWriteIT {
   }
 
   @Test
+  void routinesReadTheirBackslashesUnderAnySetting() throws Exception {
+    assertThat(
+            cluster.queryStrings(
+                "head",
+                """
+                SELECT proname FROM pg_proc WHERE starts_with(pronamespace::regnamespace::text, 'rowship')
+                  AND NOT 'standard_conforming_strings=on' = ANY (coalesce(proconfig, '{}')) AND EXISTS (
+                    SELECT FROM regexp_matches(prosrc, $p$--[^\\n]*|\\$(\\w*)\\$|E'(?:[^']|'')*'|('(?:[^']|'')*')$p$, 'g') token
+                    WHERE strpos(token[2], chr(92)) > 0)
+                """))
+        .isEmpty();
+  }
+
+  @Test
   void replicaTriggerCannotTruncateAReplicatedTable() throws Exception {
     cluster.execute("head", "INSERT INTO rate VALUES (43)");
     cluster.waitUntilConverged();
