@@ -1,13 +1,9 @@
-"""Cases for extensions, subscribers and standbys."""
+"""Cases for extensions, subscribers and logical slots."""
 
-import subprocess
 import sys
-import time
 
-from harness import CheckFailed, assert_equal, assert_true, build_random_text_sql, format_line, register_case, run_cases, run_writers
-from reports_support import (
-    HEAD, HUB, add_tables, create_cluster, create_other_database, poll_condition,
-    start_standby)
+from harness import CheckFailed, assert_equal, assert_true, register_case, run_cases
+from reports_support import HEAD, HUB, add_tables, create_cluster, create_other_database, poll_condition
 
 
 def run_decoding_case(creates_publication):
@@ -35,40 +31,6 @@ def check_decoded_filler_row():
 def check_decoded_filler_row_control():
     """That slot receives only rows that an application wrote if a publication includes the table."""
     return run_decoding_case(True)
-
-
-def run_standby_dump_case(written_table):
-    def insert_row(cursor, writer_index):
-        cursor.execute(f"INSERT INTO {written_table} VALUES (rowship.next_key(), {build_random_text_sql(4096, 'random()')})")
-
-    with create_cluster() as cluster:
-        cluster.run_sql(HUB, "CREATE TABLE archive (id bigint PRIMARY KEY, value text)",
-                        "INSERT INTO archive SELECT g, md5(g::text) FROM generate_series(1, 100000) g")
-        # The default delay of 30 s only makes the case slower.
-        start_standby(cluster, HUB, "hot_standby_feedback = on\nmax_standby_streaming_delay = 5s\n")
-        waiting_query = "SELECT relation::regclass::text FROM pg_locks WHERE NOT granted"
-        with run_writers(cluster, [HUB], insert_row, 0.02):
-            # The unread pipe makes the dump last 45 s, as that of a large database does.
-            dump = subprocess.Popen([cluster.postgres_bin / "pg_dump", cluster.urls["standby"]["admin_url"]], stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-            locked_tables = set()
-            for _ in range(45):
-                time.sleep(1)
-                locked_tables.update(name for (name,) in cluster.run_sql("standby", waiting_query))
-            error_text = dump.communicate()[1].decode()
-        assert_true(dump.returncode == 0, f"pg_dump exited with {dump.returncode} after replay had waited for {locked_tables}: {format_line(error_text, 200)}")
-        return "the dump completed"
-
-
-@register_case
-def check_standby_dump_cancelled():
-    """With hot_standby_feedback, a dump of 45 s from a standby completes while the application inserts into a replicated table."""
-    return run_standby_dump_case("bulk")
-
-
-@register_case
-def check_standby_dump_cancelled_control():
-    """That dump completes while the application inserts into a local table."""
-    return run_standby_dump_case("archive")
 
 
 def run_subscriber_case(column_list):

@@ -1,9 +1,8 @@
 """Functions for the cases of reports.py."""
 
-import subprocess
 import urllib.parse
 
-from harness import Cluster, ScenarioNotExercised, assert_exercised, find_free_ports, wait_until
+from harness import Cluster, ScenarioNotExercised, wait_until
 
 HEAD, HUB, DEPOT = "head", "hub-1", "depot-1"
 BULK_SCHEMA = "CREATE TABLE bulk (id bigint PRIMARY KEY, value text);"
@@ -22,10 +21,6 @@ def create_cluster(schema="", tables=(), seed="", offices=(HEAD, HUB), **options
 
 def get_application_role(cluster):
     return urllib.parse.urlsplit(cluster.urls[HEAD]["url"]).username
-
-
-def get_port(cluster, office):
-    return urllib.parse.urlsplit(cluster.urls[office]["url"]).port
 
 
 def get_output(result):
@@ -48,19 +43,6 @@ def poll_condition(predicate, timeout_seconds):
         return bool(wait_until(predicate, "a condition", timeout_seconds, ScenarioNotExercised))
     except ScenarioNotExercised:
         return False
-
-
-def start_standby(cluster, office, extra_settings=""):
-    """Starts a physical standby of office, which run_sql reaches under the name "standby". Returns its data directory."""
-    data_directory, (port,) = cluster.create_server_directory("standby"), find_free_ports(1)
-    cluster.run_client_program("pg_basebackup", cluster.urls[office]["admin_url"], "-D", data_directory, "--checkpoint=fast", "--no-sync")
-    (data_directory / "standby.signal").touch()
-    (data_directory / "postgresql.auto.conf").write_text(
-        f"port = {port}\nprimary_conninfo = '{cluster.urls[office]['admin_url']}'\n{extra_settings}")
-    subprocess.run(["chown", "-R", f"{cluster.server_owner.st_uid}:{cluster.server_owner.st_gid}", data_directory], check=True)
-    cluster.start_server(data_directory, cluster.postgres_bin)
-    cluster.urls["standby"] = {key: url.replace(f":{get_port(cluster, office)}/", f":{port}/") for key, url in cluster.urls[office].items()}
-    return data_directory
 
 
 def create_other_database(cluster, office, name):
