@@ -8,7 +8,9 @@ conflict, for as long as any transaction held a lock on a replicated table.
 **Cause.** The view hides the conflicts of a table with active row security. The first copy's guard is row security, and its removal
 needs an exclusive lock. The removal also stopped at the first locked table, so the later ones kept their policies.
 
-**Fix.** `readable_table` ignores the guard's row security, and the removal continues with the other tables.
+**Fix.** `readable_table` ignores the guard's row security, and each attempt at the removal starts at another table.
+
+**Rejected.** Trying every table in each attempt. The tester of this fix locked 30 tables, and the first copy then took minutes to end.
 
 **Wrong guess.** That the provisional row had returned or had been reported. The test's own queries ran as the superuser and saw it.
 

@@ -2,6 +2,7 @@ package org.rowship.replication.snapshot;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
@@ -22,6 +23,7 @@ final class GuardRemoval {
       "BEGIN; SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off; SET LOCAL deadlock_timeout = 1; SET LOCAL lock_timeout = 200";
 
   private int attemptCount;
+  private int failureCount;
   private boolean isRemoved;
 
   /** Takes an auto-commit connection, and returns whether no table has the policies any more. */
@@ -37,45 +39,29 @@ final class GuardRemoval {
     if (hasOldSnapshot && ++attemptCount <= MAX_DELAYED_ATTEMPT_COUNT) {
       return false;
     }
-    boolean isComplete = true;
-    // One table in each transaction, so that no application is a deadlock victim.
-    for (Table table : tables) {
-      isComplete &=
-          tryTransaction(
-              connection,
-              () -> {
-                FirstCopyGuard.removePolicies(connection, List.of(table));
-                if (hasOldSnapshot) {
-                  FirstCopyGuard.installPlannerCheck(connection, table);
-                }
-                Sql.execute(connection, TableExchange.KEEP_CATALOG_VERSION);
-              });
-    }
-    for (String ddl : hasOldSnapshot || !isComplete ? List.<String>of() : checkRemovals) {
-      isComplete &= tryTransaction(connection, () -> Sql.execute(connection, ddl));
-    }
-    return isComplete;
-  }
-
-  /** Returns false if {@code statements} have met a lock, and are rolled back. */
-  private static boolean tryTransaction(Connection connection, Statements statements)
-      throws SQLException {
+    // A table that stays locked must not keep the policies of the later ones.
+    Collections.rotate(tables, -failureCount);
     try {
-      Sql.execute(connection, BEGIN);
-      statements.run();
-      Sql.execute(connection, "COMMIT");
+      // One table in each transaction, so that no application is a deadlock victim.
+      for (Table table : tables) {
+        Sql.execute(connection, BEGIN);
+        FirstCopyGuard.removePolicies(connection, List.of(table));
+        if (hasOldSnapshot) {
+          FirstCopyGuard.installPlannerCheck(connection, table);
+        }
+        Sql.execute(connection, TableExchange.KEEP_CATALOG_VERSION + "; COMMIT");
+      }
+      for (String ddl : hasOldSnapshot ? List.<String>of() : checkRemovals) {
+        Sql.execute(connection, BEGIN + "; " + ddl + "; COMMIT");
+      }
       return true;
     } catch (SQLException e) {
       if (!SqlStates.isLockFailure(e)) {
         throw e;
       }
       Sql.execute(connection, "ROLLBACK");
+      failureCount++;
       return false;
     }
-  }
-
-  @FunctionalInterface
-  private interface Statements {
-    void run() throws SQLException;
   }
 }
