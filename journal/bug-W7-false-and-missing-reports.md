@@ -23,3 +23,6 @@ base. An accepted orphan still hides the loss of a second parent while the first
 **Tests.** `CollisionRecoveryIT`, `ProtectedViolationIT`. The foreign key during an exchange has none.
 
 **Cost.** Deleting an orphan makes its office scan the table once. Other offices show a moved orphan as open until the head office's resolution arrives.
+
+**A later race.** `HandoverIT` failed once under load: the merger had resolved a late edit's equal copy before `DuplicateLosers` saw it,
+so the copy stayed in the view as resolved. `DuplicateLosers` now withdraws such a resolution too, and that test has a step for it.

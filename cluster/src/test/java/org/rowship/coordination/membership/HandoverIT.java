@@ -55,6 +55,13 @@ class HandoverIT {
       assertThat(cluster.queryStrings(office, "SELECT losing_row ->> 'name' FROM rowship.conflict"))
           .containsExactly("late");
     }
+
+    // The merger can resolve an equal copy before it examines the duplicates.
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.executeAsAdmin("head", "UPDATE rowship.resolution SET resolved_at = now()");
+    cluster.start("head", ProcessKind.AGENT);
+    cluster.runCommand("wait").assertSuccess();
+    assertThat(cluster.queryLong(DEPOT, "SELECT count(*) FROM rowship.conflict")).isOne();
   }
 
   @Test

@@ -18,11 +18,15 @@ import org.rowship.storage.store.StoredChanges;
  * time {@code epoch}, so the conflict view omits it and retention deletes it at each office.
  */
 final class DuplicateLosers {
+  /** The merger resolves a copy that equals its original, if it meets the copy first. */
+  private static final String IS_MERGERS_RESOLUTION =
+      "r.resolved_by = 'rowship' AND r.keep = 'winner' AND r.resolved_at <> 'epoch'";
+
   private static final String PAGE =
       """
       SELECT conflict_id, table_id, key, origin, counter FROM rowship.conflict_entry e
       WHERE conflict_id > ? AND version = 0 AND NOT %s
-        AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id)
+        AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = e.conflict_id AND NOT (%s))
       ORDER BY conflict_id LIMIT 2000
       """;
 
@@ -39,7 +43,8 @@ final class DuplicateLosers {
     String query =
         PAGE.formatted(
             StoredChanges.getUnknownCondition(
-                duplicated.subtract(examined), "e.origin", "e.counter"));
+                duplicated.subtract(examined), "e.origin", "e.counter"),
+            IS_MERGERS_RESOLUTION);
     int resolutionCount = 0;
     for (List<Duplicate> page = readPage(connection, query, -1);
         !page.isEmpty();
@@ -65,7 +70,8 @@ final class DuplicateLosers {
     }
     return Sql.update(
         connection,
-        "INSERT INTO rowship.resolution (conflict_id, keep, resolved_at, resolved_by) SELECT unnest(?), 'winner', 'epoch', 'rowship' ON CONFLICT DO NOTHING",
+        "INSERT INTO rowship.resolution AS r (conflict_id, keep, resolved_at, resolved_by) SELECT unnest(?), 'winner', 'epoch', 'rowship' ON CONFLICT (conflict_id) DO UPDATE SET resolved_at = 'epoch' WHERE "
+            + IS_MERGERS_RESOLUTION,
         (Object) withdrawnIds.stream().mapToLong(Long::longValue).toArray());
   }
 
