@@ -23,14 +23,22 @@ the sequences and fails with `40001`. Otherwise the check is a constant in the p
 Refusing after every database start would also cover file copies. It would fail valid inserts after each plain restart, because
 applications keep reserved blocks of keys across it.
 
+## Text keys and unique columns
+
+The tester of operator tools found that the check covered only `bigint` columns of the primary key. A default such as
+`'INV-' || nextval(...)`, or a unique number, still repeated after the restore of a dump. The check now covers each `bigint` and text
+column of a unique index, also in an `UPDATE` that changes it. Of a text, it reads the trailing digits.
+`SequenceRangeIT.restoredSequenceGivesNoSavedTextKeyOrUniqueNumber` shows it.
+
 ## Still open
 
 - A restored file copy has its slot, so it cannot be told from a restart. Its sequences repeat until the agent starts. So do keys
-  that are not `bigint`, and those that were drawn before the agent's start and are inserted after it.
+  that were drawn before the agent's start and are inserted after it.
+  A file's change time would reveal a copy by `cp`, but not a disk snapshot, and a `chown` would imitate it; it was not built.
 - If the clock is set back with the disk, nothing in the office differs from its earlier run.
 
 In both, the rows meet as a logged conflict.
 
 **Tests.** `SequenceRangeIT.restoredSequenceGivesNoSavedKeyBeforeTheAgentStarts` and `countersAheadOfTheClockGiveNewKeysAfterEachRestore`.
 
-**Cost.** One constant condition in the stamp trigger of a table with a `bigint` key.
+**Cost.** One constant condition in the stamp trigger of a table with a unique `bigint` or text column.

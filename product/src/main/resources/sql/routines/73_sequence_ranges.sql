@@ -91,7 +91,7 @@ END $$;
 -- Returns whether a restored sequence has given key before it was advanced, which this function does.
 -- A column that no sequence feeds only refers to an existing key.
 CREATE OR REPLACE FUNCTION rowship.is_stale_key(key bigint, key_table regclass, key_column name) RETURNS boolean
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF key >> 44 <> rowship.get_office_id() << 7 OR NOT rowship.is_slot_missing()
       OR NOT EXISTS (SELECT FROM pg_sequence s WHERE rowship.has_office_range(s)) THEN
@@ -105,5 +105,19 @@ BEGIN
     WHERE relation = key_table AND column_name = key_column);
 END $$;
 
+-- The same for a text that ends with a sequence's value. That value has 16 to 19 digits, and a prefix can end with more.
+CREATE OR REPLACE FUNCTION rowship.has_stale_suffix(key text, key_table regclass, key_column name) RETURNS boolean
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  digits text := substring(right(key, 19) COLLATE "C" FROM '[0-9]*$');
+BEGIN
+  FOR digit_count IN 16 .. length(digits) LOOP
+    IF rowship.is_stale_key(least(right(digits, digit_count)::numeric, 9223372036854775807)::int8, key_table, key_column) THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
+END $$;
+
 REVOKE ALL ON FUNCTION rowship.assign_sequence_range, rowship.advance_sequence_ranges, rowship.assign_bound_ranges,
-  rowship.is_slot_missing, rowship.may_be_restored, rowship.is_stale_key FROM PUBLIC;
+  rowship.is_slot_missing, rowship.may_be_restored, rowship.is_stale_key, rowship.has_stale_suffix FROM PUBLIC;

@@ -218,6 +218,45 @@ final class SequenceRangeIT {
   }
 
   @Test
+  void restoredSequenceGivesNoSavedTextKeyOrUniqueNumber() throws Exception {
+    try (TestCluster office =
+        new TestCluster(
+                "head: {id: 1}",
+                "invoice: {}",
+                """
+                CREATE SEQUENCE code_seq; CREATE SEQUENCE invoice_number_seq;
+                CREATE TABLE invoice (code text PRIMARY KEY DEFAULT 'INV-7' || nextval('code_seq'), number bigint, note text);
+                CREATE UNIQUE INDEX ON invoice (number) WHERE note IS NULL
+                """)
+            .start()) {
+      List<String> statements =
+          List.of(
+              "INSERT INTO invoice DEFAULT VALUES",
+              "INSERT INTO invoice VALUES ('typed', nextval('invoice_number_seq'))",
+              "UPDATE invoice SET number = nextval('invoice_number_seq') WHERE code = 'draft'");
+      office.execute("head", "INSERT INTO invoice VALUES ('draft'); " + statements.get(0));
+      Backups backups = new Backups(office, "head");
+      Path dump = backups.createDump();
+      for (String statement : statements) {
+        backups.restoreDump(dump);
+        assertThatThrownBy(() -> office.execute("head", statement))
+            .as(statement)
+            .extracting("SQLState")
+            .isEqualTo("40001");
+        office.execute("head", statement);
+      }
+      office.execute(
+          "head",
+          """
+          INSERT INTO invoice VALUES (repeat('9', 30), NULL), ('1', 1);
+          UPDATE invoice SET code = code, number = number, note = 'edited';
+          INSERT INTO invoice SELECT code, number FROM invoice ON CONFLICT DO NOTHING;
+          DELETE FROM invoice
+          """);
+    }
+  }
+
+  @Test
   void countersAheadOfTheClockGiveNewKeysAfterEachRestore() throws Exception {
     try (TestCluster office = new TestCluster("head: {id: 1}", KEY_TABLES, KEY_SCHEMA).start()) {
       office.executeAsAdmin(

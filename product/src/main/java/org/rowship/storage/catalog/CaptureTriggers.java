@@ -150,7 +150,7 @@ public final class CaptureTriggers {
     variables.put(
         "value_guard",
         IntervalGuard.getTriggerCheck(connection, table)
-            + StaleKeyGuard.getTriggerCheck(table)
+            + StaleKeyGuard.getTriggerCheck(connection, table)
             + XmlGuard.getTriggerCheck(table)
             + TextFormGuard.getTriggerStatements(connection, table));
     variables.put("position_guard", hasColumnAfterStamp(connection, table) ? POSITION_GUARD : "");
