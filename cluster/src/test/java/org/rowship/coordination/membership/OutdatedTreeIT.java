@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.rowship.cluster.ProcessKind;
 import org.rowship.core.topology.Office;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -74,9 +76,7 @@ class OutdatedTreeIT {
         Backups tools = new Backups(cluster, office);
         backups.put(tools, tools.createBaseBackup());
       }
-      cluster.runCommand("office", "move", "depot-1", "--parent", "head").assertSuccess();
-      cluster.waitUntilConverged();
-      Waits.waitUntilAsserted(() -> assertThat(readSavedParentId(cluster)).isEqualTo(1));
+      moveDepot(cluster, "head", 1);
       for (Map.Entry<Backups, Path> backup : backups.entrySet()) {
         backup.getKey().restoreBaseBackup(backup.getValue());
       }
@@ -88,6 +88,38 @@ class OutdatedTreeIT {
       assertReplicates(cluster, "depot-1", "hub-1");
       cluster.waitUntilConverged();
     }
+  }
+
+  @Test
+  void keepsSavedRowUntilTheChildHasDeliveredItsEarlierOne() throws Exception {
+    try (TestCluster cluster = startCluster(TestCluster.CHAIN)) {
+      Backups head = new Backups(cluster, "head");
+      Backups depot = new Backups(cluster, "depot-1");
+      Path headBackup = head.createBaseBackup();
+      moveDepot(cluster, "head", 1);
+      Path depotBackup = depot.createBaseBackup();
+      moveDepot(cluster, "hub-1", 2);
+      moveDepot(cluster, "head", 1);
+      cluster.kill("hub-1", ProcessKind.AGENT);
+      head.restoreBaseBackup(headBackup);
+      depot.restoreBaseBackup(depotBackup);
+      cluster.start("head", ProcessKind.DATABASE);
+      try (Connection blocker = cluster.connectAsAdmin("head")) {
+        Sql.execute(blocker, "BEGIN; SELECT FROM rowship.office WHERE id = 3 FOR SHARE");
+        cluster.start("head", ProcessKind.AGENT);
+        cluster.start("depot-1", ProcessKind.BOTH);
+        assertReplicates(cluster, "depot-1", "head");
+        cluster.runCommand("wait", "--timeout", "2s");
+        assertThat(readSavedParentId(cluster)).isEqualTo(1);
+      }
+      cluster.waitUntilValue("head", "SELECT parent_id FROM rowship.office WHERE id = 3", 1);
+    }
+  }
+
+  private static void moveDepot(TestCluster cluster, String parent, int parentId) throws Exception {
+    cluster.runCommand("office", "move", "depot-1", "--parent", parent).assertSuccess();
+    cluster.waitUntilConverged();
+    Waits.waitUntilAsserted(() -> assertThat(readSavedParentId(cluster)).isEqualTo(parentId));
   }
 
   /** Returns the depot's parent in the head office's {@code tree.json}, or 0 without that row. */

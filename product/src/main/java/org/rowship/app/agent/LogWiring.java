@@ -47,7 +47,7 @@ final class LogWiring {
         "refresh",
         OfficeContext.REFRESH_INTERVAL,
         connection -> {
-          office.topology.expireLostRows(peers::getFirstVersionVector);
+          office.topology.expireLostRows(peers::getFirstVersionVector, office.applied.get());
           office.topology.refresh(connection, office.applied.get());
           office.catalogs.refresh(connection);
           peers.refreshResumption(connection);

@@ -78,10 +78,12 @@ final class TopologyCache implements Supplier<Topology> {
    * Stops admitting each child that has lost its row too, so that it returns to the parent in the
    * table. Only the thread of {@link #refresh} calls this, and that call completes it.
    */
-  void expireLostRows(IntFunction<@Nullable VersionVector> caughtUpVersionVectors) {
+  void expireLostRows(
+      IntFunction<@Nullable VersionVector> caughtUpVersionVectors, VersionVector applied) {
     for (int childId : listReturnedChildIds()) {
       VersionVector childChanges = caughtUpVersionVectors.apply(childId);
-      if (childChanges != null) {
+      // The child may have an earlier row that makes it a child too.
+      if (childChanges != null && applied.containsAll(childChanges)) {
         treeFile.deleteUndeliverableRow(childId, childChanges);
       }
     }
