@@ -62,3 +62,10 @@ office's snapshot then claims the same IDs, and the hub drops the edit as an anc
 | The depot stages what its hub has not acknowledged | It cannot tell a rollback from an ordinary reconnection, so replaced edits would become false conflicts in plain use |
 | A merge keeps a head whose version is not below the sender's | A second edit of the row at the head office defeats it |
 | Neighbors exchange samples of every channel | It needs a new handshake, and a halt of an office that is not on that link and whose changes have spread |
+
+## False conflicts in a fault run
+
+Six runs of `torture` with 5 offices and only restores, expired logs, cuts and moves (seeds 1 to 6, 120 s each) tried to repeat X4, the
+superseded entries without a concurrent edit. None did. Seed 4 had 28 false conflicts of unproven edits, beyond those that the checker
+allows. By the logs, a restored depot staged its edits in a handshake with its former parent, and left for the new one before the samples
+arrived; and a restored head office's neighbor had deleted its segments. Neither was traced further.
