@@ -32,6 +32,7 @@ def get_workload_options(arguments: argparse.Namespace) -> WorkloadOptions:
     return WorkloadOptions(
         arguments.seed, arguments.seconds, arguments.edit_rate, arguments.token_rate, arguments.cell_rate, arguments.merge_rate,
         arguments.cold_rows, arguments.processes, arguments.backlog_office, arguments.backlog_rows, arguments.prepared_share,
+        arguments.shared_label_rate,
     )
 
 
@@ -80,7 +81,7 @@ def run_local(arguments: argparse.Namespace) -> int:
             run_workload(cluster.read_urls(), get_workload_options(arguments), directory / "record")
             injection.result()
             collect_results(cluster.read_urls("admin_url"), directory / "record", arguments.cold_rows)
-        violations = verify_copies(cluster)
+        violations = verify_copies(cluster) + [Violation("no_agent_failure", text) for text in cluster.agents.list_exits()]
     finally:
         if not arguments.keep:
             cluster.run_command("cluster", "down")
@@ -131,6 +132,7 @@ def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--token-rate", type=float, default=300, help="token requests a second")
     parser.add_argument("--cell-rate", type=float, default=3000, help="rows a second that bulk statements address")
     parser.add_argument("--merge-rate", type=float, default=50, help="edits a second whose conflicts need no operator")
+    parser.add_argument("--shared-label-rate", type=float, default=0, help="edits a second that pass unique values between offices' rows")
     parser.add_argument("--prepared-share", type=float, default=0.02, help="share of the transactions that commit in two phases")
     parser.add_argument("--processes", type=int, default=min(8, os.cpu_count() or 1), help="client processes")
     parser.add_argument("--backlog-office", help="an office that inserts --backlog-rows more rows during the run")

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection
 
-from .checks import conflicts, delivery, merges, order, reads, tokens
+from .checks import conflicts, delivery, errors, merges, order, reads, shared_labels, tokens
 from .checks.history import History, Violation
 from .schema import build_parents
 from .token_timeouts import attribute_timeouts, summarize_timeouts
@@ -24,13 +24,15 @@ def find_violations(history: History, seeded_item_keys: Collection[int], counter
         *reads.check_final_cells(history),
         *reads.check_scans(history, seeded_item_keys),
         *reads.check_freshness(history),
-        *reads.check_errors(history),
+        *errors.check_errors(history),
+        *errors.check_agent_failures(history),
         *tokens.check_single_writer(history),
         *tokens.check_holds(history),
         *tokens.check_increments(history, counter_row_count),
         *tokens.check_editable(history, counter_row_count),
         *conflicts.check_items(history, seeded_item_keys),
         *conflicts.check_labels(history),
+        *shared_labels.check_shared_labels(history),
         *conflicts.check_losing_offices(history),
         *conflicts.check_unproven_edits(history),
         *merges.check_parcels(history),
@@ -48,7 +50,8 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
     if not committed or not record.snapshots:
         raise ValueError("the record has no committed transaction or no snapshot, so it shows nothing")
     last_commit_at = max(t.finished_at for t in committed)
-    seconds = last_commit_at - min(t.connected_at for t in committed)
+    started_at = min(t.connected_at for t in committed)
+    seconds = last_commit_at - started_at
     edit_count = sum(1 + transaction.entry_count + len(transaction.edits) for transaction in committed)
     convergence_seconds = delivery.get_convergence_seconds(history)
     logged_conflicts = next(iter(record.contents.values())).conflicts if record.contents else []
@@ -67,6 +70,7 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
         "transactions_lost_with_disks": sum(not history.has_survived(transaction) for transaction in committed),
         "edits": edit_count,
         "edits_per_second": round(edit_count / seconds),
+        "shared_label_edits": sum(edit.table == "shared_label" for transaction in committed for edit in transaction.edits),
         "token_requests": Counter(request.error or "granted" for request in requests),
         "token_requests_per_second": round(len(requests) / seconds),
         "token_timeouts": summarize_timeouts(timeouts),
@@ -75,6 +79,7 @@ def build_report(history: History, violations: list[Violation]) -> dict[str, obj
         "snapshots": len(record.snapshots),
         "snapshots_across_exchanges": sum(bool(snapshot.scan and snapshot.scan.spans_exchange) for snapshot in record.snapshots),
         "snapshot_transfers": record.agent_logs.transfer_counts,
+        "exchanges_after_setup": sum(time > started_at for time in record.agent_logs.exchange_start_times),
         "resolved_conflicts": Counter(conflict.table for conflict in logged_conflicts if conflict.state == "resolved"),
         "open_conflicts": Counter(conflict.kind for conflict in logged_conflicts if conflict.state == "open"),
         "unproven_edits": max((len(contents.unproven_edits) for contents in record.contents.values()), default=0),

@@ -42,3 +42,10 @@ def connect_cursor(url: str) -> Iterator[Cursor]:
 
 def get_error_code(error: psycopg2.Error) -> str:
     return error.pgcode or "connection"
+
+
+def get_error_message(error: psycopg2.Error) -> str | None:
+    """Only the detail of a unique violation tells a provisionally evicted row from a stored one."""
+    if isinstance(error, psycopg2.errors.UniqueViolation):
+        return f"{error.diag.message_primary}: {error.diag.message_detail}"
+    return error.diag.message_primary

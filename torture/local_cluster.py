@@ -4,6 +4,7 @@ import json
 import subprocess
 from pathlib import Path
 
+from .agent_processes import AgentProcesses
 from .connection import read_office_urls
 from .prepared import PREPARED_SETTING
 
@@ -29,6 +30,7 @@ class LocalCluster:
         self.directory = run_directory / "cluster"
         self.run_directory = run_directory
         self.log_directory = self.directory / "_cluster/logs"
+        self.agents = AgentProcesses(self.directory / "_cluster/run")
         self._rowship_command = rowship_command
         self._initial_command = old_command or rowship_command
         self._upgraded_offices: set[str] = set()
@@ -39,7 +41,11 @@ class LocalCluster:
         run_program(*command, *arguments, "--directory", self.directory, description=f"rowship {' '.join(arguments)}")
 
     def control_office(self, office: str, *arguments: str) -> None:
+        if arguments[0] == "kill" and "database" not in arguments:
+            self.agents.unregister_agent(office)
         self.run_command("cluster", *arguments, office, office=office)
+        if arguments[0] == "start":
+            self.agents.register_agent(office)
 
     def create_offices(self, input_files: dict[str, str], postgres_bins: dict[str, Path]) -> None:
         """input_files has the text for each file option of `cluster up`."""
@@ -50,6 +56,8 @@ class LocalCluster:
             arguments += [f"--{name}", str(path)]
         arguments += [f"--office-postgres-bin={office}={path}" for office, path in postgres_bins.items()]
         self.run_command("cluster", "up", *arguments)
+        for office in self.read_urls():
+            self.agents.register_agent(office)
 
     def upgrade_office(self, office: str) -> None:
         self.control_office(office, "kill", "--process", "agent")

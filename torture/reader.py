@@ -7,7 +7,7 @@ from collections.abc import Callable
 import psycopg2
 from psycopg2.extensions import cursor as Cursor
 
-from .connection import RECONNECT_DELAY_SECONDS, connect_cursor, get_error_code
+from .connection import RECONNECT_DELAY_SECONDS, connect_cursor, get_error_code, get_error_message
 from .record import QueryError, RecordWriter, Snapshot
 
 INTERVAL_SECONDS = 0.5
@@ -45,7 +45,8 @@ def sample_connection(office: str, url: str, query: SnapshotQuery, writer: Recor
             try:
                 snapshot = query(cursor, empty_snapshot, seen)
             except psycopg2.Error as error:
-                return writer.append(QueryError(office, sent_at, time.time(), get_error_code(error), error.diag.message_primary))
+                code, message = get_error_code(error), get_error_message(error)
+                return writer.append(QueryError(office, sent_at, time.time(), code, message, empty_snapshot.connected_at))
             changed_rows = [row for row in snapshot.streams if seen.get(row[0]) != row]
             writer.append(snapshot._replace(finished_at=time.time(), streams=changed_rows))
             seen.update((row[0], row) for row in changed_rows)

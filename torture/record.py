@@ -50,6 +50,7 @@ class Transaction(NamedTuple):
     cell_checksum: int = 0
     message: str | None = None
     is_prepared: bool = False
+    isolation_level: str = "READ COMMITTED"
 
 
 class TokenRequest(NamedTuple):
@@ -61,6 +62,7 @@ class TokenRequest(NamedTuple):
     finished_at: float
     error: str | None
     message: str | None = None
+    connected_at: float = 0.0
 
 
 class TokenHold(NamedTuple):
@@ -89,6 +91,7 @@ class QueryError(NamedTuple):
     finished_at: float
     error: str
     message: str | None
+    connected_at: float = 0.0
 
 
 class Scan(NamedTuple):

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 
 import psycopg2
 
-from .connection import get_error_code, open_cursor
+from .connection import get_error_code, get_error_message, open_cursor
 from .prepared import format_transaction_name
 from .record import Edit, Outcome, QueryError, Receipt, RecordWriter, TokenHold, TokenRequest, Transaction
 
@@ -74,13 +74,14 @@ class Stream:
             else:
                 self._end_transaction("ROLLBACK", is_prepared)
         except psycopg2.Error as error:
-            error_code, message = get_error_code(error), error.diag.message_primary
+            error_code, message = get_error_code(error), get_error_message(error)
             if error_code == SERIALIZATION_FAILURE_CODE:
                 outcome = "refused"
         self._writer.append(
             Transaction(
                 self._office, self.stream_id, self._transaction_id, self._sequence + 1, self.connected_at,
                 commit_sent_at, time.time(), outcome, error_code, entry_count, self.edits, self.cell_checksum, message, is_prepared,
+                isolation_level,
             )
         )
         if outcome == "committed":
@@ -101,8 +102,8 @@ class Stream:
                 "CALL rowship.acquire_token('counter', %s, %s)", (f'{{"id": {key}}}', f"{timeout_seconds} s")
             )
         except psycopg2.Error as error:
-            error_code, message = get_error_code(error), error.diag.message_primary
-        self._writer.append(TokenRequest(self._office, key, sent_at, time.time(), error_code, message))
+            error_code, message = get_error_code(error), get_error_message(error)
+        self._writer.append(TokenRequest(self._office, key, sent_at, time.time(), error_code, message, self.connected_at))
         return error_code is None
 
     def hold_table_tokens(self, condition: str | None, timeout_seconds: float, write: Callable[[], None]) -> None:
@@ -125,7 +126,9 @@ class Stream:
         try:
             yield
         except psycopg2.Error as error:
-            self._writer.append(QueryError(self._office, sent_at, time.time(), get_error_code(error), error.diag.message_primary))
+            self._writer.append(
+                QueryError(self._office, sent_at, time.time(), get_error_code(error), get_error_message(error), self.connected_at)
+            )
 
     def _begin_transaction(self, entry_count: int, isolation_level: str) -> None:
         self.cursor.execute(

@@ -20,6 +20,7 @@ from .operations import MixedWriter, TokenWriter, increment_held_counters, inser
 from .reader import count_entries, sample_snapshots
 from .record import RecordWriter
 from .scanner import Scanner, delay_exclusive_locks
+from .shared_labels import SharedLabelWriter
 from .stream import ISOLATION_LEVELS, Stream
 
 STREAMS_PER_CLIENT = 10000
@@ -48,6 +49,7 @@ class WorkloadOptions:
     backlog_office: str | None = None
     backlog_rows: int = 0
     prepared_share: float = 0.0
+    shared_label_rate: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -55,7 +57,7 @@ class Client:
     index: int
     office: str
     url: str
-    kind: Literal["mixed", "token", "table_token", "cell", "merge", "backlog", "reader", "scanner", "lock_holder"]
+    kind: Literal["mixed", "token", "table_token", "cell", "merge", "shared_label", "backlog", "reader", "scanner", "lock_holder"]
     rate: float
 
 
@@ -69,6 +71,7 @@ def plan_clients(urls: dict[str, str], options: WorkloadOptions) -> list[Client]
             ("table_token", TABLE_TOKEN_RATE if options.token_rate else 0),
             ("cell", options.cell_rate),
             ("merge", options.merge_rate),
+            ("shared_label", options.shared_label_rate),
         ):
             if total_rate:
                 clients.append(Client(len(clients), office, url, kind, total_rate / len(urls)))
@@ -130,6 +133,8 @@ def create_operation(client: Client, options: WorkloadOptions, generator: random
         return CellWriter(generator, max(100, round(client.rate * CELL_CYCLE_SECONDS / 2))).run_transaction
     if client.kind == "merge":
         return MergeWriter(generator, started_at).run_transaction
+    if client.kind == "shared_label":
+        return SharedLabelWriter(generator, started_at).run_transaction
     if client.kind == "mixed":
         return MixedWriter(generator, started_at, options.cold_item_count).run_transaction
     return TokenWriter(generator).run_request if client.kind == "token" else insert_backlog

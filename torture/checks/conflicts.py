@@ -8,6 +8,7 @@ from ..fault_events import FaultEvent
 from ..record import Conflict
 from ..schema import SEED_EDIT_ID
 from .history import History, Violation, Write, describe_transaction
+from .shared_labels import is_shared_label
 
 MAX_TRANSACTION_SECONDS = 2
 EXPECTED_KINDS = {("label", "unique_violation"), *((table, "concurrent_edit") for table in ("item", "parcel", "tag"))}
@@ -109,6 +110,8 @@ def check_items(history: History, seeded_keys: Collection[int]) -> Iterator[Viol
         stored_ids = dict(contents.items)
         conflicts = defaultdict(list)
         for conflict in contents.conflicts:
+            if is_shared_label(conflict) and conflict.kind == "concurrent_edit":
+                continue
             if (conflict.table, conflict.kind) not in EXPECTED_KINDS or (
                 conflict.table == "item" and conflict.key not in trees
             ):
@@ -125,7 +128,7 @@ def check_items(history: History, seeded_keys: Collection[int]) -> Iterator[Viol
 
 def check_losing_offices(history: History) -> Iterator[Violation]:
     """Each logged edit names the row and the office that it was saved at."""
-    writes = {write.edit.edit_id: write for table in ("item", "label") for write in history.iterate_writes(table)}
+    writes = {write.edit.edit_id: write for table in ("item", "label", "shared_label") for write in history.iterate_writes(table)}
     for office, contents in history.record.contents.items():
         for conflict in contents.conflicts:
             write = writes.get(conflict.edit_id)
@@ -161,9 +164,9 @@ def check_labels(history: History) -> Iterator[Violation]:
     last_edits = {write.edit.key: write.edit for write in history.iterate_writes("label") if write.has_survived}
     codes = {edit.edit_id: edit.value for edit in last_edits.values() if edit.operation != "delete"}
     for office, contents in history.record.contents.items():
-        stored_ids = {edit_id for _, edit_id, _ in contents.labels}
+        stored_ids = {edit_id for key, edit_id, _ in contents.labels if key >= 0}
         stored_codes = {code for _, _, code in contents.labels}
-        logged_ids = {c.edit_id for c in contents.conflicts if c.table == "label" and c.state == "open"}
+        logged_ids = {c.edit_id for c in contents.conflicts if c.table == "label" and not is_shared_label(c) and c.state == "open"}
         for edit_id in codes.keys() - stored_ids - logged_ids:
             yield Violation("conflict_logged", f"label edit {edit_id} is in neither the table nor the log of {office}")
         for edit_id in stored_ids - codes.keys():

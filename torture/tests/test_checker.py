@@ -184,7 +184,7 @@ class CheckerTest(RecordTestCase):
         self.assert_violated("no_repair")
 
     def test_catches_refused_write_during_hold(self) -> None:
-        self.record.transactions.append(create_transaction(2, 2, 6, outcome="refused")._replace(error="RS001"))
+        self.record.transactions.append(create_transaction(2, 2, 6, outcome="refused")._replace(error="RS001", message="cannot write row 0 of counter"))
         self.record.token_holds.append(TokenHold(2, 2, 5))
         self.assert_violated()
         self.record.token_holds.append(TokenHold(2, 5.5, 7))

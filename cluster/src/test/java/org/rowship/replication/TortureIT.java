@@ -28,19 +28,39 @@ class TortureIT {
 
   @Test
   void promisesHoldUnderRandomFaults() throws Exception {
+    String report =
+        runFaultTest(
+            "--seed 1 --offices 5 --seconds 45 --fault-gap 2.5 --edit-rate 300"
+                + " --token-rate 30 --cell-rate 500 --audit-interval 1 --processes 2");
+    assertThat(report)
+        .contains(
+            "\"restore\":", "\"wipe\":", "\"granted\":", "\"concurrent_edit\":", "\"in_place\":");
+  }
+
+  /** The plan rebuilds three offices that have no replica trigger. */
+  @Test
+  void promisesHoldAcrossExchangesAndEvictions() throws Exception {
+    String report =
+        runFaultTest(
+            "--seed 7 --offices 5 --seconds 45 --fault-gap 3 --faults wipe,log_expiry,row_lock,cut"
+                + " --edit-rate 200 --token-rate 30 --cell-rate 200 --shared-label-rate 100"
+                + " --backlog-office depot-1 --backlog-rows 90000 --audit-interval 5 --processes 2");
+    assertThat(report)
+        .containsPattern("\"exchanges_after_setup\": [1-9]")
+        .containsPattern("\"shared_label_edits\": [1-9]")
+        .contains("\"unique_violation\":");
+  }
+
+  /** Returns the report of a run without violations. */
+  private String runFaultTest(String options) throws IOException, InterruptedException {
     String rowshipCommand =
         Commands.buildJavaCommand(List.of("-XX:TieredStopAtLevel=1"), Main.class.getName()).stream()
             .map(word -> "'" + word.replace("'", "'\\''") + "'")
             .collect(Collectors.joining(" "));
-    String report =
-        runPython(
-            "torture local --seed 1 --offices 5 --seconds 45 --fault-gap 2.5 --edit-rate 300"
-                + " --token-rate 30 --cell-rate 500 --audit-interval 1 --processes 2 --rowship",
-            rowshipCommand,
-            directory.resolve("run").toString());
-    assertThat(report)
-        .contains(
-            "\"restore\":", "\"wipe\":", "\"granted\":", "\"concurrent_edit\":", "\"in_place\":");
+    return runPython(
+        "torture local " + options + " --rowship",
+        rowshipCommand,
+        directory.resolve("run").toString());
   }
 
   /** Returns the output of a module that exits with 0. */
