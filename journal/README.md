@@ -210,6 +210,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [T4](bug-T4-merge-in-place.md): writers wait for a merge in place. It is still open.
 - [T4](bug-T4-deferred-trigger-stalls-capture.md): a deferred replica trigger stopped capture.
 - [T4](bug-T4-batch-order-deadlock.md): a deadlock through the order of apply's batches.
+- [T4](bug-T4-paused-agent.md): a paused agent kept its row locks.
 - [T5](bug-T5-table-token-starvation.md): overlapping inserts kept the table token.
 - [T6](bug-T6-clock-step-waits.md): calls outlasted their timeout after a backward clock step.
 - [T7](bug-T7-slow-snapshot.md): one neighbor's slow snapshot stopped another's traffic.
