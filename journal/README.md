@@ -222,5 +222,3 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [X1](bug-X1-port-reservation.md): a local cluster failed with "Address already in use".
 - [X3](bug-X3-contradictions.md): the documents contradicted each other.
 - [X5](bug-X5-key-under-view.md): `table add` printed a statement that fails under a view.
-
-[experiments/unfinished](experiments/unfinished) has fixes that the whole suite has not run.
