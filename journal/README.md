@@ -220,5 +220,6 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [T9](bug-T9-inserts-behind-table-token.md): a waiting table token slowed its holder's inserts to two a second.
 - [T70](bug-T70-dropped-trigger.md): a dropped replica trigger kept its table on the slow path.
 - [X1](bug-X1-port-reservation.md): a local cluster failed with "Address already in use".
+- [X2](bug-X2-fault-test-blind-spots.md): the fault test passed while L1 lost rows.
 - [X3](bug-X3-contradictions.md): the documents contradicted each other.
 - [X5](bug-X5-key-under-view.md): `table add` printed a statement that fails under a view.
