@@ -31,7 +31,11 @@ table. If two neighbors have each lost another seeded row, that looks like a cha
 replaced is no evidence; otherwise two lost updates in opposite directions would look like a swap. Two swapped seeded rows differ
 only in their values, which anti-entropy never delivers.
 
-**Test.** `RepairSafetyIT.leavesSwappedKeysToOperator`.
+**Regression.** The first version knew seeded rows by counter 0, which only `table add` gives. The tester of fixes showed that lost
+updates of the rows from `init`, which have counter 1, were no longer delivered. Each office draws that counter at set-up, so no edit has it. By
+reading, an office's first adopted row can, and its swap with a seeded row is then not recognized.
+
+**Tests.** `RepairSafetyIT.leavesSwappedKeysToOperator` and `deliversUpdatesOfSeededRowsThatTwoNeighborsHaveLost`.
 
 **Cost.** Anti-entropy delivers a lost update in the second pass too.
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +76,37 @@ class RepairSafetyIT {
     assertThat(cluster.queryStrings("hub-1", rows)).isEqualTo(expected);
     cluster.runCommand("verify", "--repair", "--source", "head").assertSuccess();
     assertThat(cluster.queryStrings("depot-1", rows)).isEqualTo(expected);
+  }
+
+  @Test
+  void deliversUpdatesOfSeededRowsThatTwoNeighborsHaveLost() throws Exception {
+    Map<String, Integer> idsByOffice = Map.of("head", 1, "depot", 2);
+    try (TestCluster pair =
+        new TestCluster("head: {id: 1}\ndepot: {id: 2, parent: head}", "item: {}", SCHEMA)
+            .withSeed("INSERT INTO item VALUES (1, 'seed'), (2, 'seed')")
+            .withExpectedDamage()
+            .start()) {
+      for (String office : idsByOffice.keySet()) {
+        pair.executeAsAdmin(office, "CREATE TABLE public.seeded_item AS TABLE public.item");
+      }
+      pair.execute("head", "UPDATE item SET name = 'saved'");
+      pair.waitUntilConverged();
+      pair.kill("depot", ProcessKind.AGENT);
+      for (Map.Entry<String, Integer> entry : idsByOffice.entrySet()) {
+        pair.executeAsAdmin(
+            entry.getKey(),
+            WITHOUT_CAPTURE
+                + "DELETE FROM public.item WHERE id = %1$d; INSERT INTO public.item SELECT * FROM public.seeded_item WHERE id = %1$d"
+                    .formatted(entry.getValue()));
+      }
+      pair.start("depot", ProcessKind.AGENT);
+
+      AntiEntropyIT.compareCopies(pair);
+      for (String office : idsByOffice.keySet()) {
+        assertThat(pair.queryStrings(office, "SELECT name FROM item"))
+            .containsExactly("saved", "saved");
+      }
+    }
   }
 
   @Test

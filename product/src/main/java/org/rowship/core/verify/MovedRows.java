@@ -18,6 +18,9 @@ public final class MovedRows {
   /** With more rows, it takes others for moved too, until fewer differ. */
   private static final int EXPECTED_ROW_COUNT = 500_000;
 
+  /** The existing rows get counter 1 from {@code init}, and 0 from {@code table add}. */
+  private static final long MAX_SEED_COUNTER = 1;
+
   private static final double FALSE_POSITIVE_RATE = 1e-6;
 
   /** The rows that one office has and the reference lacks, or with {@code isAbsent} the reverse. */
@@ -67,8 +70,8 @@ public final class MovedRows {
 
   /**
    * Returns the saved rows of {@code holder} that {@code other} lacks. The rows that a table had
-   * when it was added share one ID with counter 0, so such a row does not count if {@code other}
-   * has a change that may have replaced it.
+   * when it was added share one ID, so such a row does not count if {@code other} has a change that
+   * may have replaced it.
    */
   private static List<HeadDigest> findUnmatchedRows(RowCopy holder, RowCopy other) {
     if (!other.lacksChangeOf(holder)) {
@@ -77,7 +80,7 @@ public final class MovedRows {
     return holder.digests().stream()
         .filter(head -> head.role() == HeadDigest.Role.ROW && head.detail() != null)
         .filter(head -> other.digests().stream().noneMatch(head::namesSameChange))
-        .filter(head -> head.counter() != 0 || !holder.lacksChangeOf(other))
+        .filter(head -> head.counter() > MAX_SEED_COUNTER || !holder.lacksChangeOf(other))
         .toList();
   }
 
