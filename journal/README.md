@@ -192,7 +192,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W14](bug-W14-existing-subscriber.md): `table add` stops a subscriber that lacks the stamp columns (open).
 - [W15](bug-W15-flyway-repeatable.md): the Flyway recipe recorded a repeatable migration that ran nowhere.
 - [W16](bug-W16-receipt-of-format-1.md): a head office with 0.1.0 confirmed no receipt of a depot.
-- [W17](bug-W17-setval-outside-range.md): Django's `loaddata` failed on a key's sequence.
+- [W17](bug-W17-setval-outside-range.md): Django's `loaddata` fails on a key's sequence.
 - [W18](bug-W18-renumbered-composite-key.md): set-up and the upgrade renumbered each office's own invoices.
 - [W19](bug-W19-array-nulls.md): each delete failed under `array_nulls = off`.
 - [W26](bug-W26-late-retired-holder.md): a late row kept its retired holder.

@@ -37,7 +37,6 @@ BEGIN
   END IF;
 END $$;
 
-DROP FUNCTION IF EXISTS pg_catalog.setval(text, bigint, boolean);
 DROP PUBLICATION IF EXISTS rowship_outbox;
 DROP SCHEMA IF EXISTS rowship, rowship_shadow CASCADE;
 

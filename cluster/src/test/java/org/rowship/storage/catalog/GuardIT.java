@@ -327,7 +327,6 @@ final class GuardIT {
             "exchange_files agent definer",
             "cancel_deadlocked_blockers agent definer",
             "cancel_stalled_waits agent definer",
-            "create_setval_overload agent definer",
             "describe_indexes public,agent",
             "get_shadow_name public,agent",
             "find_exchange_problem",

@@ -10,7 +10,6 @@ import org.rowship.coordination.recovery.DatabaseProperties;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.storage.catalog.SerialColumns;
-import org.rowship.storage.catalog.SetvalOverload;
 
 /** Starts the services for enrolment and adoption. */
 final class SetupWiring {
@@ -26,7 +25,6 @@ final class SetupWiring {
         connection -> {
           SerialColumns.assignRanges(connection, List.of());
           SerialColumns.advanceRanges(connection);
-          SetvalOverload.restoreOverload(connection);
           DatabaseProperties.synchronizeProperties(connection);
         });
     office.scheduler.schedule(
