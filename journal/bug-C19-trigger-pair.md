@@ -25,3 +25,6 @@ counts the tables in its literals and arguments. An unknown target hides the rem
 table's next `ALTER TABLE`.
 
 **Test.** `TriggerPairIT`.
+
+**Equal names.** The tester of this fix paired a cascade into `crm.entry` with an insert into `audit.entry`, so an eviction deleted
+local rows. A name that several relations have now keeps its schema. `TriggerPairIT` has both directions.

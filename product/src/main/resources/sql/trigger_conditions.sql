@@ -25,10 +25,12 @@ BEGIN
         JOIN pg_proc p ON p.oid = callee.id),
     -- What each trigger may write. Dynamic SQL writes each table that a literal or an argument names, and the targets
     -- that its format strings have. Null is an unknown target. A routine without SQL counts as a target too.
+    -- A target keeps its schema if several relations have its name.
     effect AS (
       SELECT tgfoid, tgargs, routine_ids, named_tables || ARRAY(
-        SELECT nullif(name, '') FROM regexp_matches(body, $r$\m(?:delete\s+from|(?:insert|merge)\s+into|truncate(?:\s+table)?|update(?=[^;]*\mset\M)|(perform|call))$r$
-            || $r$\s+(?:only\s+)?(?:(?:"[^"]+"|[^\s."'(),;]+)\s*\.)?(?:"([^"]+)"|([^\s."'(),;]+)|')$r$, 'g') target, concat(target[2], target[3]) name
+        SELECT concat(CASE WHEN (SELECT count(*) > 1 FROM pg_class WHERE lower(relname) = name) THEN btrim(target[2], '"') || '.' END) || nullif(name, '')
+        FROM regexp_matches(body, $r$\m(?:delete\s+from|(?:insert|merge)\s+into|truncate(?:\s+table)?|update(?=[^;]*\mset\M)|(perform|call))$r$
+            || $r$\s+(?:only\s+)?(?:("[^"]+"|[^\s."'(),;]+)\s*\.)?(?:"([^"]+)"|([^\s."'(),;]+)|')$r$, 'g') target, concat(target[3], target[4]) name
         WHERE CASE WHEN target[1] IS NOT NULL THEN name IN (SELECT lower(proname) FROM pg_proc JOIN pg_language l ON l.oid = prolang
             WHERE lanname = 'c' AND pronamespace <> 'pg_catalog'::regnamespace)
           WHEN name ~ '^(%[0-9$]*[is])?$' THEN is_dynamic AND named_tables = '{}'

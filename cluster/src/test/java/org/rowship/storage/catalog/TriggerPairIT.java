@@ -34,6 +34,8 @@ class TriggerPairIT {
           PERFORM write_audit() @ PERFORM write_audit(); EXECUTE format('DELETE FROM %I', 'note') @ false
           PERFORM write_audit() @ PERFORM write_audit(); EXECUTE 'DELETE FROM ' || TG_RELNAME || '_note' @ false
           PERFORM write_audit() @ PERFORM write_audit(); IF remove_entry(OLD.id) IS NULL THEN END IF @ false
+          INSERT INTO public.record DEFAULT VALUES @ DELETE FROM crm.record @ false
+          INSERT INTO crm.record DEFAULT VALUES @ DELETE FROM "crm".record @ true
           PERFORM write_audit() FROM note @ PERFORM write_audit(); DELETE FROM note @ false
           """)
   void deleteTriggerSeesARemovalOnlyIfInsertsUndoItsWrites(
@@ -43,6 +45,7 @@ class TriggerPairIT {
       Sql.execute(
           connection,
           """
+          CREATE SCHEMA crm; CREATE TABLE crm.record (); CREATE TABLE record ();
           CREATE TABLE audit (); CREATE TABLE note ();
           CREATE TABLE entry (id int); CREATE TABLE bilješka (); CREATE TABLE "Local Note" ();
           CREATE FUNCTION add_entry(int) RETURNS void LANGUAGE sql AS 'INSERT INTO entry VALUES ($1)';
