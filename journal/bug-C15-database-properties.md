@@ -16,4 +16,7 @@ that are missing. It replaces only an owner that is a superuser, and no setting 
 **Second fix.** The same tester ran `rowship upgrade` between the restore and the agent's start, which created the table again.
 The command now keeps a table that a superuser owns. `RestoredDumpUpgradeIT.upgradeCommandKeepsTheRecordedOwner` shows it.
 
+**Third fix.** The tester of these fixes revoked `SUPERUSER` from the role that had run `rowship upgrade`. The function then failed at each
+start of the agent. That failure is now logged, and replication continues. The same test class shows it.
+
 **Limit.** A dump from before `rowship upgrade` has no record. `ALTER DATABASE ... OWNER TO` lets its migration continue.

@@ -113,5 +113,30 @@ def check_index_beside_local_insert_control():
     run_index_beside_local_insert("CREATE INDEX ON item (name); INSERT INTO history VALUES ('indexed')")
 
 
+def run_partition_copy(template):
+    schema = """CREATE TABLE sale (id bigint, day int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+        CREATE TABLE sale_default PARTITION OF sale DEFAULT;"""
+    with SmallCluster(schema, ["sale"]) as cluster:
+        cluster.cut_link(HUB)
+        cluster.run_sql(HUB, "INSERT INTO sale VALUES (1, 5)")
+        cluster.apply_migration("CREATE TABLE sale_1 PARTITION OF sale FOR VALUES FROM (0) TO (10)")
+        cluster.apply_migration(f"CREATE TABLE sale_2 (LIKE {template} INCLUDING ALL); ALTER TABLE sale ATTACH PARTITION sale_2 FOR VALUES FROM (10) TO (20)")
+        cluster.heal_link(HUB)
+        cluster.assert_converged()
+        cluster.assert_rows("SELECT stxname FROM pg_statistic_ext WHERE stxnamespace <> 'rowship'::regnamespace", [])
+
+
+@register_case
+def check_partition_like_moved_rows():
+    """LIKE ... INCLUDING ALL of a partition that has received moved rows copies none of Rowship's objects."""
+    run_partition_copy("sale_1")
+
+
+@register_case
+def check_partition_like_moved_rows_control():
+    """The same, with the parent as the template."""
+    run_partition_copy("sale")
+
+
 if __name__ == "__main__":
     sys.exit(run_cases(sys.argv[1:]))

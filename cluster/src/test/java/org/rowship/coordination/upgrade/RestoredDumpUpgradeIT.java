@@ -33,6 +33,24 @@ class RestoredDumpUpgradeIT {
   }
 
   @Test
+  void replicatesAfterTheUpgradingRoleHasLostItsPrivileges() throws Exception {
+    try (TestCluster cluster = createCluster().start()) {
+      cluster.kill("depot", ProcessKind.AGENT);
+      cluster.executeAsAdmin(
+          "depot",
+          """
+          SET session_replication_role = replica; CREATE ROLE former_superuser;
+          ALTER FUNCTION rowship.synchronize_database_properties OWNER TO former_superuser
+          """);
+      cluster.start("depot", ProcessKind.AGENT);
+
+      cluster.execute("head", "INSERT INTO item VALUES (1)");
+      cluster.waitUntilValue("depot", "SELECT count(*) FROM item", 1);
+      assertThat(cluster.readAgentLog("depot")).contains("run rowship upgrade as a superuser");
+    }
+  }
+
+  @Test
   void upgradeCommandKeepsTheRecordedOwner() throws Exception {
     try (TestCluster cluster = createCluster().start()) {
       String owner = cluster.queryString("depot", OWNER);
