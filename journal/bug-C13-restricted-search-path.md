@@ -1,4 +1,4 @@
-# A migration of an older PostgreSQL blocked offices with version 17
+# C13: a migration of an older PostgreSQL blocked offices with version 17
 
 **Found by** the tester of clients: a script created two functions, of which one called the other by its bare name, and an index on
 that. The hub retried it forever with "function does not exist".

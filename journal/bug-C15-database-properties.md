@@ -1,4 +1,4 @@
-# After the restore of a dump, the next migration blocked
+# C15: after the restore of a dump, the next migration blocked
 
 **Found by** the tester of operator tools: "permission denied for schema public", after a restore into an empty database.
 

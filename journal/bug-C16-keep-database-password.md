@@ -1,4 +1,4 @@
-# `join --keep-database` locked out the running agent
+# C16: `join --keep-database` locked out the running agent
 
 **Found by** the tester of operator tools.
 

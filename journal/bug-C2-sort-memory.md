@@ -1,4 +1,4 @@
-# Capture's sort exhausted the heap at each start
+# C2: capture's sort exhausted the heap at each start
 
 **Found by** the testers of clients and of stress.
 

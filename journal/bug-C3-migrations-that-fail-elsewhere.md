@@ -1,4 +1,4 @@
-# The head office accepted migrations that no other office could run
+# C3: the head office accepted migrations that no other office could run
 
 **Found by** the tester of schemas, in eight forms. Each blocked the head office's channel permanently.
 

@@ -1,4 +1,4 @@
-# A migration did not arrive while an office was invited or ran 0.1.0
+# C6: a migration did not arrive while an office was invited or ran 0.1.0
 
 **Found by** the testers of known bugs and of the network: the head office's channel stayed blocked after the loss of its disk, or
 over a link with a round trip of 3.2 s.

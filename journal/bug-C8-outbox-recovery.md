@@ -1,4 +1,4 @@
-# Faults during a slot's replacement hung or halted the agent
+# C8: faults during a slot's replacement hung or halted the agent
 
 **Found by** the reviewer of the design.
 

@@ -1,4 +1,4 @@
-# DROP COLUMN destroyed the values of open losers
+# L10: DROP COLUMN destroyed the values of open losers
 
 **Found by** the tester of schemas: after `DROP COLUMN`, an open loser's value was in neither `conflict` nor `discarded_value` if
 the loser's origin was retired, rebuilt, or had not yet received the winner.

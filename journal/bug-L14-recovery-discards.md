@@ -1,4 +1,4 @@
-# `office recover` discarded relayed changes and resolutions
+# L14: `office recover` discarded relayed changes and resolutions
 
 **Found by** the tester of known bugs. A hub that halted after a memory rollback had the only copy of a lost depot's 20 rows. They
 were gone after the recovery, and a resolved conflict was open again.

@@ -1,4 +1,4 @@
-# A retired office handed over too little, or too much
+# L15: a retired office handed over too little, or too much
 
 **Found by** the testers of operator tools and of known bugs. The last two rows are parts of W7.
 

@@ -1,4 +1,4 @@
-# A write by a subscription's trigger never replicated
+# L17: a write by a subscription's trigger never replicated
 
 **Found by** the tester of reports and extensions.
 

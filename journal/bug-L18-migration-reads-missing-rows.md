@@ -1,4 +1,4 @@
-# A migration copied no rows at an office that awaited a snapshot
+# L18: a migration copied no rows at an office that awaited a snapshot
 
 **Found by** the tester who followed earlier leads: `CREATE TABLE AS` stored 0 rows, and a materialized view counted 0.
 

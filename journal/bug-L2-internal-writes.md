@@ -1,4 +1,4 @@
-# Rowship's own writes fired replica triggers
+# L2: Rowship's own writes fired replica triggers
 
 **Found by** the testers of schemas, of the operator's tools and of clients.
 

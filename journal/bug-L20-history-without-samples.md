@@ -1,4 +1,4 @@
-# A memory rollback lost edits, and a restore made false conflicts
+# L20: a memory rollback lost edits, and a restore made false conflicts
 
 **Found by** the tester of known bugs, under a rebuilt hub. A rolled-back depot lost 100 of 200 edits, and a restored one got 10
 false conflicts.

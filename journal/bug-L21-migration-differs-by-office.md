@@ -1,4 +1,4 @@
-# A migration acted differently at each office
+# L21: a migration acted differently at each office
 
 **Found by** the tester of schemas (a semicolon in a comment hid `USING`, so offline rows were converted only at their origin) and the
 tester of reports (pg_partman created other partitions at a hub).

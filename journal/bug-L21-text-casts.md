@@ -1,4 +1,4 @@
-# A user's cast or a text form changed a value at other offices
+# L21: a user's cast or a text form changed a value at other offices
 
 **Found by** the tester of clients.
 

@@ -1,4 +1,4 @@
-# A dump lost the saved rows of an extension's table
+# L22: a dump lost the saved rows of an extension's table
 
 **Found by** the tester of reports: after `table add spatial_ref_sys`, a restore failed with `column "_counter" does not exist`.
 

@@ -1,4 +1,4 @@
-# A COPY that waited for DDL left a stale answer in its session's plans
+# L25: a COPY that waited for DDL left a stale answer in its session's plans
 
 **Found by** the tester of drivers and clients.
 

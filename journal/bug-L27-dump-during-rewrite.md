@@ -1,4 +1,4 @@
-# A dump that started during a rewriting migration had an empty table
+# L27: a dump that started during a rewriting migration had an empty table
 
 **Found by** the tester of operator tools. After the restore the table was empty, and `wait` and `status` reported nothing.
 

@@ -1,4 +1,4 @@
-# A prepared transaction in a restored backup was applied twice
+# L28: a prepared transaction in a restored backup was applied twice
 
 **Found by** the tester of operator tools.
 

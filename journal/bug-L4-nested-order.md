@@ -1,4 +1,4 @@
-# A trigger's changes arrived before the statement that fired it
+# L4: a trigger's changes arrived before the statement that fired it
 
 **Found by** the testers of clients and of conflicts.
 

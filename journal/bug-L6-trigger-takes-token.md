@@ -1,4 +1,4 @@
-# An insert whose trigger deleted the row took the token
+# L6: an insert whose trigger deleted the row took the token
 
 **Found by** the tester of tokens.
 

@@ -1,4 +1,4 @@
-# A migration waited 5 minutes for changes that could not arrive
+# T2: a migration waited 5 minutes for changes that could not arrive
 
 **Found by** the tester of the console (its own change), and by reading (destroyed changes).
 

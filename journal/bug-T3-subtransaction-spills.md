@@ -1,4 +1,4 @@
-# An import with savepoints stopped capture on PostgreSQL 15
+# T3: an import with savepoints stopped capture on PostgreSQL 15
 
 **Found by** the tester of stress.
 

@@ -1,4 +1,4 @@
-# lastval() returned a counter's offset
+# W12: lastval() returned a counter's offset
 
 **Found by** the testers of clients and of known issues.
 

@@ -1,4 +1,4 @@
-# The Flyway recipe recorded a repeatable migration that ran nowhere
+# W15: the Flyway recipe recorded a repeatable migration that ran nowhere
 
 **Found by** the tester of clients: after a change of an `R__` file, all offices kept the old function, and `flyway validate` passed.
 

@@ -1,4 +1,4 @@
-# Commit order broke after a restore
+# W9: commit order broke after a restore
 
 **Found by** the tester of known bugs.
 

@@ -138,5 +138,24 @@ def check_partition_like_moved_rows_control():
     run_partition_copy("sale")
 
 
+def run_deallocation(target):
+    with SmallCluster("CREATE TABLE item (id int PRIMARY KEY);", ["item"]) as cluster:
+        result = cluster.apply_migration(f"PREPARE probe AS SELECT 1; DEALLOCATE {target}; ALTER TABLE item ADD name text", check=False)
+        assert_equal(result.stderr if result.returncode else "accepted", "accepted", "the migration")
+        cluster.assert_converged(30)
+
+
+@register_case
+def check_migration_deallocates_all():
+    """A migration can contain DEALLOCATE ALL."""
+    run_deallocation("ALL")
+
+
+@register_case
+def check_migration_deallocates_all_control():
+    """The same, with the statement's name."""
+    run_deallocation("probe")
+
+
 if __name__ == "__main__":
     sys.exit(run_cases(sys.argv[1:]))
