@@ -44,6 +44,22 @@ class RebuiltParentHistoryIT {
   }
 
   @Test
+  void restoreMakesNoConflictWhileTheOfficeWithTheSampleIsOffline() throws Exception {
+    cluster.kill(DEPOT, ProcessKind.AGENT);
+    cluster.execute(DEPOT, "UPDATE item SET name = 'in backup' WHERE id = 7");
+    Path backup = cluster.copyDisk(DEPOT);
+    cluster.start(DEPOT, ProcessKind.BOTH);
+    replaceRowsAndRebuildHub("7");
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.restoreDisk(DEPOT, backup);
+    cluster.start(DEPOT, ProcessKind.BOTH);
+    cluster.waitUntilValue(DEPOT, "SELECT name FROM item WHERE id = 7", "later");
+    cluster.start("head", ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    UncheckedRollbackIT.assertValues(cluster, 7, "later");
+  }
+
+  @Test
   void keepsEditUnderReusedIdOfWhichNoOfficeHasASample() throws Exception {
     String definition = HaltIT.pinOrigin(cluster, DEPOT);
     long sharedCounter =

@@ -18,7 +18,7 @@ final class EntropyWiring {
   private EntropyWiring() {}
 
   static HistoryGuard createHistoryGuard(OfficeContext office, Replication replication) {
-    return new HistoryGuard(office.origin, office.log, office.pool, replication::captureCommitted);
+    return new HistoryGuard(office.origin, office.log, office.pool, replication);
   }
 
   static CloneGuard startCloneGuard(OfficeContext office, Rpc rpc)
@@ -29,14 +29,13 @@ final class EntropyWiring {
     return CloneGuard.start(office.officeId, location, rpc, office.pool, office.tasks);
   }
 
-  static AntiEntropy startAntiEntropy(OfficeContext office, Replication replication, Rpc rpc) {
-    AntiEntropy antiEntropy = new AntiEntropy(replication, office.catalogs::get, office.pool, rpc);
+  static AntiEntropy startAntiEntropy(OfficeContext office, Replication replication, HistoryGuard historyGuard, Rpc rpc) { AntiEntropy antiEntropy = new AntiEntropy(replication, historyGuard, office.catalogs::get, office.pool, rpc);
     office.tasks.start("anti-entropy", office.tasks.isolateFailures(antiEntropy::run));
     return antiEntropy;
   }
 
   static void start(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin) {
-    engine.historyGuard.startSampleExchange(engine, rpc);
+    engine.historyGuard.startSampleExchange(rpc);
     new ComparisonService(
             office.database,
             engine,

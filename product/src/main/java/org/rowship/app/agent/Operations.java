@@ -68,7 +68,7 @@ final class Operations implements AutoCloseable {
     ConnectionPool pool = office.pool;
     tasks.startPeriodic(
         "releases", ReleaseExchange.INTERVAL, () -> pool.run(releases::synchronizeReleases));
-    AntiEntropy antiEntropy = EntropyWiring.startAntiEntropy(office, replication, rpc);
+    AntiEntropy antiEntropy = EntropyWiring.startAntiEntropy(office, replication, session.getHistoryGuard(), rpc);
     StatusService status =
         new StatusService(
             replication,

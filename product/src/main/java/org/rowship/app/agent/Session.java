@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.coordination.membership.LateEditSession;
 import org.rowship.coordination.migration.MigrationService;
 import org.rowship.coordination.token.TokenService;
@@ -47,7 +48,9 @@ final class Session {
     return engine.getContext();
   }
 
-  Replication getReplication() {
+  HistoryGuard getHistoryGuard() { return engine.historyGuard; }
+
+ Replication getReplication() {
     return engine;
   }
 

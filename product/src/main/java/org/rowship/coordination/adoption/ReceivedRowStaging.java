@@ -1,5 +1,6 @@
 package org.rowship.coordination.adoption;
 
+import java.util.function.UnaryOperator;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -45,18 +46,19 @@ public final class ReceivedRowStaging {
   private final Catalog catalog;
   private final long origin;
 
-  private ReceivedRowStaging(Connection connection) throws SQLException {
+  private ReceivedRowStaging(Connection connection, long origin) throws SQLException {
     this.connection = connection;
     catalog = CatalogReader.readCatalog(connection);
-    origin = RowStaging.createOrigin(connection);
+    this.origin = origin;
   }
 
   /** Copies all but {@code delivered}, inside the caller's transaction. Returns the row count. */
   public static long copyUndeliveredRows(Connection connection, VersionVector delivered)
       throws SQLException {
-    ReceivedRowStaging staging = new ReceivedRowStaging(connection);
+    ReceivedRowStaging staging = new ReceivedRowStaging(connection, RowStaging.createOrigin(connection));
     staging.copyStoredRows(delivered);
-    staging.copyLoggedChanges(delivered.union(VisibleVersionVector.readVersionVector(connection)));
+    VersionVector excluded = delivered.union(VisibleVersionVector.readVersionVector(connection));
+    staging.copyLoggedChanges(ids -> ids.subtract(excluded));
     Sql.update(
         connection,
         """
@@ -65,6 +67,26 @@ public final class ReceivedRowStaging {
         """);
     return Sql.queryLong(
         connection, "SELECT count(*) FROM rowship.adopted_row WHERE origin = ?", staging.origin);
+  }
+
+  /** Adds the logged changes {@code unapplied} to the unproven rows that {@code origin} has. */
+  static void copyUnprovenChanges(Connection connection, long origin, VersionVector unapplied)
+      throws SQLException {
+    if (unapplied.isEmpty()) {
+      return;
+    }
+    new ReceivedRowStaging(connection, origin).copyLoggedChanges(unapplied::intersect);
+    Sql.execute(
+        connection,
+        """
+        DELETE FROM rowship.adopted_row a USING rowship.adopted_row logged
+        WHERE a.origin = %1$s AND logged.origin = %1$s AND (a.unproven_origin, a.unproven_counter) = (logged.received_origin, logged.received_counter);
+        UPDATE rowship.adopted_row SET unproven_origin = received_origin, unproven_counter = received_counter, received_origin = NULL
+        WHERE origin = %1$s AND received_origin IS NOT NULL;
+        DELETE FROM rowship.adopted_row a USING rowship.adopted_row successor
+        WHERE a.origin = %1$s AND successor.origin = %1$s AND (a.unproven_origin, a.unproven_counter) = (successor.base_origin, successor.base_counter)
+        """
+            .formatted(origin));
   }
 
   /** Deletes the received rows that the new copy has got by replication. */
@@ -113,7 +135,7 @@ public final class ReceivedRowStaging {
   }
 
   /** A change is acknowledged once it is logged, which can be long before it is applied. */
-  private void copyLoggedChanges(VersionVector excluded) throws SQLException {
+  private void copyLoggedChanges(UnaryOperator<VersionVector> selector) throws SQLException {
     SegmentStore store = new PostgresSegmentStore(connection);
     for (int channel : store.readChannelEnds().keySet()) {
       List<LogEntry> entries;
@@ -121,8 +143,8 @@ public final class ReceivedRowStaging {
       do {
         entries = store.readEntries(channel, position, PAGE_ENTRY_COUNT, BlockCodec.TARGET_BYTES);
         for (LogEntry entry : entries) {
-          if (!entry.segment().isCoveredBy(excluded)) {
-            ChunkReader.forEachBlock(store, entry.segment(), block -> copyChanges(block, excluded));
+          VersionVector selected = selector.apply(entry.segment().getVersionVector()); if (!selected.isEmpty()) {
+            ChunkReader.forEachBlock(store, entry.segment(), block -> copyChanges(block, selected));
           }
           position = entry.end().position();
         }
@@ -130,7 +152,7 @@ public final class ReceivedRowStaging {
     }
   }
 
-  private void copyChanges(List<Change> block, VersionVector excluded) throws SQLException {
+  private void copyChanges(List<Change> block, VersionVector selected) throws SQLException {
     Set<Integer> schemaVersionIds =
         catalog.getTables().stream()
             .filter(ReceivedRowStaging::isStaged)
@@ -140,7 +162,7 @@ public final class ReceivedRowStaging {
         new ChangeRelation(
                 catalog.upgradeChanges(block).stream()
                     .filter(change -> schemaVersionIds.contains(change.schemaVersionId()))
-                    .filter(change -> !excluded.contains(change.id()))
+                    .filter(change -> selected.contains(change.id()))
                     .toList())
             .withStamp()
             .withRowKey()

@@ -1,5 +1,6 @@
 package org.rowship.coordination.adoption;
 
+import org.rowship.storage.store.VisibleVersionVector;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -61,6 +62,25 @@ public final class RowStaging {
               officeId);
     }
     return rowCount;
+  }
+
+  /** Copies the rows, tombstones and losers that have one of {@code ids}, and the unapplied changes among them. Returns the origin of the copies. */
+ public static long copyUnprovenRows(Connection connection, VersionVector ids) throws SQLException {
+    // It is read first, so that a change that is applied during the scan is not missed.
+    VersionVector unapplied = ids.subtract(VisibleVersionVector.readVersionVector(connection));
+    long origin = createOrigin(connection);
+    for (Table table : readTables(connection)) {
+      Sql.update(
+          connection,
+          """
+          INSERT INTO rowship.adopted_row (origin, edited_at, token_holder, table_id, shape_id, key, row_values, unproven_origin, unproven_counter)
+          SELECT ?, edited_at, token_holder, table_id, shape_id, key, row_values, origin, counter FROM %s
+          WHERE EXISTS (SELECT FROM %s WHERE k.origin = t.origin AND k.counters @> t.counter)
+          """
+              .formatted(
+                  StoredHeads.getRelation(table.schemaVersion()),
+                  StoredChanges.getCounterRelation(ids)), origin); }
+    ReceivedRowStaging.copyUnprovenChanges(connection, origin, unapplied); return origin;
   }
 
   /** Puts back the rows of a table that stops being replicated before they are adopted. */

@@ -1,5 +1,7 @@
 package org.rowship.coordination.recovery;
 
+import java.util.Set;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -37,7 +39,7 @@ public final class HistoryGuard implements HistoryCheck {
   private final SegmentLog log;
   private final ConnectionPool pool;
   private final SampleSelector samples;
-  private final Supplier<CompletableFuture<?>> captureCommitted;
+  private final Replication replication;
 
   /** What each rebuilt neighbor had acknowledged before its empty hello reset its mark. */
   private final Map<Integer, VersionVector> formerMarks = new ConcurrentHashMap<>();
@@ -46,32 +48,39 @@ public final class HistoryGuard implements HistoryCheck {
       long origin,
       SegmentLog log,
       ConnectionPool pool,
-      Supplier<CompletableFuture<?>> captureCommitted) {
+      Replication replication) {
     this.origin = origin;
     officeId = ChangeId.getOfficeId(origin);
     this.log = log;
     this.pool = pool;
-    samples = new SampleSelector(log, pool);
-    this.captureCommitted = captureCommitted;
+    samples = new SampleSelector(replication, log, pool); this.replication = replication;
   }
 
   /** Lets this office and the others ask each other for samples. */
-  public void startSampleExchange(Replication replication, Rpc rpc) {
-    samples.startExchange(replication, rpc);
+  public void startSampleExchange(Rpc rpc) { samples.startExchange(rpc); }
+
+  /** Must succeed before the rows that were staged for {@code peerId} are published. */
+  public void deleteProvenRows(int peerId) throws IOException, SQLException, InterruptedException {
+    try {
+      new StagedRowProof(replication, pool, samples).deleteProvenRows(peerId);
+    } catch (ExecutionException e) {
+      throw new IOException(e);
+    }
   }
 
   @Override
   public void captureEarlierOrigins() throws InterruptedException, ExecutionException {
     if (log.getLogged().getCounters(origin).isEmpty()) {
-      captureCommitted.get().get();
+      replication.captureCommitted().get();
     }
   }
 
   @Override
   public History readHistory(int peerId) throws SQLException {
     List<History.Sample> selected = samples.selectSamples(peerId);
-    pool.call(connection -> new UnprovenHistory(connection, peerId).readChanges())
-        .filterOffice(officeId)
+    VersionVector requested = pool.call(connection -> new UnprovenHistory(connection, peerId).readChanges());
+    selected.addAll(History.encodeContradictedChanges(filterRelayedChanges(requested, peerId)));
+    requested.filterOffice(officeId)
         .forEach(
             (unproven, counters) ->
                 selected.add(
@@ -90,7 +99,7 @@ public final class HistoryGuard implements HistoryCheck {
     VersionVector claimed = hello.logged().filterOffice(officeId);
     if (!log.getLogged().containsAll(claimed.filterOrigin(origin))) {
       // A snapshot transfer includes rows that are not captured yet.
-      captureCommitted.get().get();
+      replication.captureCommitted().get();
     }
     HistoryProof proof =
         new HistoryProof(
@@ -112,7 +121,10 @@ public final class HistoryGuard implements HistoryCheck {
           peerId,
           mark);
     }
-    samples.prepareOlderSamples(peerId, hello);
+    if (stageContradictedChanges(peerId, hello, mark)) {
+      throw new LinkException(
+          "office %d has other changes under IDs that this office relays; reconnecting to keep both".formatted(peerId));
+    } samples.prepareOlderSamples(peerId, hello);
     if (pool.call(
         connection ->
             recordUnprovenChanges(new UnprovenHistory(connection, peerId), claimed, mark, proof))) {
@@ -125,13 +137,50 @@ public final class HistoryGuard implements HistoryCheck {
 
   @Override
   public void checkFirstCopy(int peerId, VersionVector received) {
-    if (!formerMarks
-        .getOrDefault(peerId, VersionVector.EMPTY)
-        .containsAll(received.filterOffice(officeId))) {
+    // A child that has taken its first copy from below may have a rolled-back office's second history.
+    if (!formerMarks.getOrDefault(peerId, VersionVector.EMPTY).containsAll(received.filterOffice(officeId))
+        || (replication.getTopology().getParentId(peerId) == officeId && !received.filterOffices(id -> id != peerId).isEmpty())) {
       throw new LinkException(
           "office %d has got this office's changes with its first copy; reconnecting to compare them"
               .formatted(peerId));
     }
+  }
+
+  @Override
+  public void checkUnsentChanges(int peerId, CounterSet counters) {
+    if (!counters.isEmpty()) {
+      throw new LinkException(
+          "office %d has got changes of this office's origin from another office; reconnecting to compare them"
+              .formatted(peerId));
+    }
+  }
+
+  /** Returns those {@code changes} that reach {@code peerId} from other offices through this one. */
+  private VersionVector filterRelayedChanges(VersionVector changes, int peerId) {
+    Set<Integer> peerSideIds = replication.getOfficeIdsBehind(peerId);
+    return changes.filterOffices(id -> id != officeId && !peerSideIds.contains(id));
+  }
+
+  /** Returns whether the peer has yet to learn that it must stage its rows too. */
+  private boolean stageContradictedChanges(int peerId, Message.Hello hello, Mark mark)
+      throws SQLException, InterruptedException, ExecutionException {
+    VersionVector shared =
+        filterRelayedChanges(hello.logged().subtract(mark.versionVector()), peerId).intersect(log.getLogged());
+    VersionVector found =
+        new RelayedHistory(log, pool, samples).findContradictedChanges(shared, hello.history().samples(), mark);
+    VersionVector contradicted = found.union(hello.history().getContradictedChanges().intersect(log.getLogged()));
+    return !contradicted.isEmpty()
+        && pool.call(
+          connection -> {
+            connection.setAutoCommit(false);
+            UnprovenHistory history = new UnprovenHistory(connection, peerId);
+            boolean isNew = !history.readChanges().containsAll(found);
+            history.recordChanges(contradicted, /* needsStaging= */ true);
+            history.stageRows(contradicted);
+            connection.commit();
+            connection.setAutoCommit(true);
+            return isNew;
+          });
   }
 
   /** Returns whether the peer has yet to learn that this office needs samples. */
@@ -161,8 +210,7 @@ public final class HistoryGuard implements HistoryCheck {
       // This peer has the history that went on, so the other neighbors can prove nothing more.
       OwnHistory.CHECKED.addChanges(connection, claimed);
     }
-    history.stageRows(
-        claimed, own.union(VersionVector.of(origin, CounterSet.ofRange(1, Long.MAX_VALUE - 1))));
+    history.stageRows(claimed);
     connection.commit();
     connection.setAutoCommit(true);
     return !requested.containsAll(unproven);

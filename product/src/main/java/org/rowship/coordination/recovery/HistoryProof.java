@@ -117,11 +117,7 @@ final class HistoryProof {
                 origin ->
                     lost.getCounters(origin).isEmpty() || !hasMatchIn(claimed.filterOrigin(origin)))
             .toBuilder();
-    for (ChangeId id : matchedIds) {
-      long firstCounter =
-          id.counter() < CounterBlocks.FIRST_COUNTER ? 1 : CounterBlocks.FIRST_COUNTER;
-      proven.add(id.origin(), CounterSet.ofRange(firstCounter, id.counter()));
-    }
+    matchedIds.forEach(id -> proven.add(HistorySamples.getProvenRange(id)));
     for (Segment segment : written) {
       CounterSet singleCounters = segment.counters().subtract(CounterBlocks.BLOCK_COUNTERS);
       if (!singleCounters.isEmpty()

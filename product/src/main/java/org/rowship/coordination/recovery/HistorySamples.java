@@ -1,5 +1,9 @@
 package org.rowship.coordination.recovery;
 
+import java.util.Set;
+import java.util.Collection;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -94,6 +98,27 @@ final class HistorySamples {
           });
     }
     return List.copyOf(samples.values());
+  }
+
+  static VersionVector collectIds(Collection<Sample> samples) {
+    VersionVector.Builder ids = new VersionVector.Builder();
+    samples.forEach(sample -> ids.add(VersionVector.of(sample.id())));
+    return ids.build();
+  }
+
+  /** Returns the origins in which {@code samples} and {@code others} differ under one ID. */
+  static Set<Long> findContradictedOrigins(Collection<Sample> samples, Collection<Sample> others) {
+    Multimap<ChangeId, Sample> othersById = Multimaps.index(others, Sample::id);
+    return samples.stream()
+        .filter(sample -> !sample.id().mayBeSeed()).filter(sample -> !othersById.get(sample.id()).stream().allMatch(sample::equals))
+        .map(sample -> sample.id().origin())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns what a match of {@code id} proves: the counters up to it, in its range. */
+  static VersionVector getProvenRange(ChangeId id) {
+    long firstCounter = id.counter() < CounterBlocks.FIRST_COUNTER ? 1 : CounterBlocks.FIRST_COUNTER;
+    return VersionVector.of(id.origin(), CounterSet.ofRange(firstCounter, id.counter()));
   }
 
   private static List<Change> readFirstBlock(SegmentStore store, Segment segment)

@@ -1,5 +1,8 @@
 package org.rowship.coordination.recovery;
 
+import com.google.common.collect.Maps;
+import org.rowship.platform.routing.RpcException;
+import java.util.Map;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,21 +59,37 @@ final class RemoteSamples {
   /** Asks the head office and the connected neighbors, except {@code peerId} itself. */
   Set<History.Sample> requestSamples(int peerId, VersionVector candidates)
       throws InterruptedException, ExecutionException {
-    if (candidates.isEmpty()) {
-      return Set.of();
-    }
     Set<Integer> officeIds = new LinkedHashSet<>(replication.getConnectedIds());
     officeIds.remove(peerId);
     if (officeIds.contains(replication.getParentId())) {
       officeIds.add(replication.getTopology().getHead().id());
     }
+    return requestSamples(Maps.toMap(officeIds, unused -> candidates), TIMEOUT);
+  }
+
+  /** Asks each connected neighbor for those {@code candidates} that come from its direction. */
+  Set<History.Sample> requestSenderSamples(VersionVector candidates)
+      throws InterruptedException, ExecutionException {
+    return requestSamples(
+        Maps.toMap(
+            replication.getConnectedIds(),
+            id -> candidates.filterOffices(replication.getOfficeIdsBehind(id)::contains)),
+        TIMEOUT);
+  }
+
+  /** An office that fails or does not answer within {@code timeout} gives no sample. */
+  Set<History.Sample> requestSamples(Map<Integer, VersionVector> candidatesByOfficeId, Duration timeout)
+      throws InterruptedException, ExecutionException {
     List<CompletableFuture<Response>> calls = new ArrayList<>();
-    for (int officeId : officeIds) {
-      // An office of an earlier format has no such endpoint.
-      calls.add(
-          rpc.callAsync(officeId, ENDPOINT, new Request(peerId, candidates), TIMEOUT)
-              .exceptionally(failure -> new Response(List.of())));
-    }
+    candidatesByOfficeId.forEach(
+        (officeId, candidates) -> {
+          for (int channel : candidates.countByOffice().keySet()) {
+            // An office of an earlier format has no such endpoint.
+            calls.add(
+                rpc.callAsync(officeId, ENDPOINT, new Request(channel, candidates.filterOffice(channel)), timeout)
+                    .exceptionally(failure -> new Response(List.of())));
+          }
+        });
     Set<History.Sample> samples = new LinkedHashSet<>();
     for (CompletableFuture<Response> call : calls) {
       for (Entry entry : call.get().entries()) {
@@ -80,5 +99,19 @@ final class RemoteSamples {
       }
     }
     return samples;
+  }
+
+  /** Returns those of {@code officeIds} that answer, also with an error. */
+  Set<Integer> findReachableOffices(Set<Integer> officeIds) {
+    Map<Integer, CompletableFuture<Boolean>> answers =
+        Maps.toMap(
+            officeIds,
+            id ->
+                rpc.callAsync(id, ENDPOINT, new Request(id, VersionVector.EMPTY), TIMEOUT)
+                    .handle(
+                        (response, failure) ->
+                            failure == null
+                                || (failure.getCause() instanceof RpcException cause && !cause.isTimeout())));
+    return Set.copyOf(Maps.filterValues(answers, CompletableFuture::join).keySet());
   }
 }

@@ -37,8 +37,15 @@ public record SampleArchive(int officeId, SegmentStore store) implements LogRete
         channel);
   }
 
-  @Override
-  public void beforeDiscard(
+  /** Returns the IDs of the samples that come from snapshots. */
+  static List<ChangeId> readSnapshotIds(Connection connection) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT origin, counter FROM rowship.history_sample WHERE position < 0",
+        row -> new ChangeId(row.getLong(1), row.getLong(2)));
+  }
+
+  @Override public void beforeDiscard(
       Connection connection, int channel, long endPosition, List<Long> peerPositions)
       throws SQLException {
     if (channel != officeId) {

@@ -1,5 +1,6 @@
 package org.rowship.coordination.recovery;
 
+import java.util.Comparator;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,6 +28,9 @@ import org.rowship.storage.log.SegmentLog;
 /** Chooses the samples by which each neighbor can check its own history. */
 final class SampleSelector {
   static final int SAMPLE_COUNT = 8;
+  /** A hello has these for each office behind the peer. */
+  private static final int RELAYED_SAMPLE_COUNT = 3;
+
   private static final int PAGE_SEGMENT_COUNT = 200;
 
   /**
@@ -37,17 +41,29 @@ final class SampleSelector {
   /** Has the last two for each peer, because two copies of it can connect in turn. */
   private final Map<Integer, List<OlderSamples>> olderSamples = new ConcurrentHashMap<>();
 
-  private final SegmentLog log;
+  private final Replication replication; private final SegmentLog log;
   private final ConnectionPool pool;
   private final CompletableFuture<RemoteSamples> remote = new CompletableFuture<>();
 
-  SampleSelector(SegmentLog log, ConnectionPool pool) {
+  SampleSelector(Replication replication, SegmentLog log, ConnectionPool pool) { this.replication = replication;
     this.log = log;
     this.pool = pool;
   }
 
-  void startExchange(Replication replication, Rpc rpc) {
+  void startExchange(Rpc rpc) {
     remote.complete(new RemoteSamples(replication, rpc, this::findLoggedSamples));
+  }
+
+  RemoteSamples getRemoteSamples() throws InterruptedException, ExecutionException {
+    return remote.get();
+  }
+
+  List<History.Sample> findLoggedSamples(VersionVector candidates) throws SQLException {
+    List<History.Sample> samples = new ArrayList<>();
+    for (int channel : candidates.countByOffice().keySet()) {
+      samples.addAll(findLoggedSamples(channel, candidates.filterOffice(channel)));
+    }
+    return samples;
   }
 
   private List<History.Sample> findLoggedSamples(int channel, VersionVector candidates)
@@ -60,30 +76,42 @@ final class SampleSelector {
   }
 
   List<History.Sample> selectSamples(int peerId) throws SQLException {
+    List<History.Sample> samples = selectNewestSamples(peerId, SAMPLE_COUNT);
+    for (int channel : replication.getOfficeIdsBehind(peerId)) {
+      if (channel != peerId) {
+        selectNewestSamples(channel, RELAYED_SAMPLE_COUNT).stream()
+            .sorted(Comparator.comparingLong(History.Sample::editedAtMicros).reversed())
+            .limit(RELAYED_SAMPLE_COUNT)
+            .forEach(samples::add);
+      }
+    }
+    olderSamples.getOrDefault(peerId, List.of()).forEach(older -> samples.addAll(older.samples()));
+    return samples;
+  }
+
+  private List<History.Sample> selectNewestSamples(int channel, int segmentCount) throws SQLException {
     List<History.Sample> samples = new ArrayList<>();
-    for (Map.Entry<Long, Segment> entry : readSegments(peerId, Long.MAX_VALUE, SAMPLE_COUNT)) {
+    for (Map.Entry<Long, Segment> entry : readSegments(channel, Long.MAX_VALUE, segmentCount)) {
       if (!entry.getValue().counters().isEmpty()) {
         samples.add(HistorySamples.createSample(log.getStore(), entry.getValue()));
       }
     }
-    if (samples.size() < SAMPLE_COUNT) {
-      samples.addAll(pool.call(connection -> SampleArchive.readSamples(connection, peerId)));
-    }
-    olderSamples.getOrDefault(peerId, List.of()).forEach(older -> samples.addAll(older.samples()));
+    if (samples.size() < segmentCount) { samples.addAll(pool.call(connection -> SampleArchive.readSamples(connection, channel))); }
     return samples;
   }
 
   /**
    * A peer that lacks changes of an earlier incarnation was restored, or rolled back and then
    * restarted. It cannot check the newest samples, so the link is reopened with ones that it can. A
-   * peer asks for the same by naming its own origins among its samples.
+   * peer asks for the same by naming its own origins among its samples. The same holds for a peer that
+   * lacks changes of an office behind it.
    */
   void prepareOlderSamples(int peerId, Message.Hello hello)
       throws SQLException, InterruptedException, ExecutionException {
-    VersionVector known = log.getLogged().filterOffice(peerId);
+    VersionVector known = log.getLogged().filterOffices(replication.getOfficeIdsBehind(peerId)::contains);
     Set<Long> origins = new HashSet<>(known.subtract(hello.logged()).asMap().keySet());
     origins.remove(hello.origin());
-    hello.history().samples().forEach(sample -> origins.add(sample.id().origin()));
+    hello.history().samples().stream().map(History.Sample::id).filter(id -> id.getOfficeId() == peerId).forEach(id -> origins.add(id.origin()));
     VersionVector candidates = known.intersect(hello.logged()).filterOrigins(origins::contains);
     List<OlderSamples> previous = olderSamples.getOrDefault(peerId, List.of());
     if (previous.stream()
@@ -93,7 +121,7 @@ final class SampleSelector {
                     && older.origins().containsAll(candidates.asMap().keySet()))) {
       return;
     }
-    List<History.Sample> samples = findLoggedSamples(peerId, candidates);
+    List<History.Sample> samples = findLoggedSamples(candidates);
     List<ChangeId> ids = samples.stream().map(History.Sample::id).toList();
     VersionVector unsampled =
         candidates.filterOrigins(
@@ -108,7 +136,7 @@ final class SampleSelector {
     if (!unsampled.isEmpty()) {
       samples.addAll(
           pool.call(connection -> HistorySamples.findStoredSamples(connection, unsampled)));
-      samples.addAll(remote.get().requestSamples(peerId, unsampled.intersect(log.getLogStart())));
+      samples.addAll(remote.get().requestSamples(peerId, unsampled.filterOffice(peerId).intersect(log.getLogStart())));
     }
     olderSamples.put(
         peerId,

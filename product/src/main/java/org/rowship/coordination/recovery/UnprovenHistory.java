@@ -12,7 +12,8 @@ import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.log.VersionVectorStore;
 
 /**
- * This office's changes whose IDs a neighbor claims, without proof that it has the same changes.
+ * Changes whose IDs a neighbor claims: this office's own without proof that it has the same
+ * changes, and relayed ones that it contradicts.
  * Anti-entropy compares the copies by content. A snapshot merge could replace such a change before
  * that, so its row is first staged, and published as a conflict if it has been replaced.
  */
@@ -78,11 +79,8 @@ record UnprovenHistory(Connection connection, int peerId) {
     return withdrawn;
   }
 
-  /**
-   * Stages this office's heads whose unproven IDs are in {@code claimed}. {@code own} has the IDs
-   * of all of them.
-   */
-  void stageRows(VersionVector claimed, VersionVector own) throws SQLException {
+  /** Stages the heads whose unproven IDs are in {@code claimed}. */
+  void stageRows(VersionVector claimed) throws SQLException {
     for (Request request : readRequests()) {
       VersionVector shared = request.changes().intersect(claimed);
       if (!request.needsStaging() || shared.isEmpty()) {
@@ -93,14 +91,14 @@ record UnprovenHistory(Connection connection, int peerId) {
                 .formatted(peerId));
       }
 
-      RowStaging.copyUndeliveredRows(connection, own.subtract(shared));
+      long stagedOrigin = RowStaging.copyUnprovenRows(connection, shared);
       Sql.update(
           connection,
           """
           UPDATE rowship.comparison_request SET needs_staging = false,
-            staged_origin = (SELECT origin FROM rowship.adopted_row WHERE xmin = pg_current_xact_id()::xid LIMIT 1)
+            staged_origin = (SELECT origin FROM rowship.adopted_row WHERE origin = ? LIMIT 1)
           WHERE request_id = ?
-          """,
+          """, stagedOrigin,
           request.id());
     }
   }

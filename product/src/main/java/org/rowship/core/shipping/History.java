@@ -1,5 +1,7 @@
 package org.rowship.core.shipping;
 
+import org.rowship.core.codec.MalformedDataException;
+import org.rowship.core.version.CounterSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.rowship.core.codec.Decoder;
@@ -34,6 +36,38 @@ public record History(List<Sample> samples, List<Long> supersededOrigins, List<F
   public record Sample(ChangeId id, long editedAtMicros) {
     /** The edit time of a counter that belongs to no committed change. */
     public static final long CLOSED_GAP = Long.MIN_VALUE;
+
+    /**
+     * Two consecutive samples with this edit time are the start and the exclusive end of a range in which
+     * the sender has found other changes than the receiver's. Formats before 3 ignore them.
+     */
+    private static final long CONTRADICTED_BOUND = Long.MIN_VALUE + 1;
+  }
+
+  /** Returns the samples that {@link #getContradictedChanges} reads as {@code changes}. */
+  public static List<Sample> encodeContradictedChanges(VersionVector changes) {
+    List<Sample> bounds = new ArrayList<>();
+    changes.forEach(
+        (origin, counters) -> {
+          for (int index = 0; index < counters.getBoundCount(); index++) {
+            bounds.add(new Sample(new ChangeId(origin, counters.getBound(index)), Sample.CONTRADICTED_BOUND));
+          }
+        });
+    return bounds;
+  }
+
+  public VersionVector getContradictedChanges() {
+    List<ChangeId> bounds =
+        samples.stream().filter(sample -> sample.editedAtMicros() == Sample.CONTRADICTED_BOUND).map(Sample::id).toList();
+    VersionVector.Builder changes = new VersionVector.Builder();
+    for (int index = 0; index + 1 < bounds.size(); index += 2) {
+      ChangeId first = bounds.get(index);
+      long endCounter = bounds.get(index + 1).counter(); if (first.counter() < 0 || endCounter <= first.counter()) {
+        throw new MalformedDataException("the contradicted counters " + first.counter() + " to " + endCounter + " are no range");
+      }
+      changes.add(first.origin(), CounterSet.ofRange(first.counter(), endCounter - 1));
+    }
+    return changes.build();
   }
 
   void encode(Encoder output) {

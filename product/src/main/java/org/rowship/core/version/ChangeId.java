@@ -20,8 +20,15 @@ public record ChangeId(long origin, long counter) implements Comparable<ChangeId
     return getOfficeId(origin);
   }
 
-  @Override
-  public int compareTo(ChangeId other) {
+  /**
+   * Returns whether this may be the ID that a table's existing rows share. They get counter 1 from
+   * {@code init}, and 0 from {@code table add}. An office's first adopted row has counter 1 too.
+   */
+  public boolean mayBeSeed() {
+    return counter <= 1;
+  }
+
+  @Override public int compareTo(ChangeId other) {
     return origin != other.origin
         ? Long.compare(origin, other.origin)
         : Long.compare(counter, other.counter);

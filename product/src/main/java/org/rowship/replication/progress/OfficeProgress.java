@@ -1,5 +1,8 @@
 package org.rowship.replication.progress;
 
+import java.util.Set;
+import java.util.HashSet;
+import org.rowship.core.topology.Office;
 import java.util.List;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
@@ -52,5 +55,17 @@ public interface OfficeProgress {
 
   default List<Integer> getNeighborIds() {
     return getTopology().getNeighborIds(getOfficeId());
+  }
+
+  /** Returns {@code neighborId} and the active offices whose path to this one leads through it. */
+  default Set<Integer> getOfficeIdsBehind(int neighborId) {
+    Topology topology = getTopology();
+    Set<Integer> officeIds = new HashSet<>(Set.of(neighborId));
+    for (Office office : topology.getActiveOffices()) {
+      if (office.id() != getOfficeId() && topology.getNextHopId(getOfficeId(), office.id()) == neighborId) {
+        officeIds.add(office.id());
+      }
+    }
+    return officeIds;
   }
 }

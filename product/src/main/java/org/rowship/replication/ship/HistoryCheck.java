@@ -1,5 +1,6 @@
 package org.rowship.replication.ship;
 
+import org.rowship.core.version.CounterSet;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutionException;
 import org.rowship.core.segment.Mark;
@@ -29,4 +30,10 @@ public interface HistoryCheck {
    * no rows has {@code received} this office's changes from another office.
    */
   default void checkFirstCopy(int peerId, VersionVector received) {}
+
+  /**
+   * Throws {@link LinkException} if the handshake must be repeated, because the peer has {@code
+   * counters} of this office's origin that were neither in its hello nor sent on this link.
+   */
+  default void checkUnsentChanges(int peerId, CounterSet counters) {}
 }

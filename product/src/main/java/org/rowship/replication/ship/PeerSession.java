@@ -1,5 +1,6 @@
 package org.rowship.replication.ship;
 
+import org.rowship.core.version.CounterSet;
 import com.google.common.base.Ticker;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -276,11 +277,17 @@ public final class PeerSession implements LinkListener {
               acknowledgement.handlingMicros() * 1000L + nowNanos - arrivedAtNanos,
               nowNanos);
     } else if (message instanceof Message.SegmentData data) {
+      if (data.segment().origin() == local.origin()) {
+        checkOwnCounters(data.segment().counters(), shipper);
+      }
       shipper.recordReceived(data.segment());
       peer.receivedRows.add(data.segment().rowCount());
     } else if (message instanceof Message.Progress progress) {
       recordProgress(progress, shipper);
     } else if (message instanceof Message.SnapshotMessage snapshotMessage) {
+      if (peerHasRows && message instanceof Message.SnapshotOffer offer) {
+        checkOwnCounters(offer.withheld().getCounters(local.origin()), shipper);
+      }
       Objects.requireNonNull(snapshots).handleMessage(snapshotMessage, peerHasRows);
     } else if (message instanceof Message.Routed routed) {
       router.accept(routed);
@@ -293,6 +300,7 @@ public final class PeerSession implements LinkListener {
     if (!peerHasRows && !shipper.hasSentSnapshot()) {
       local.historyCheck().checkFirstCopy(link.getPeerId(), progress.logged());
     }
+    if (peerHasRows) { checkOwnCounters(progress.logged().getCounters(local.origin()), shipper); }
     peerLogged = peerLogged.union(progress.logged());
     shipper.recordStated(progress.logged());
     markTracker.recordFlushed(peerLogged.subtract(progress.unflushed()));
@@ -301,6 +309,10 @@ public final class PeerSession implements LinkListener {
     }
     peerHasRows = progress.hasRows();
     recordCaughtUp(peerHasRows && progress.isCaughtUp(), shipper);
+  }
+
+  private void checkOwnCounters(CounterSet claimed, Shipper shipper) {
+    local.historyCheck().checkUnsentChanges(link.getPeerId(), shipper.findUnsentCounters(local.origin(), claimed));
   }
 
   private void recordCaughtUp(boolean isStated, Shipper shipper) {

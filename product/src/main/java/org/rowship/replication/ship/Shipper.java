@@ -1,5 +1,6 @@
 package org.rowship.replication.ship;
 
+import org.rowship.core.version.CounterSet;
 import com.google.common.base.Ticker;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ final class Shipper {
    */
   private @Nullable Long incompletePayloadId;
 
-  private boolean hasSentSnapshot;
+  private boolean hasSentSnapshot; private VersionVector sentInSnapshots = VersionVector.EMPTY;
   private int lastTurn;
   private long deadlineNanos;
 
@@ -113,12 +114,21 @@ final class Shipper {
     return log.getLogStart().union(withheld).subtract(peerVersionVector.toVersionVector());
   }
 
+  /** Returns those {@code counters} of {@code origin} that the peer has neither stated nor been sent. */
+  CounterSet findUnsentCounters(long origin, CounterSet counters) {
+    return counters.isEmpty()
+        ? counters
+        : counters
+            .subtract(peerVersionVector.toVersionVector().getCounters(origin))
+            .subtract(sentInSnapshots.getCounters(origin));
+  }
+
   boolean hasSentSnapshot() {
     return hasSentSnapshot;
   }
 
   void startSnapshot(SnapshotHeader header) {
-    hasSentSnapshot = true;
+    hasSentSnapshot = true; sentInSnapshots = sentInSnapshots.union(header.covered());
     boolean isGrowth =
         incompletePayloadId != null && incompletePayloadId == header.chunkedPayload().id();
     frames.write(

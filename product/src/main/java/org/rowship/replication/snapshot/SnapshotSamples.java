@@ -33,9 +33,9 @@ final class SnapshotSamples {
   synchronized void recordChanges(List<Change> changes) {
     for (Change change : changes) {
       ChangeId id = change.id();
-      // The rows that a table had when it was added share counter 0.
+      
       if (id.getOfficeId() == source.peerId()
-          && id.counter() > 0
+          && !id.mayBeSeed()
           && SnapshotRole.of(change) != SnapshotRole.MISSING_BASE
           && source.isNew(id)) {
         lastSamples.merge(

@@ -1,0 +1,129 @@
+package org.rowship.coordination.membership;
+
+import org.junit.jupiter.api.Test;
+import org.rowship.testing.TestCluster;
+import org.rowship.cluster.ProcessKind;
+import java.sql.Connection;
+import java.nio.file.Path;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.platform.database.Sql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A rolled-back depot ships its second history to a hub that has lost the first. */
+class RestoredParentHistoryIT {
+  private static final String HUB = "hub";
+  private static final String DEPOT = "depot";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              "head: {id: 1}\nhub: {id: 2, parent: head}\ndepot: {id: 3, parent: hub}",
+              "item: {}",
+              "CREATE TABLE item (id bigint PRIMARY KEY, name text)")
+          .withSeed("INSERT INTO item SELECT i, 'seed' FROM generate_series(0, 10) i")
+          .withExpectedDamage();
+
+  private String originDefinition = "";
+
+  @Test
+  void keepsEditThatTheHubHasApplied() throws Exception {
+    reuseChangeId(1, 0, /* replacesFirstEdit= */ true);
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = 1", "second");
+    assertBothHistories(1);
+  }
+
+  @Test
+  void keepsEditThatTheHubHasOnlyLogged() throws Exception {
+    reuseChangeId(2, 0, /* replacesFirstEdit= */ true);
+    try (Connection hub = cluster.connect(HUB)) {
+      Sql.execute(hub, "BEGIN; SELECT FROM item WHERE id = 2 FOR UPDATE");
+      cluster.start(DEPOT, ProcessKind.AGENT);
+      cluster.waitUntilValue(HUB, "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted", "t");
+      cluster.healLink(HUB);
+      cluster.waitUntilValue(HUB, "SELECT count(*) > 0 FROM rowship.adopted_row", "t");
+    }
+    assertBothHistories(2);
+  }
+
+  @Test
+  void keepsEditThatTheHubHasGotInASnapshot() throws Exception {
+    reuseChangeId(3, 0, /* replacesFirstEdit= */ true);
+    cluster.executeAsAdmin(
+        DEPOT,
+        "TRUNCATE rowship.outbox_0, rowship.outbox_1, rowship.outbox_2; UPDATE rowship.local_state SET slot_name = NULL");
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = 3", "second");
+    assertBothHistories(3);
+  }
+
+  /** The successor's base is, at the head office, the ID of the first history's edit. */
+  @Test
+  void keepsFirstEditThatASuccessorOfTheSecondReplaces() throws Exception {
+    reuseChangeId(5, 0, /* replacesFirstEdit= */ false);
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = 5", "second");
+    cluster.execute(HUB, "UPDATE item SET name = 'successor' WHERE id = 5");
+    cluster.healLink(HUB);
+    cluster.waitUntilConverged();
+    UncheckedRollbackIT.assertValues(cluster, 5, "successor", "first");
+  }
+
+  /** The hub would skip the depot's next edits as known. */
+  @Test
+  void haltsOnceTheHubHasCountersThatTheDepotHasYetToDraw() throws Exception {
+    reuseChangeId(4, 100, /* replacesFirstEdit= */ true);
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = 4", "second");
+    cluster.healLink(HUB);
+    cluster.waitUntilValue(DEPOT, "SELECT max(kind) FROM rowship.halt", "ROLLBACK");
+    cluster.executeAsAdmin(DEPOT, originDefinition);
+    cluster.kill(DEPOT, ProcessKind.BOTH);
+    cluster.start(DEPOT, ProcessKind.DATABASE);
+    cluster.runCommand("office", "recover", "--office", DEPOT).assertSuccess();
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    cluster.runCommand("office", "adopt", "--office", DEPOT).assertSuccess();
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      // The depot adopts the edit too if the hub's acknowledgement had not arrived.
+      assertThat(cluster.queryStrings(office, "SELECT losing_row ->> 'name' FROM rowship.conflict WHERE row_key ->> 'id' = '4'"))
+          .containsOnly("second");
+    }
+  }
+
+  private static void assertBothHistories(int id) throws Exception {
+    cluster.healLink(HUB);
+    cluster.waitUntilConverged();
+    UncheckedRollbackIT.assertValues(cluster, id, "later", "second");
+  }
+
+  /**
+   * Edits row {@code id} twice under one change ID, and leaves the depot's agent stopped and the
+   * hub's link cut. If the first history goes on with {@code insertCount} inserts, the depot keeps
+   * its origin.
+   */
+  private void reuseChangeId(int id, int insertCount, boolean replacesFirstEdit) throws Exception {
+    originDefinition = HaltIT.pinOrigin(cluster, DEPOT);
+    cluster.execute(DEPOT, "UPDATE item SET name = 'shared' WHERE id = 0");
+    cluster.waitUntilConverged();
+    long counter = cluster.queryLong(DEPOT, "SELECT last_value + 1 FROM rowship.change_counter");
+    Path depotDisk = cluster.copyDisk(DEPOT);
+    Path hubDisk = cluster.copyDisk(HUB);
+    HaltIT.rollBackDatabase(cluster, DEPOT, depotDisk, counter);
+    cluster.execute(DEPOT, "UPDATE item SET name = 'first' WHERE id = " + id);
+    cluster.execute(DEPOT, "INSERT INTO item SELECT -generate_series(1, " + insertCount + ")");
+    cluster.start(HUB, ProcessKind.BOTH);
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    if (replacesFirstEdit) { cluster.execute("head", "UPDATE item SET name = 'later' WHERE id = " + id); }
+    cluster.cutLink(HUB);
+    HaltIT.rollBackDatabase(cluster, DEPOT, depotDisk, counter);
+    cluster.execute(DEPOT, "UPDATE item SET name = 'second' WHERE id = " + id);
+    if (insertCount == 0) {
+      cluster.executeAsAdmin(DEPOT, originDefinition);
+    }
+    cluster.restoreDisk(HUB, hubDisk);
+    cluster.start(HUB, ProcessKind.BOTH);
+  }
+}
