@@ -50,18 +50,19 @@ final class UnshippedEditsIT {
         VALUES (rowship.get_origin() + 1, now(), 0, 0, 0, '')
         """);
     try {
+      cluster.runCommand("wait").assertFailure("depot-1: its rows are set aside");
       Waits.waitUntilAsserted(
           () ->
               assertThat(cluster.runCommand("status").stdout())
                   .contains("depot-1: its rows are set aside"));
-      assertThat(cluster.runCommand("wait").assertSuccess().stderr())
-          .contains("depot-1: its rows are set aside");
+      cluster.runCommand("wait", "--allow-unadopted").assertSuccess();
       assertThat(cluster.runCommand("doctor", "--office", "depot-1").stdout())
           .contains("rowship office adopt");
       checkUninstall("depot-1").assertFailure("rows that are set aside");
     } finally {
       cluster.executeAsAdmin("depot-1", "DELETE FROM rowship.adopted_row");
     }
+    cluster.runCommand("wait").assertSuccess();
     Waits.waitUntilAsserted(() -> cluster.runCommand("status").assertSuccess());
   }
 

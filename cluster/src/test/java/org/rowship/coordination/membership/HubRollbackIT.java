@@ -62,8 +62,10 @@ class HubRollbackIT {
     cluster.executeAsAdmin(HUB, definition);
     recoverOffice(HUB);
     cluster.healLink("sibling");
-    cluster.runCommand("wait").assertSuccess();
+    cluster.runCommand("wait", "--allow-unadopted").assertSuccess();
+    cluster.runCommand("wait").assertFailure("hub: its rows are set aside");
     cluster.runCommand("office", "adopt", "--office", HUB).assertSuccess();
+    cluster.runCommand("wait").assertSuccess();
 
     waitUntilRowCount("head", "depot", 1);
     cluster.waitUntilConverged();

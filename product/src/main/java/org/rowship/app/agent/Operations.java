@@ -1,5 +1,6 @@
 package org.rowship.app.agent;
 
+import org.rowship.operations.status.DatabaseProbes;
 import java.io.IOException;
 import org.rowship.app.console.ConflictEndpoints;
 import org.rowship.app.console.ConsoleSite;
@@ -89,7 +90,7 @@ final class Operations implements AutoCloseable {
             rpc,
             lossDetector::requestCheck,
             merger::requestDrain,
-            () -> antiEntropy.expediteUrgentWork() || tokens.isRestoringEdits(),
+            () -> antiEntropy.expediteUrgentWork() || tokens.isRestoringEdits(), () -> pool.call(DatabaseProbes::hasUnadoptedRows),
             tasks);
     tasks.start("loss-detector", tasks.isolateFailures(() -> lossDetector.run(pool, probes)));
     session.startLateEdits(changes -> LossDetector.findLostChanges(probes, changes));

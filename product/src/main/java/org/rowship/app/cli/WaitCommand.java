@@ -1,5 +1,7 @@
 package org.rowship.app.cli;
 
+import java.util.function.Consumer;
+import picocli.CommandLine.Option;
 import java.io.IOException;
 import org.rowship.operations.convergence.Convergence;
 import org.rowship.operations.status.DelayText;
@@ -16,20 +18,20 @@ import picocli.CommandLine.Mixin;
     name = "wait",
     description = {
       "Waits until every office has applied what was saved anywhere before the call.",
-      "Meanwhile it names the offices that are behind. On timeout, it exits with 1."
+      "Meanwhile it names the offices that are behind. It exits with 1 on timeout, or if rows are set aside for adoption."
     },
     footer = "  rowship wait --timeout 5m")
 final class WaitCommand extends ReportCommand {
   @Mixin private ConvergenceTimeoutOption timeout;
 
+  @Option(names = "--allow-unadopted", description = "Succeeds although rows are set aside, as before 'rowship office adopt'.")
+  private boolean allowsUnadopted;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     AdminClient client = new AdminClient(office.open());
-    Convergence.Result result =
-        Convergence.tryAwaitConvergence(
-            client,
-            timeout.getDuration(),
-            delayed -> System.err.println(delayed.formatDelays("still waiting")));
+    Consumer<Convergence.Result> onDelay = delayed -> System.err.println(delayed.formatDelays("still waiting"));
+    Convergence.Result result = allowsUnadopted ? Convergence.tryAwaitConvergence(client, timeout.getDuration(), onDelay) : Convergence.tryAwaitDelivery(client, timeout.getDuration(), onDelay);
     if (result.converged() || json.isEnabled()) {
       json.print(result, result::formatText);
     }
@@ -37,22 +39,4 @@ final class WaitCommand extends ReportCommand {
       System.err.println("rowship: " + result.formatText());
       return 1;
     }
-    warnOfUnadoptedRows(client);
-    return 0;
-  }
-
-  /** An adoption starts with a wait for the first copy, so its rows do not fail the command. */
-  private static void warnOfUnadoptedRows(AdminClient client) throws IOException {
-    try {
-      for (OfficeStatus status : client.call(StatusService.GET, StatusRequest.ONCE).offices()) {
-        if (status.health() != null && status.health().hasUnadoptedRows()) {
-          System.err.println("warning: " + status.name() + ": " + DelayText.UNADOPTED_ROWS);
-        }
-      }
-    } catch (AdminException e) {
-      if (!e.isUnavailable()) {
-        throw e;
-      }
-    }
-  }
-}
+return 0; }}

@@ -43,7 +43,7 @@ public final class Convergence {
   private final Stopwatch stopwatch = Stopwatch.createStarted();
   private final Set<Integer> capturedIds = new HashSet<>();
   private final Set<Integer> appliedIds = new HashSet<>();
-  private final Set<Integer> repairingIds = new HashSet<>();
+  private final Set<Integer> repairingIds = new HashSet<>(); private final Set<Integer> unadoptedIds = new HashSet<>();
   private Set<Integer> activeIds = Set.of();
   private VersionVector target = VersionVector.EMPTY;
   private MigrationProgress capturedVersions = MigrationProgress.EMPTY;
@@ -102,6 +102,23 @@ public final class Convergence {
     return new Convergence(client).runProbes(timeout, onDelay);
   }
 
+  /** Also fails, without waiting for an operator, if an office has rows that are set aside. */
+  public static Result tryAwaitDelivery(AdminClient client, Duration timeout, Consumer<Result> onDelay)
+      throws IOException, InterruptedException {
+    Convergence convergence = new Convergence(client);
+    Result result = convergence.runProbes(timeout, onDelay);
+    if (!result.converged() || convergence.unadoptedIds.isEmpty()) {
+      return result;
+    }
+    return new Result(
+        false,
+        result.elapsedSeconds(),
+        client.call(StatusService.GET, StatusRequest.ONCE).offices().stream()
+            .filter(office -> convergence.unadoptedIds.contains(office.id()))
+            .map(office -> new Delay(office.name(), DelayText.UNADOPTED_ROWS))
+            .toList());
+  }
+
   private Result runProbes(Duration timeout, Consumer<Result> onDelay)
       throws IOException, InterruptedException {
     Duration probeTimeout = FIRST_PROBE_TIMEOUT;
@@ -155,7 +172,7 @@ public final class Convergence {
       Probe.Result result = client.call(Probe.ENDPOINT, probe, timeout.plus(RESPONSE_MARGIN));
       unavailability = null;
       activeIds = result.activeIds();
-      repairingIds.addAll(result.listRepairingIds());
+      repairingIds.addAll(result.listRepairingIds()); unadoptedIds.removeAll(result.doneIds()); unadoptedIds.addAll(result.listUnadoptedIds());
       if (captured) {
         appliedIds.addAll(result.doneIds());
         if (!includesMerges && !target.containsAll(result.captured())) {

@@ -26,13 +26,16 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
    * @param activeIds the offices that any of the offices counts as a neighbor
    * @param doneIds the offices that have done the step
    * @param repairingIds those of them with an urgent comparison pending; null from format 1
+   * @param unadoptedIds those of them with rows that are set aside; null from formats before 3
    */
   record Result(
       @JsonProperty("sealed") VersionVector captured,
       MigrationProgress versions,
       Set<Integer> activeIds,
       Set<Integer> doneIds,
-      @Nullable Set<Integer> repairingIds) {
+      @Nullable Set<Integer> repairingIds, @Nullable Set<Integer> unadoptedIds) {
+    Set<Integer> listUnadoptedIds() { return unadoptedIds == null ? Set.of() : unadoptedIds; }
+
     Set<Integer> listRepairingIds() {
       return repairingIds == null ? Set.of() : repairingIds;
     }

@@ -60,8 +60,7 @@ class ConvergenceTest {
               rpc,
               () -> CompletableFuture.completedFuture(true),
               () -> CompletableFuture.completedFuture(VersionVector.EMPTY),
-              () -> false,
-              tasks);
+              () -> false, () -> false, tasks);
       if (office.id() == 4) {
         probes.registerEndpoint(admin);
         admin.register(StatusService.GET, status::getStatus);
