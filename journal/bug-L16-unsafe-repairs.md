@@ -32,8 +32,10 @@ replaced is no evidence; otherwise two lost updates in opposite directions would
 only in their values, which anti-entropy never delivers.
 
 **Regression.** The first version knew seeded rows by counter 0, which only `table add` gives. The tester of fixes showed that lost
-updates of the rows from `init`, which have counter 1, were no longer delivered. Each office draws that counter at set-up, so no edit has it. By
-reading, an office's first adopted row can, and its swap with a seeded row is then not recognized.
+updates of the rows from `init`, which have counter 1, were no longer delivered. Each office draws that counter at set-up, so no edit has it. An
+office's first adopted row can have it, and `RepairSafetyIT.leavesSwapOfAdoptedAndSeededRowToOperator` showed that anti-entropy spread
+its swap with a seeded row. Neither kind of row replaces another, so only a change with a higher counter now excuses a missing one.
+`SnapshotSamples` also assumed counter 0. No wrong result was found there; both now use `ChangeId.mayBeSeed`.
 
 **Tests.** `RepairSafetyIT.leavesSwappedKeysToOperator` and `deliversUpdatesOfSeededRowsThatTwoNeighborsHaveLost`.
 

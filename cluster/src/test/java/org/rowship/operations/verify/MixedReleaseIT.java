@@ -1,5 +1,6 @@
 package org.rowship.operations.verify;
 
+import org.rowship.testing.ReleasedVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,36 @@ class MixedReleaseIT {
       upgradeOffice(cluster, "head");
       cluster.waitUntilValue("head", "SELECT count(*) FROM item", 2999);
       cluster.runCommand("verify").assertSuccess();
+    }
+  }
+
+  /** Release 0.2.0 hashes a nested value without its XML declaration. */
+  @Test
+  void comparesNestedXmlInTheFormThatAllOfficesHave() throws Exception {
+    String damage = "SET session_replication_role = replica; UPDATE public.item SET documents = '{%s}'";
+    try (TestCluster cluster =
+        new TestCluster(
+                "head: {id: 1}\ndepot: {id: 2, parent: head}",
+                "item: {}",
+                "CREATE TYPE letter AS (body xml); CREATE TABLE item (id int PRIMARY KEY, documents xml[], letter letter)")
+            .withExpectedDamage()
+            .startReleased(ReleasedVersion.FORMAT_2)) {
+      cluster.upgradeOffice("head");
+      cluster.execute(
+          "head",
+          "INSERT INTO item SELECT 1, ARRAY[x], ROW(x)::letter FROM CAST('<?xml version=\"1.0\"?><a/>' AS xml) x");
+      cluster.waitUntilConverged();
+      cluster.runCommand("verify").assertSuccess();
+      cluster.runReleasedCommand("verify", "--office", "depot").assertSuccess();
+      cluster.executeAsAdmin("head", damage.formatted("<b/>"));
+      cluster.runCommand("verify", "--repair", "--source", "depot").assertSuccess();
+      assertThat(cluster.queryString("head", "SELECT documents[1]::text FROM item")).endsWith("<a/>");
+
+      cluster.upgradeOffice("depot");
+      cluster.execute("head", "UPDATE item SET documents[1] = '<?xml version=\"1.0\"?><a/>'");
+      cluster.runCommand("verify").assertSuccess();
+      cluster.executeAsAdmin("head", damage.formatted("<a/>"));
+      cluster.runCommand("verify").assertFailure("Differing rows: 1.");
     }
   }
 

@@ -18,8 +18,7 @@ public final class MovedRows {
   /** With more rows, it takes others for moved too, until fewer differ. */
   private static final int EXPECTED_ROW_COUNT = 500_000;
 
-  /** The existing rows get counter 1 from {@code init}, and 0 from {@code table add}. */
-  private static final long MAX_SEED_COUNTER = 1;
+  
 
   private static final double FALSE_POSITIVE_RATE = 1e-6;
 
@@ -71,16 +70,17 @@ public final class MovedRows {
   /**
    * Returns the saved rows of {@code holder} that {@code other} lacks. The rows that a table had
    * when it was added share one ID, so such a row does not count if {@code other} has a change that
-   * may have replaced it.
+   * may have replaced it. A seeded or adopted row replaces none.
    */
   private static List<HeadDigest> findUnmatchedRows(RowCopy holder, RowCopy other) {
     if (!other.lacksChangeOf(holder)) {
       return List.of();
     }
+    boolean mayBeReplaced = other.getHeads().stream().anyMatch(head -> !head.toId().mayBeSeed() && holder.digests().stream().noneMatch(head::namesSameChange));
     return holder.digests().stream()
         .filter(head -> head.role() == HeadDigest.Role.ROW && head.detail() != null)
         .filter(head -> other.digests().stream().noneMatch(head::namesSameChange))
-        .filter(head -> head.counter() > MAX_SEED_COUNTER || !holder.lacksChangeOf(other))
+        .filter(head -> !head.toId().mayBeSeed() || !mayBeReplaced)
         .toList();
   }
 

@@ -65,7 +65,7 @@ public final class ComparisonService {
           endpoint,
           (senderId, request) ->
               repairs.repairRows(
-                  snapshots.renewLease(request.target()).getScannedSchemaVersion(), request));
+                  snapshots.renewLease(request.target()).getQueries(), request));
     }
     tasks.startPeriodic(
         "verify-expiry", EXPIRY_INTERVAL, tasks.isolateFailures(snapshots::closeExpiredSnapshots));

@@ -50,24 +50,20 @@ final class HeadQueries {
 
   private final SchemaVersion schemaVersion;
   private final VersionVector inTransit;
-  private final @Nullable KeyRange range;
+  private final @Nullable KeyRange range; private final boolean keepsNestedXml;
 
   /** SQL for a row's {@link HeadDigest.Detail#visibleHash}, or null if digests have no details. */
   private final @Nullable String visibleHash;
 
-  /** Covers the whole table, without details. */
-  HeadQueries(SchemaVersion schemaVersion) {
-    this(schemaVersion, VersionVector.EMPTY, null, null);
-  }
+  
 
-  private HeadQueries(
-      SchemaVersion schemaVersion,
+  private HeadQueries( SchemaVersion schemaVersion, boolean keepsNestedXml,
       VersionVector inTransit,
       @Nullable KeyRange range,
       @Nullable String visibleHash) {
     this.schemaVersion = schemaVersion;
     this.inTransit = inTransit;
-    this.range = range;
+    this.range = range; this.keepsNestedXml = keepsNestedXml;
     this.visibleHash = visibleHash;
   }
 
@@ -82,12 +78,14 @@ final class HeadQueries {
           "hashint4extended(1, hash_record_extended(ROW(%s%s), 0)) | 1"
               .formatted(new TombstoneTable(table).getCompactKey("t"), columns);
     }
-    return new HeadQueries(table, scan.inTransit(), scan.range(), visibleHash);
+    return new HeadQueries(table, scan.keepsNestedXml(), scan.inTransit(), scan.range(), visibleHash);
   }
 
   HeadQueries withoutRange() {
-    return new HeadQueries(schemaVersion, inTransit, null, visibleHash);
-  }
+    return new HeadQueries(schemaVersion, keepsNestedXml, inTransit, null, visibleHash); }
+
+ /** Returns queries with the same hashes that cover the whole table, without details. */
+ HeadQueries withoutScan() { return new HeadQueries(schemaVersion, keepsNestedXml, VersionVector.EMPTY, null, null); }
 
   SchemaVersion getSchemaVersion() {
     return schemaVersion;
@@ -145,7 +143,7 @@ final class HeadQueries {
         """
         .formatted(
             schemaVersion.getKeyImage("t"),
-            schemaVersion.getValuesImage("t"),
+            schemaVersion.getValuesImage("t", keepsNestedXml),
             schemaVersion.tableName(),
             rowCondition + " AND " + isInRange(KeyRange.Index.ROWS),
             "t.table_id = " + schemaVersion.tableId() + " AND " + sideCondition,

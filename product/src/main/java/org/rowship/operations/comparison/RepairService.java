@@ -57,7 +57,7 @@ final class RepairService {
   }
 
   /** Returns the keys that were repaired. */
-  Texts repairRows(SchemaVersion schemaVersion, Repair request)
+  Texts repairRows(HeadQueries scanQueries, Repair request)
       throws RpcException, InterruptedException, SQLException {
     List<String> repairedKeys = new ArrayList<>();
     List<String> keys = List.copyOf(request.expected().keySet());
@@ -80,8 +80,7 @@ final class RepairService {
       } while (!slice.last());
       List<String> blockKeys = keys.subList(0, slice.keyCount());
       RepairJob job =
-          new RepairJob(
-              schemaVersion,
+          new RepairJob( scanQueries,
               Maps.toMap(blockKeys, key -> Objects.requireNonNull(request.expected().get(key))),
               block.size() == 0 ? List.of() : BlockCodec.decode(block.toByteArray()),
               request.source().officeId(),

@@ -248,15 +248,10 @@ public final class SnapshotSet implements AutoCloseable {
   <Q extends Request, R> Map<Office, R> callOfficesWithFormat(
       int minVersion, Endpoint<Q, R> endpoint, Function<Target, Q> request)
       throws InterruptedException {
-    List<Office> receivers = new ArrayList<>();
-    for (Office office : offices) {
-      ComparisonProtocol.Extension extension = getSnapshot(office).extension();
-      if (extension != null && extension.formatVersion() >= minVersion) {
-        receivers.add(office);
-      }
-    }
-    return callEach(receivers, endpoint, request, requestTimeout);
-  }
+    List<Office> receivers = offices.stream().filter(office -> hasFormat(office, minVersion)).toList();
+ return callEach(receivers, endpoint, request, requestTimeout); }
+
+  boolean hasFormat(Office office, int minVersion) { ComparisonProtocol.Extension extension = getSnapshot(office).extension(); return extension != null && extension.formatVersion() >= minVersion; }
 
   <R> Map<Office, R> callOffices(Collection<Office> receivers, Endpoint<Target, R> endpoint)
       throws InterruptedException {

@@ -107,8 +107,8 @@ public final class Verifier {
         tables.add(verifier.compareTable(table));
       }
       tables.sort(Comparator.comparing(VerifyReport.TableResult::table));
-      return new VerifyReport(
-          verifier.differingRowCount == 0
+      List<String> officesWithUncomparedSchema = snapshots.getOffices().stream().filter(other -> snapshots.getSnapshot(other).extension() == null).map(Office::name).toList();
+      return new VerifyReport( verifier.differingRowCount == 0 && officesWithUncomparedSchema.isEmpty()
               && snapshots.getProblems().isEmpty()
               && schemaDifferences.isEmpty(),
           (System.nanoTime() - startNanos) / 1e9,
@@ -118,11 +118,7 @@ public final class Verifier {
           repairer == null ? 0 : repairer.getRepairedCopyCount(),
           options != null && options.isDryRun(),
           snapshots.getProblems(),
-          schemaDifferences,
-          snapshots.getOffices().stream()
-              .filter(other -> snapshots.getSnapshot(other).extension() == null)
-              .map(Office::name)
-              .toList());
+          schemaDifferences, officesWithUncomparedSchema);
     } finally {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }

@@ -100,7 +100,7 @@ public record VerifyReport(
       return "All %s copies are identical (%s)."
           .formatted(offices.size(), Units.formatSeconds(elapsedSeconds));
     }
-    return "Differing rows: %s%s. Offices not compared: %s.%s"
+    return "Differing rows: %s%s. Offices not compared: %s.%s%s"
         .formatted(
             tables.stream().allMatch(TableResult::complete) ? "" : "at least ",
             Units.formatCount(tables.stream().mapToLong(TableResult::differingRowCount).sum()),
@@ -109,7 +109,7 @@ public record VerifyReport(
                 : String.join(", ", problems.stream().map(Problem::office).toList()),
             schemaDifferences.isEmpty()
                 ? ""
-                : " Schema differences: " + schemaDifferences.size() + ".");
+                : " Schema differences: " + schemaDifferences.size() + ".", officesWithUncomparedSchema.isEmpty() ? "" : " Schemas not compared: " + String.join(", ", officesWithUncomparedSchema) + ". Repeat the command once no office has release 0.1.0.");
   }
 
   private static void appendLine(StringBuilder text, String line) {
