@@ -45,7 +45,19 @@ final class UninstallIT {
       String dump = cluster.getDirectory().resolve("head.dump").toString();
       runProgram("pg_dump", "-Fc", "-f", dump, cluster.getOffice("head").getServer().getAdminUrl());
       runProgram("pg_restore", "--exit-on-error", "-d", copy.adminUrl, dump);
+      copy.execute(
+          """
+          CREATE VIEW all_columns AS TABLE item;
+          CREATE POLICY own_rows ON rate USING (id >> 51 = rowship.get_office_id());
+          CREATE FUNCTION get_version() RETURNS bigint RETURN (SELECT max(_version) FROM rate);
+          CREATE INDEX ON item (_edited_at) WHERE _version > 1; CREATE VIEW item_id AS SELECT id FROM item
+          """);
+      copy.runCommand("uninstall", "--dry-run", "--database", copy.adminUrl)
+          .assertFailure("first: function public.get_version(), policy own_rows on table public.rate, rule _RETURN on view public.all_columns\n");
+      copy.execute("DROP VIEW all_columns; DROP POLICY own_rows ON rate; DROP FUNCTION get_version");
+      copy.runCommand("uninstall", "--dry-run", "--database", copy.adminUrl).assertSuccess();
       copy.execute("CREATE VIEW trouble AS TABLE rowship.conflict");
+      copy.runCommand("uninstall", "--dry-run", "--database", copy.adminUrl).assertFailure("view public.trouble");
       copy.runCommand("uninstall", "--database", copy.adminUrl)
           .assertFailure("view public.trouble");
       copy.execute("DROP VIEW trouble");

@@ -1,5 +1,6 @@
 package org.rowship.app.setup;
 
+import org.rowship.storage.catalog.StampColumns;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -82,7 +83,7 @@ public final class Uninstaller {
             tables.stream().map(Table::name).sorted().toList(),
             waitUntilShipped());
     requireShipped(allowsUnshipped ? 0 : report.unshippedCount());
-    if (isDryRun) {
+    if (isDryRun) { requireNoObstacles();
       return report;
     }
     excludeAgent();
@@ -101,6 +102,13 @@ public final class Uninstaller {
     ReplicationSlot.dropAll(connection);
     connection.commit();
     return report;
+  }
+
+  private void requireNoObstacles() throws SQLException {
+    List<String> objects = Sql.queryStrings(connection, Sql.readScript("uninstall_obstacles.sql"), (Object) StampColumns.NAMES.toArray(String[]::new));
+    if (!objects.isEmpty()) {
+      throw new IllegalStateException("these objects use the schema rowship or a stamp column; drop or change them first: " + String.join(", ", objects));
+    }
   }
 
   private long waitUntilShipped() throws SQLException, InterruptedException {
