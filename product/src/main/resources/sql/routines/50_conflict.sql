@@ -52,6 +52,8 @@ FROM rowship.conflict_log e
   LEFT JOIN LATERAL (
     SELECT * FROM rowship.replaced_row_log p WHERE r.conflict_id IS NOT NULL AND p.conflict_id = r.conflict_id AND p.row_index = 0
       AND e.kind <> 'foreign_key_violation'
+      -- A negative epoch marks an adopted resolution, which has not taken effect.
+      AND p.result_epoch >= 0
     ORDER BY p.result_epoch DESC, p.result_version DESC, p.result_edited_at DESC, p.resolver_origin DESC LIMIT 1) p ON true
 -- DuplicateLosers withdraws an entry by that time.
 WHERE (e.is_reported OR e.is_head AND e.colliders IS NOT NULL) AND r.resolved_at IS DISTINCT FROM 'epoch';
@@ -69,7 +71,8 @@ SELECT conflict_id, relation::text AS table_name, row_key, losing_row,
   CASE WHEN kept <> 'winner' AND kind <> 'foreign_key_violation' THEN nullif(resolved_winning_row, 'null') END AS replaced_row,
   (SELECT jsonb_agg(jsonb_build_object('table', t.relation::text, 'row', p.row_values) ORDER BY p.resolver_origin, p.row_index)
     FROM rowship.replaced_row_log p JOIN rowship.readable_table t USING (table_id)
-    WHERE p.conflict_id = c.conflict_id AND p.keep <> 'winner' AND (p.row_index > 0 OR p.resolver_origin <> c.resolver_origin)) AS other_replaced_rows,
+    WHERE p.conflict_id = c.conflict_id AND p.keep <> 'winner'
+      AND (p.row_index > 0 OR p.resolver_origin <> c.resolver_origin OR p.row_index = 0 AND p.result_epoch < 0)) AS other_replaced_rows,
   (SELECT e.merge_error FROM rowship.conflict_entry e WHERE c.state = 'open' AND e.conflict_id = c.conflict_id LIMIT 1) AS merge_error,
   (SELECT v.return_error FROM rowship.violation v WHERE c.state = 'open' AND v.conflict_id = c.conflict_id LIMIT 1) AS return_error
 FROM rowship.conflict_detail c, LATERAL (SELECT coalesce(rowship.get_stamped_row(relation, winning_key), tombstone_stamp) AS stamp) w;

@@ -49,7 +49,7 @@ public final class ConflictRetention {
           LIMIT 100000))
         RETURNING conflict_id, resolver_origin, row_index, keep, resolved_by, result_epoch, result_version, result_edited_at)
       UPDATE rowship.resolution r SET keep = d.keep, resolved_by = d.resolved_by
-      FROM (SELECT DISTINCT ON (conflict_id) * FROM deleted WHERE row_index = 0
+      FROM (SELECT DISTINCT ON (conflict_id) * FROM deleted WHERE row_index = 0 AND result_epoch >= 0
         ORDER BY conflict_id, result_epoch DESC, result_version DESC, result_edited_at DESC, resolver_origin DESC) d
       WHERE r.conflict_id = d.conflict_id AND r.keep <> d.keep
       """
