@@ -132,6 +132,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [L30](bug-L30-skipped-return.md): a replica trigger destroyed a returning row.
 - [L40](bug-L40-empty-token-cascade.md): a token call without a write deleted local rows.
 - [L50](bug-L50-cascade-from-earlier-head.md): an office got the cascade triggers of 0.2.0 from its head office.
+- [L100](bug-L100-adopted-replaced-row.md): the row that an adopted resolution had replaced was in no view.
 - [S1](bug-S1-join-text.md): `join` ran users' text as SQL.
 - [S2](bug-S2-code-as-the-agent.md): an ordinary role ran code as the agent's role.
 - [S3](bug-S3-guard-escalation.md): the agent's role, and so any table's owner, became a superuser.
@@ -205,6 +206,8 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W51](bug-W51-temporary-table-name.md): a temporary table's name made valid writes fail.
 - [W52](bug-W52-sequence-increment.md): a migration's sequence increment took effect one call late.
 - [W71](bug-W71-moved-replaced-row.md): a conflict whose token had moved showed no replaced row.
+- [W100](bug-W100-uninstall-dry-run.md): `uninstall --dry-run` passed where the real run failed.
+- [W101](bug-W101-nested-xml-comparison.md): `verify` reported equal XML values as different from those of a 0.2.0 office.
 - [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
 - [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.

@@ -16,8 +16,11 @@ sample, the office staged its unproven changes only if it also lacked counters.
 
 **No fix exists for the rest.** Take two histories in which no reachable office has a sample. In one, the depot's changes were shipped
 and then overwritten. In the other, different changes were shipped under the same IDs and overwritten. All reachable disks are equal
-in both, but the first needs no conflict and the second needs one. The office cannot wait for an offline one without stopping
-replication, so it logs the conflict, which is false in the first history.
+in both, but the first needs no conflict and the second needs one. So the office logs the conflict, which is false in the first history.
+
+**Waiting for a sample.** The handshake cannot wait for an offline office, but the publication of the staged rows can. `StagedRowProof` waits for the
+head office, asks each reachable office behind the neighbor, and drops the rows that a sample proves. That also covers a moved office.
+`RebuiltParentHistoryIT.restoreMakesNoConflictWhileTheOfficeWithTheSampleIsOffline` shows it. A true conflict appears that much later.
 
 **Failed attempt.** Staging without any exception failed `HaltIT.logsNoConflictForACompleteBackupWithoutASample`, which requires the
 other answer for a cold backup under the head office. An exception for that case left a loss; see below.
@@ -51,10 +54,33 @@ in it as samples (`SnapshotSamples`). A rollback to before such a snapshot halts
 **Cost.** A cold backup of the head office's child can make false conflicts, as other backups can, once no sample of its last edits
 is left.
 
-## Open: a parent that has lost the first history too
+## A parent that has lost the first history too
 
 **Found by** reading, and shown by the case `rollback_below_restored_hub`. A restored hub accepts the second history as new. The head
-office's snapshot then claims the same IDs, and the hub drops the edit as an ancestor. No fix was built; these were considered:
+office's snapshot then claims the same IDs, and the hub drops the edit as an ancestor.
+
+**Cause.** A handshake compared only the two offices' own changes.
+
+**Fix.**
+
+- A hello also has three samples of each office behind the receiver, and older ones if the receiver has lost changes of that office.
+  `RelayedHistory` compares them with the log, the archive, the sender of a snapshot and the rows.
+- After a contradiction, the hub stages the heads and the unapplied changes under those IDs, and its next hello makes the neighbor do
+  the same. From there, they are an unproven history. No office halts for this.
+- An office repeats the handshake if its neighbor gets changes of its running origin by another path, and then halts. Otherwise the hub
+  would skip its next edits as known.
+- A parent repeats the handshake if its child has taken the first copy from below.
+
+**Test.** `RestoredParentHistoryIT`.
+
+**Cost.** Up to two queries and three samples for each office behind the neighbor, in each handshake. One more reconnection after a
+hub's crash or a move.
+
+**Remainder.** Without any sample that both sides can check, the relayed changes count as equal. Staging them instead would affect each
+plain restore of a hub that gets a depot's snapshot first: all that depot's rows since the backup would be staged, and each one that is
+edited during the comparison would become a false conflict.
+
+These were considered first; the last is close to what was built:
 
 | Option | Obstacle |
 |---|---|

@@ -30,11 +30,16 @@ The tester of operator tools found that the check covered only `bigint` columns 
 column of a unique index, also in an `UPDATE` that changes it. Of a text, it reads the trailing digits.
 `SequenceRangeIT.restoredSequenceGivesNoSavedTextKeyOrUniqueNumber` shows it.
 
+## A file copy
+
+A restored file copy has its slot. But no copy can preserve the status change time of a file, so the agent records that of `PG_VERSION`,
+and another time counts like a missing slot. A `chown` or `chmod` imitates it, and costs `40001` errors until the agent has seen it.
+`SequenceRangeIT.sequenceInAFileCopyGivesNoSavedKeyBeforeTheAgentStarts` shows the fix, and that a plain restart refuses nothing.
+
 ## Still open
 
-- A restored file copy has its slot, so it cannot be told from a restart. Its sequences repeat until the agent starts. So do keys
+- A restored snapshot of the disk equals, bit for bit, the disk after a crash. Its sequences repeat until the agent starts. So do keys
   that were drawn before the agent's start and are inserted after it.
-  A file's change time would reveal a copy by `cp`, but not a disk snapshot, and a `chown` would imitate it; it was not built.
 - If the clock is set back with the disk, nothing in the office differs from its earlier run.
 
 In both, the rows meet as a logged conflict.

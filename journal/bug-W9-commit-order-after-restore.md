@@ -30,10 +30,16 @@ blocks at the receiver would not serve 0.2.0, and would make earlier edits wait 
 
 **Cost.** Two transactions that overlap such a grant, or a migration, can still be swapped.
 
-## Open: a transaction that was open in a fragmented backup
+## Narrowed: a transaction that was open in a fragmented backup
 
-With over 4,096 counter gaps, the restored office closes them without proof. It gets its later commits back first, and the hidden
-transaction by anti-entropy. No fix was built; these were considered:
+With over 4,096 counter gaps, the restored office closed them without proof. It got its later commits back first, and the hidden
+transaction by anti-entropy.
+
+Closing them is sound after a plain restart. So an office that [recognizes its restore](bug-L8-keys-after-restore.md) now keeps up to
+100,000 open until it has caught up. `EarlierIncarnationGapIT.deliversATransactionThatWasOpenInTheBackup` shows both sides of that
+limit. The cost is that version vectors carry those ranges until then.
+
+The order can still break above that limit, and after the restore of a disk snapshot. These were considered:
 
 | Option | Obstacle |
 |---|---|

@@ -198,7 +198,7 @@ def run_fragmented_backup(upsert_count):
                             * upsert_count)
             backup_directory = create_base_backup(cluster, HUB_A, "backup")
             start_agent(cluster, HUB_A)
-            require_condition(lambda: cluster.get_value("head", "SELECT max(amount) FROM total") == upsert_count - 1, "the upserts at head")
+            require_condition(lambda: cluster.get_value("head", "SELECT max(amount) FROM total") == upsert_count - 1, "the upserts at head", 120)
             connection.cursor().execute("COMMIT")
         cluster.assert_converged()
         update_items(cluster, HUB_A, "later commit", [2])
@@ -220,8 +220,8 @@ def run_fragmented_backup(upsert_count):
 
 @register_case
 def check_fragmented_backup_commit_order():
-    """A restored office gets back, in commit order, a transaction that was open in a backup with 10,000 counter gaps."""
-    return run_fragmented_backup(upsert_count=101)
+    """A restored office gets back, in commit order, a transaction that was open in a backup with 105,000 counter gaps."""
+    return run_fragmented_backup(upsert_count=1051)
 
 
 @register_case

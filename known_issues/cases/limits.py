@@ -20,8 +20,8 @@ def is_accepted(cluster, office, statement):
 
 
 @register_case
-def check_file_copy_repeats_sequence():
-    """A sequence in a restored file copy gives no saved key before the agent starts."""
+def check_disk_snapshot_repeats_sequence():
+    """A sequence in a restored disk snapshot gives no saved key before the agent starts."""
     insert = "INSERT INTO item VALUES (nextval('item_id_seq')) RETURNING id"
     with SmallCluster(PAIR, "CREATE TABLE item (id bigserial PRIMARY KEY);", ["item"]) as cluster:
         cluster.assert_converged()
@@ -33,8 +33,11 @@ def check_file_copy_repeats_sequence():
         cluster.run_command("cluster", "start", HUB)
         cluster.assert_converged()
         cluster.run_command("cluster", "kill", HUB)
-        data_directory.rename(cluster.root / "replaced")
-        backup_directory.rename(data_directory)
+        # A disk snapshot keeps the status change time of PG_VERSION.
+        replaced_directory = cluster.create_server_directory("replaced")
+        for source, target in ((data_directory, replaced_directory), (backup_directory, data_directory)):
+            for path in set(source.iterdir()) - {source / "PG_VERSION"}:
+                path.rename(target / path.name)
         cluster.run_command("cluster", "start", HUB, "--process", "database")
         assert_true(cluster.get_value(HUB, insert) != saved_key, f"the key {saved_key} was issued twice")
 

@@ -25,7 +25,7 @@ BEGIN
     WHERE p.pronamespace = 'rowship'::regnamespace AND NOT r.rolsuper AND p.proname IN (
       'cancel_deadlocked_blockers', 'cancel_stalled_waits', 'describe_indexes', 'exchange_files', 'find_exchange_problem', 'get_server_setting',
       'get_server_time_zone', 'get_shadow_name', 'lock_published_tables', 'pin_extension_function', 'promote_predicate_locks',
-      'read_free_space', 'restore_publication', 'swap_storage')
+      'read_directory_time', 'read_free_space', 'restore_publication', 'swap_storage')
   LOOP
     EXECUTE format('DROP ROUTINE IF EXISTS %s CASCADE', function_name);
   END LOOP;

@@ -91,10 +91,11 @@ public record PostgresInstallation(Path binDirectory) {
   static void setOwnership(Path dataDirectory) throws IOException {
     String path = dataDirectory.toRealPath().toString();
     if (IS_ROOT) {
+      // A chown of every file would make a restart look like a restored file copy.
       Commands.runCommand(
           "sh",
           "-c",
-          "id postgres >/dev/null 2>&1 && user=postgres || user=nobody; chown -hR $user: \"$0\"",
+          "id postgres >/dev/null 2>&1 && user=postgres || user=nobody; find \"$0\" ! -user $user -exec chown -h $user: {} +",
           path);
     }
     Commands.runCommand("chmod", "700", path);

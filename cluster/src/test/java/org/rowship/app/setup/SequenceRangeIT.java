@@ -189,6 +189,33 @@ final class SequenceRangeIT {
   }
 
   @Test
+  void sequenceInAFileCopyGivesNoSavedKeyBeforeTheAgentStarts() throws Exception {
+    String insert = "INSERT INTO item VALUES (nextval('item_id_seq')) RETURNING id";
+    try (TestCluster office =
+        new TestCluster("head: {id: 1}", "item: {}", "CREATE TABLE item (id bigserial PRIMARY KEY)")
+            .start()) {
+      office.waitUntilConverged();
+      Path copy = office.copyDisk("head");
+      office.start("head", DATABASE);
+      long savedKey = office.queryLong("head", insert);
+      office.restoreDisk("head", copy);
+      office.start("head", DATABASE);
+      assertThatThrownBy(() -> office.queryLong("head", insert))
+          .extracting("SQLState")
+          .isEqualTo("40001");
+      assertThat(office.queryLong("head", insert)).isGreaterThan(savedKey);
+
+      office.start("head", AGENT);
+      office.waitUntilConverged();
+      office.kill("head", BOTH);
+      office.start("head", DATABASE);
+      assertThat(office.queryLong("head", insert))
+          .as("a key after a plain restart")
+          .isGreaterThan(savedKey);
+    }
+  }
+
+  @Test
   void restoredSequenceGivesNoSavedTextKeyOrUniqueNumber() throws Exception {
     try (TestCluster office =
         new TestCluster(

@@ -53,11 +53,14 @@ final class UninstallIT {
           CREATE INDEX ON item (_edited_at) WHERE _version > 1; CREATE VIEW item_id AS SELECT id FROM item
           """);
       copy.runCommand("uninstall", "--dry-run", "--database", copy.adminUrl)
-          .assertFailure("first: function public.get_version(), policy own_rows on table public.rate, rule _RETURN on view public.all_columns\n");
-      copy.execute("DROP VIEW all_columns; DROP POLICY own_rows ON rate; DROP FUNCTION get_version");
+          .assertFailure(
+              "first: function public.get_version(), policy own_rows on table public.rate, rule _RETURN on view public.all_columns\n");
+      copy.execute(
+          "DROP VIEW all_columns; DROP POLICY own_rows ON rate; DROP FUNCTION get_version");
       copy.runCommand("uninstall", "--dry-run", "--database", copy.adminUrl).assertSuccess();
       copy.execute("CREATE VIEW trouble AS TABLE rowship.conflict");
-      copy.runCommand("uninstall", "--dry-run", "--database", copy.adminUrl).assertFailure("view public.trouble");
+      copy.runCommand("uninstall", "--dry-run", "--database", copy.adminUrl)
+          .assertFailure("view public.trouble");
       copy.runCommand("uninstall", "--database", copy.adminUrl)
           .assertFailure("view public.trouble");
       copy.execute("DROP VIEW trouble");

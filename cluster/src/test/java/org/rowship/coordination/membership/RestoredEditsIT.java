@@ -99,7 +99,8 @@ class RestoredEditsIT {
         "SELECT concat_ws(' ', row_key ->> 'id', state, kept, winning_row ->> 'name') FROM rowship.conflict ORDER BY 1";
     assertThat(cluster.queryStrings("head", selectStates))
         .containsExactly("1 resolved winner hub", "3 open hub", "3 open hub");
-    String selectReplacedNames = "SELECT entry #>> '{row,name}' FROM rowship.conflict, jsonb_array_elements(other_replaced_rows) entry WHERE row_key ->> 'id' = '3'";
+    String selectReplacedNames =
+        "SELECT entry #>> '{row,name}' FROM rowship.conflict, jsonb_array_elements(other_replaced_rows) entry WHERE row_key ->> 'id' = '3'";
     assertThat(cluster.queryStrings("head", selectReplacedNames)).containsExactly("hub");
     cluster.execute(
         "head",

@@ -1,13 +1,14 @@
 package org.rowship.coordination.membership;
 
-import org.junit.jupiter.api.Test;
-import org.rowship.testing.TestCluster;
-import org.rowship.cluster.ProcessKind;
-import java.sql.Connection;
-import java.nio.file.Path;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.rowship.platform.database.Sql;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.TestCluster;
 
 /** A rolled-back depot ships its second history to a hub that has lost the first. */
 class RestoredParentHistoryIT {
@@ -87,7 +88,10 @@ class RestoredParentHistoryIT {
     cluster.waitUntilConverged();
     for (String office : cluster.getOfficeNames()) {
       // The depot adopts the edit too if the hub's acknowledgement had not arrived.
-      assertThat(cluster.queryStrings(office, "SELECT losing_row ->> 'name' FROM rowship.conflict WHERE row_key ->> 'id' = '4'"))
+      assertThat(
+              cluster.queryStrings(
+                  office,
+                  "SELECT losing_row ->> 'name' FROM rowship.conflict WHERE row_key ->> 'id' = '4'"))
           .containsOnly("second");
     }
   }
@@ -116,7 +120,9 @@ class RestoredParentHistoryIT {
     cluster.start(HUB, ProcessKind.BOTH);
     cluster.start(DEPOT, ProcessKind.AGENT);
     cluster.waitUntilConverged();
-    if (replacesFirstEdit) { cluster.execute("head", "UPDATE item SET name = 'later' WHERE id = " + id); }
+    if (replacesFirstEdit) {
+      cluster.execute("head", "UPDATE item SET name = 'later' WHERE id = " + id);
+    }
     cluster.cutLink(HUB);
     HaltIT.rollBackDatabase(cluster, DEPOT, depotDisk, counter);
     cluster.execute(DEPOT, "UPDATE item SET name = 'second' WHERE id = " + id);

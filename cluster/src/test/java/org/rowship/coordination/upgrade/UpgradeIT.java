@@ -341,9 +341,14 @@ class UpgradeIT {
       cluster.execute(office, "UPDATE rate SET price = price + 1 WHERE code = 'kept'");
     }
     cluster.runCommand("wait", "--office", upgraded, "--timeout", "100s").assertSuccess();
-    assertThat(cluster.runCommand("verify", "--office", upgraded, "--timeout", "100s")
-        .assertFailure("Differing rows: 0. Offices not compared: none. Schemas not compared: ").stderr())
-        .contains(released).doesNotContain(upgraded);
+    assertThat(
+            cluster
+                .runCommand("verify", "--office", upgraded, "--timeout", "100s")
+                .assertFailure(
+                    "Differing rows: 0. Offices not compared: none. Schemas not compared: ")
+                .stderr())
+        .contains(released)
+        .doesNotContain(upgraded);
     for (String command : List.of("wait", "verify")) {
       cluster
           .runReleasedCommand(command, "--office", released, "--timeout", "100s")

@@ -1,10 +1,10 @@
 package org.rowship.operations.verify;
 
-import org.rowship.testing.ReleasedVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 
 class MixedReleaseIT {
@@ -53,7 +53,8 @@ class MixedReleaseIT {
   /** Release 0.2.0 hashes a nested value without its XML declaration. */
   @Test
   void comparesNestedXmlInTheFormThatAllOfficesHave() throws Exception {
-    String damage = "SET session_replication_role = replica; UPDATE public.item SET documents = '{%s}'";
+    String damage =
+        "SET session_replication_role = replica; UPDATE public.item SET documents = '{%s}'";
     try (TestCluster cluster =
         new TestCluster(
                 "head: {id: 1}\ndepot: {id: 2, parent: head}",
@@ -70,7 +71,8 @@ class MixedReleaseIT {
       cluster.runReleasedCommand("verify", "--office", "depot").assertSuccess();
       cluster.executeAsAdmin("head", damage.formatted("<b/>"));
       cluster.runCommand("verify", "--repair", "--source", "depot").assertSuccess();
-      assertThat(cluster.queryString("head", "SELECT documents[1]::text FROM item")).endsWith("<a/>");
+      assertThat(cluster.queryString("head", "SELECT documents[1]::text FROM item"))
+          .endsWith("<a/>");
 
       cluster.upgradeOffice("depot");
       cluster.execute("head", "UPDATE item SET documents[1] = '<?xml version=\"1.0\"?><a/>'");

@@ -1,7 +1,5 @@
 package org.rowship.operations.verify;
 
-import org.rowship.storage.catalog.SchemaVersion;
-import org.rowship.storage.catalog.CatalogReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
@@ -16,6 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.CatalogReader;
+import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
@@ -85,14 +85,17 @@ class RepairSafetyIT {
   void leavesSwapOfAdoptedAndSeededRowToOperator() throws Exception {
     String rows = "SELECT id || name FROM item WHERE id IN (-5, 2502) ORDER BY id";
     try (Connection connection = cluster.connectAsAdmin("hub-1")) {
-      SchemaVersion table = CatalogReader.readCatalog(connection).getUserTables().get(0).schemaVersion();
+      SchemaVersion table =
+          CatalogReader.readCatalog(connection).getUserTables().get(0).schemaVersion();
       Sql.update(
           connection,
           """
           INSERT INTO rowship.adopted_row (origin, edited_at, token_holder, table_id, shape_id, key, row_values)
           SELECT rowship.get_origin() # 2, now(), 0, ?, ?, %s, %s FROM (VALUES (-5, 'adopted')) t (id, name)
-          """.formatted(table.getKeyImage("t"), table.getValuesImage("t")),
-          table.tableId(), table.id());
+          """
+              .formatted(table.getKeyImage("t"), table.getValuesImage("t")),
+          table.tableId(),
+          table.id());
     }
     cluster.runCommand("office", "adopt", "--office", "hub-1").assertSuccess();
     cluster.waitUntilConverged();
@@ -101,14 +104,16 @@ class RepairSafetyIT {
         WITHOUT_CAPTURE
             + "UPDATE public.item SET id = -1 WHERE id = -5; UPDATE public.item SET id = -5 WHERE id = 2502; UPDATE public.item SET id = 2502 WHERE id = -1");
     AntiEntropyIT.compareCopies(cluster);
-    assertThat(cluster.runCommand("verify", "--repair").assertFailure("Differing rows: 2.").stdout())
+    assertThat(
+            cluster.runCommand("verify", "--repair").assertFailure("Differing rows: 2.").stdout())
         .contains("key seems to have been changed", "--source");
     cluster.runCommand("verify", "--repair", "--source", "head").assertSuccess();
     assertThat(cluster.queryStrings("depot-1", rows)).containsExactly("-5adopted", "2502seed");
     cluster.execute("head", "DELETE FROM item WHERE id = -5");
   }
 
-  @Test void deliversUpdatesOfSeededRowsThatTwoNeighborsHaveLost() throws Exception {
+  @Test
+  void deliversUpdatesOfSeededRowsThatTwoNeighborsHaveLost() throws Exception {
     Map<String, Integer> idsByOffice = Map.of("head", 1, "depot", 2);
     try (TestCluster pair =
         new TestCluster("head: {id: 1}\ndepot: {id: 2, parent: head}", "item: {}", SCHEMA)

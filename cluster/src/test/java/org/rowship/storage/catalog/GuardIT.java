@@ -321,6 +321,7 @@ final class GuardIT {
             "pin_extension_function agent definer",
             "synchronize_database_properties agent definer",
             "list_exported_snapshots agent definer",
+            "read_directory_time public definer",
             "read_free_space agent definer",
             "restore_publication agent definer",
             "lock_published_tables definer",

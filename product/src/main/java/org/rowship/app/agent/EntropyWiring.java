@@ -29,7 +29,10 @@ final class EntropyWiring {
     return CloneGuard.start(office.officeId, location, rpc, office.pool, office.tasks);
   }
 
-  static AntiEntropy startAntiEntropy(OfficeContext office, Replication replication, HistoryGuard historyGuard, Rpc rpc) { AntiEntropy antiEntropy = new AntiEntropy(replication, historyGuard, office.catalogs::get, office.pool, rpc);
+  static AntiEntropy startAntiEntropy(
+      OfficeContext office, Replication replication, HistoryGuard historyGuard, Rpc rpc) {
+    AntiEntropy antiEntropy =
+        new AntiEntropy(replication, historyGuard, office.catalogs::get, office.pool, rpc);
     office.tasks.start("anti-entropy", office.tasks.isolateFailures(antiEntropy::run));
     return antiEntropy;
   }

@@ -1,6 +1,5 @@
 package org.rowship.app.agent;
 
-import org.rowship.operations.status.DatabaseProbes;
 import java.io.IOException;
 import org.rowship.app.console.ConflictEndpoints;
 import org.rowship.app.console.ConsoleSite;
@@ -13,6 +12,7 @@ import org.rowship.operations.antientropy.AntiEntropy;
 import org.rowship.operations.convergence.LossDetector;
 import org.rowship.operations.convergence.ProbeService;
 import org.rowship.operations.merge.Merger;
+import org.rowship.operations.status.DatabaseProbes;
 import org.rowship.operations.status.MonitoringEndpoints;
 import org.rowship.operations.status.StatusService;
 import org.rowship.platform.admin.AdminServer;
@@ -69,7 +69,8 @@ final class Operations implements AutoCloseable {
     ConnectionPool pool = office.pool;
     tasks.startPeriodic(
         "releases", ReleaseExchange.INTERVAL, () -> pool.run(releases::synchronizeReleases));
-    AntiEntropy antiEntropy = EntropyWiring.startAntiEntropy(office, replication, session.getHistoryGuard(), rpc);
+    AntiEntropy antiEntropy =
+        EntropyWiring.startAntiEntropy(office, replication, session.getHistoryGuard(), rpc);
     StatusService status =
         new StatusService(
             replication,
@@ -90,7 +91,8 @@ final class Operations implements AutoCloseable {
             rpc,
             lossDetector::requestCheck,
             merger::requestDrain,
-            () -> antiEntropy.expediteUrgentWork() || tokens.isRestoringEdits(), () -> pool.call(DatabaseProbes::hasUnadoptedRows),
+            () -> antiEntropy.expediteUrgentWork() || tokens.isRestoringEdits(),
+            () -> pool.call(DatabaseProbes::hasUnadoptedRows),
             tasks);
     tasks.start("loss-detector", tasks.isolateFailures(() -> lossDetector.run(pool, probes)));
     session.startLateEdits(changes -> LossDetector.findLostChanges(probes, changes));

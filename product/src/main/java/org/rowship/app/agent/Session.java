@@ -1,8 +1,8 @@
 package org.rowship.app.agent;
 
-import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.coordination.membership.LateEditSession;
 import org.rowship.coordination.migration.MigrationService;
+import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.coordination.token.TokenService;
 import org.rowship.core.token.ContinuityProof;
 import org.rowship.platform.admin.AdminServer;
@@ -48,9 +48,11 @@ final class Session {
     return engine.getContext();
   }
 
-  HistoryGuard getHistoryGuard() { return engine.historyGuard; }
+  HistoryGuard getHistoryGuard() {
+    return engine.historyGuard;
+  }
 
- Replication getReplication() {
+  Replication getReplication() {
     return engine;
   }
 

@@ -29,6 +29,8 @@ final class SetupWiring {
         });
     office.scheduler.schedule(
         "database-properties", PROPERTY_INTERVAL, DatabaseProperties::synchronizeProperties);
+    office.scheduler.schedule(
+        "directory-time", PROPERTY_INTERVAL, SerialColumns::recordDirectoryTime);
     engine.setEnrolmentHandler(
         EnrolmentService.startService(office.directory, engine, rpc, admin, office.tasks));
   }

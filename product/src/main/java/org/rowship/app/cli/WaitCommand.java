@@ -1,17 +1,12 @@
 package org.rowship.app.cli;
 
-import java.util.function.Consumer;
-import picocli.CommandLine.Option;
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.rowship.operations.convergence.Convergence;
-import org.rowship.operations.status.DelayText;
-import org.rowship.operations.status.OfficeStatus;
-import org.rowship.operations.status.StatusRequest;
-import org.rowship.operations.status.StatusService;
 import org.rowship.platform.admin.AdminClient;
-import org.rowship.platform.admin.AdminException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The {@code rowship wait} command. */
 @Command(
@@ -24,14 +19,20 @@ import picocli.CommandLine.Mixin;
 final class WaitCommand extends ReportCommand {
   @Mixin private ConvergenceTimeoutOption timeout;
 
-  @Option(names = "--allow-unadopted", description = "Succeeds although rows are set aside, as before 'rowship office adopt'.")
+  @Option(
+      names = "--allow-unadopted",
+      description = "Succeeds although rows are set aside, as before 'rowship office adopt'.")
   private boolean allowsUnadopted;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     AdminClient client = new AdminClient(office.open());
-    Consumer<Convergence.Result> onDelay = delayed -> System.err.println(delayed.formatDelays("still waiting"));
-    Convergence.Result result = allowsUnadopted ? Convergence.tryAwaitConvergence(client, timeout.getDuration(), onDelay) : Convergence.tryAwaitDelivery(client, timeout.getDuration(), onDelay);
+    Consumer<Convergence.Result> onDelay =
+        delayed -> System.err.println(delayed.formatDelays("still waiting"));
+    Convergence.Result result =
+        allowsUnadopted
+            ? Convergence.tryAwaitConvergence(client, timeout.getDuration(), onDelay)
+            : Convergence.tryAwaitDelivery(client, timeout.getDuration(), onDelay);
     if (result.converged() || json.isEnabled()) {
       json.print(result, result::formatText);
     }
@@ -39,4 +40,6 @@ final class WaitCommand extends ReportCommand {
       System.err.println("rowship: " + result.formatText());
       return 1;
     }
-return 0; }}
+    return 0;
+  }
+}

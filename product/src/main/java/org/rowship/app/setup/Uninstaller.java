@@ -1,6 +1,5 @@
 package org.rowship.app.setup;
 
-import org.rowship.storage.catalog.StampColumns;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -16,6 +15,7 @@ import org.rowship.storage.catalog.AgentLock;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.StampColumns;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableRemover;
@@ -83,7 +83,8 @@ public final class Uninstaller {
             tables.stream().map(Table::name).sorted().toList(),
             waitUntilShipped());
     requireShipped(allowsUnshipped ? 0 : report.unshippedCount());
-    if (isDryRun) { requireNoObstacles();
+    if (isDryRun) {
+      requireNoObstacles();
       return report;
     }
     excludeAgent();
@@ -105,9 +106,15 @@ public final class Uninstaller {
   }
 
   private void requireNoObstacles() throws SQLException {
-    List<String> objects = Sql.queryStrings(connection, Sql.readScript("uninstall_obstacles.sql"), (Object) StampColumns.NAMES.toArray(String[]::new));
+    List<String> objects =
+        Sql.queryStrings(
+            connection,
+            Sql.readScript("uninstall_obstacles.sql"),
+            (Object) StampColumns.NAMES.toArray(String[]::new));
     if (!objects.isEmpty()) {
-      throw new IllegalStateException("these objects use the schema rowship or a stamp column; drop or change them first: " + String.join(", ", objects));
+      throw new IllegalStateException(
+          "these objects use the schema rowship or a stamp column; drop or change them first: "
+              + String.join(", ", objects));
     }
   }
 

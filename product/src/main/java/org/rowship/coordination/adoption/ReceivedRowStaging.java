@@ -1,10 +1,10 @@
 package org.rowship.coordination.adoption;
 
-import java.util.function.UnaryOperator;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
 import org.rowship.core.codec.BlockCodec;
@@ -55,7 +55,8 @@ public final class ReceivedRowStaging {
   /** Copies all but {@code delivered}, inside the caller's transaction. Returns the row count. */
   public static long copyUndeliveredRows(Connection connection, VersionVector delivered)
       throws SQLException {
-    ReceivedRowStaging staging = new ReceivedRowStaging(connection, RowStaging.createOrigin(connection));
+    ReceivedRowStaging staging =
+        new ReceivedRowStaging(connection, RowStaging.createOrigin(connection));
     staging.copyStoredRows(delivered);
     VersionVector excluded = delivered.union(VisibleVersionVector.readVersionVector(connection));
     staging.copyLoggedChanges(ids -> ids.subtract(excluded));
@@ -143,7 +144,8 @@ public final class ReceivedRowStaging {
       do {
         entries = store.readEntries(channel, position, PAGE_ENTRY_COUNT, BlockCodec.TARGET_BYTES);
         for (LogEntry entry : entries) {
-          VersionVector selected = selector.apply(entry.segment().getVersionVector()); if (!selected.isEmpty()) {
+          VersionVector selected = selector.apply(entry.segment().getVersionVector());
+          if (!selected.isEmpty()) {
             ChunkReader.forEachBlock(store, entry.segment(), block -> copyChanges(block, selected));
           }
           position = entry.end().position();

@@ -1,6 +1,5 @@
 package org.rowship.coordination.adoption;
 
-import org.rowship.storage.store.VisibleVersionVector;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,6 +19,7 @@ import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.StoredChanges;
 import org.rowship.storage.store.StoredHeads;
+import org.rowship.storage.store.VisibleVersionVector;
 
 /** Sets an office's rows aside in {@code rowship.adopted_row}, inside the caller's transaction. */
 public final class RowStaging {
@@ -64,8 +64,12 @@ public final class RowStaging {
     return rowCount;
   }
 
-  /** Copies the rows, tombstones and losers that have one of {@code ids}, and the unapplied changes among them. Returns the origin of the copies. */
- public static long copyUnprovenRows(Connection connection, VersionVector ids) throws SQLException {
+  /**
+   * Copies the rows, tombstones and losers that have one of {@code ids}, and the unapplied changes
+   * among them. Returns the origin of the copies.
+   */
+  public static long copyUnprovenRows(Connection connection, VersionVector ids)
+      throws SQLException {
     // It is read first, so that a change that is applied during the scan is not missed.
     VersionVector unapplied = ids.subtract(VisibleVersionVector.readVersionVector(connection));
     long origin = createOrigin(connection);
@@ -79,8 +83,11 @@ public final class RowStaging {
           """
               .formatted(
                   StoredHeads.getRelation(table.schemaVersion()),
-                  StoredChanges.getCounterRelation(ids)), origin); }
-    ReceivedRowStaging.copyUnprovenChanges(connection, origin, unapplied); return origin;
+                  StoredChanges.getCounterRelation(ids)),
+          origin);
+    }
+    ReceivedRowStaging.copyUnprovenChanges(connection, origin, unapplied);
+    return origin;
   }
 
   /** Puts back the rows of a table that stops being replicated before they are adopted. */

@@ -1,15 +1,13 @@
 package org.rowship.coordination.recovery;
 
-import java.util.Set;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Supplier;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.History;
@@ -44,20 +42,19 @@ public final class HistoryGuard implements HistoryCheck {
   /** What each rebuilt neighbor had acknowledged before its empty hello reset its mark. */
   private final Map<Integer, VersionVector> formerMarks = new ConcurrentHashMap<>();
 
-  public HistoryGuard(
-      long origin,
-      SegmentLog log,
-      ConnectionPool pool,
-      Replication replication) {
+  public HistoryGuard(long origin, SegmentLog log, ConnectionPool pool, Replication replication) {
     this.origin = origin;
     officeId = ChangeId.getOfficeId(origin);
     this.log = log;
     this.pool = pool;
-    samples = new SampleSelector(replication, log, pool); this.replication = replication;
+    samples = new SampleSelector(replication, log, pool);
+    this.replication = replication;
   }
 
   /** Lets this office and the others ask each other for samples. */
-  public void startSampleExchange(Rpc rpc) { samples.startExchange(rpc); }
+  public void startSampleExchange(Rpc rpc) {
+    samples.startExchange(rpc);
+  }
 
   /** Must succeed before the rows that were staged for {@code peerId} are published. */
   public void deleteProvenRows(int peerId) throws IOException, SQLException, InterruptedException {
@@ -78,9 +75,11 @@ public final class HistoryGuard implements HistoryCheck {
   @Override
   public History readHistory(int peerId) throws SQLException {
     List<History.Sample> selected = samples.selectSamples(peerId);
-    VersionVector requested = pool.call(connection -> new UnprovenHistory(connection, peerId).readChanges());
+    VersionVector requested =
+        pool.call(connection -> new UnprovenHistory(connection, peerId).readChanges());
     selected.addAll(History.encodeContradictedChanges(filterRelayedChanges(requested, peerId)));
-    requested.filterOffice(officeId)
+    requested
+        .filterOffice(officeId)
         .forEach(
             (unproven, counters) ->
                 selected.add(
@@ -123,8 +122,10 @@ public final class HistoryGuard implements HistoryCheck {
     }
     if (stageContradictedChanges(peerId, hello, mark)) {
       throw new LinkException(
-          "office %d has other changes under IDs that this office relays; reconnecting to keep both".formatted(peerId));
-    } samples.prepareOlderSamples(peerId, hello);
+          "office %d has other changes under IDs that this office relays; reconnecting to keep both"
+              .formatted(peerId));
+    }
+    samples.prepareOlderSamples(peerId, hello);
     if (pool.call(
         connection ->
             recordUnprovenChanges(new UnprovenHistory(connection, peerId), claimed, mark, proof))) {
@@ -137,9 +138,13 @@ public final class HistoryGuard implements HistoryCheck {
 
   @Override
   public void checkFirstCopy(int peerId, VersionVector received) {
-    // A child that has taken its first copy from below may have a rolled-back office's second history.
-    if (!formerMarks.getOrDefault(peerId, VersionVector.EMPTY).containsAll(received.filterOffice(officeId))
-        || (replication.getTopology().getParentId(peerId) == officeId && !received.filterOffices(id -> id != peerId).isEmpty())) {
+    // A child that has taken its first copy from below may have a rolled-back office's second
+    // history.
+    if (!formerMarks
+            .getOrDefault(peerId, VersionVector.EMPTY)
+            .containsAll(received.filterOffice(officeId))
+        || (replication.getTopology().getParentId(peerId) == officeId
+            && !received.filterOffices(id -> id != peerId).isEmpty())) {
       throw new LinkException(
           "office %d has got this office's changes with its first copy; reconnecting to compare them"
               .formatted(peerId));
@@ -155,7 +160,9 @@ public final class HistoryGuard implements HistoryCheck {
     }
   }
 
-  /** Returns those {@code changes} that reach {@code peerId} from other offices through this one. */
+  /**
+   * Returns those {@code changes} that reach {@code peerId} from other offices through this one.
+   */
   private VersionVector filterRelayedChanges(VersionVector changes, int peerId) {
     Set<Integer> peerSideIds = replication.getOfficeIdsBehind(peerId);
     return changes.filterOffices(id -> id != officeId && !peerSideIds.contains(id));
@@ -165,22 +172,25 @@ public final class HistoryGuard implements HistoryCheck {
   private boolean stageContradictedChanges(int peerId, Message.Hello hello, Mark mark)
       throws SQLException, InterruptedException, ExecutionException {
     VersionVector shared =
-        filterRelayedChanges(hello.logged().subtract(mark.versionVector()), peerId).intersect(log.getLogged());
+        filterRelayedChanges(hello.logged().subtract(mark.versionVector()), peerId)
+            .intersect(log.getLogged());
     VersionVector found =
-        new RelayedHistory(log, pool, samples).findContradictedChanges(shared, hello.history().samples(), mark);
-    VersionVector contradicted = found.union(hello.history().getContradictedChanges().intersect(log.getLogged()));
+        new RelayedHistory(log, pool, samples)
+            .findContradictedChanges(shared, hello.history().samples(), mark);
+    VersionVector contradicted =
+        found.union(hello.history().getContradictedChanges().intersect(log.getLogged()));
     return !contradicted.isEmpty()
         && pool.call(
-          connection -> {
-            connection.setAutoCommit(false);
-            UnprovenHistory history = new UnprovenHistory(connection, peerId);
-            boolean isNew = !history.readChanges().containsAll(found);
-            history.recordChanges(contradicted, /* needsStaging= */ true);
-            history.stageRows(contradicted);
-            connection.commit();
-            connection.setAutoCommit(true);
-            return isNew;
-          });
+            connection -> {
+              connection.setAutoCommit(false);
+              UnprovenHistory history = new UnprovenHistory(connection, peerId);
+              boolean isNew = !history.readChanges().containsAll(found);
+              history.recordChanges(contradicted, /* needsStaging= */ true);
+              history.stageRows(contradicted);
+              connection.commit();
+              connection.setAutoCommit(true);
+              return isNew;
+            });
   }
 
   /** Returns whether the peer has yet to learn that this office needs samples. */

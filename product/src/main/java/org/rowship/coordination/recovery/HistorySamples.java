@@ -1,16 +1,16 @@
 package org.rowship.coordination.recovery;
 
-import java.util.Set;
-import java.util.Collection;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.rowship.core.change.Change;
@@ -110,14 +110,16 @@ final class HistorySamples {
   static Set<Long> findContradictedOrigins(Collection<Sample> samples, Collection<Sample> others) {
     Multimap<ChangeId, Sample> othersById = Multimaps.index(others, Sample::id);
     return samples.stream()
-        .filter(sample -> !sample.id().mayBeSeed()).filter(sample -> !othersById.get(sample.id()).stream().allMatch(sample::equals))
+        .filter(sample -> !sample.id().mayBeSeed())
+        .filter(sample -> !othersById.get(sample.id()).stream().allMatch(sample::equals))
         .map(sample -> sample.id().origin())
         .collect(Collectors.toSet());
   }
 
   /** Returns what a match of {@code id} proves: the counters up to it, in its range. */
   static VersionVector getProvenRange(ChangeId id) {
-    long firstCounter = id.counter() < CounterBlocks.FIRST_COUNTER ? 1 : CounterBlocks.FIRST_COUNTER;
+    long firstCounter =
+        id.counter() < CounterBlocks.FIRST_COUNTER ? 1 : CounterBlocks.FIRST_COUNTER;
     return VersionVector.of(id.origin(), CounterSet.ofRange(firstCounter, id.counter()));
   }
 

@@ -1,17 +1,17 @@
 package org.rowship.coordination.recovery;
 
-import org.rowship.storage.log.SegmentLog;
-import org.rowship.core.segment.Segment;
-import org.rowship.platform.database.ConnectionPool;
-import java.util.ArrayList;
-import org.rowship.storage.log.ChannelCursor;
-import java.util.List;
 import java.sql.SQLException;
-import org.rowship.core.version.VersionVector;
-import org.rowship.core.segment.Mark;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
-import org.rowship.storage.log.LogEntry;
+import org.rowship.core.segment.Mark;
+import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History.Sample;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ConnectionPool;
+import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.LogEntry;
+import org.rowship.storage.log.SegmentLog;
 
 /**
  * Compares the changes that this office relays to a neighbor with that neighbor's samples. After a
@@ -22,36 +22,43 @@ record RelayedHistory(SegmentLog log, ConnectionPool pool, SampleSelector select
   /**
    * Returns the part of {@code shared} whose origins have another change here under a sample's ID.
    *
-   * @param shared the relayed IDs that both offices claim, and that the neighbor has not acknowledged
+   * @param shared the relayed IDs that both offices claim, and that the neighbor has not
+   *     acknowledged
    */
   VersionVector findContradictedChanges(VersionVector shared, List<Sample> peerSamples, Mark mark)
       throws SQLException, InterruptedException, ExecutionException {
-    List<Sample> samples = peerSamples.stream().filter(sample -> shared.contains(sample.id())).toList();
+    List<Sample> samples =
+        peerSamples.stream().filter(sample -> shared.contains(sample.id())).toList();
     VersionVector ids = HistorySamples.collectIds(samples);
     VersionVector unlogged = ids.intersect(log.getLogStart());
     List<Sample> localSamples = new ArrayList<>();
     for (int channel : ids.countByOffice().keySet()) {
-      localSamples.addAll(readLoggedSamples(channel, ids.filterOffice(channel).subtract(unlogged), mark));
+      localSamples.addAll(
+          readLoggedSamples(channel, ids.filterOffice(channel).subtract(unlogged), mark));
       localSamples.addAll(pool.call(connection -> SampleArchive.readSamples(connection, channel)));
     }
     if (!unlogged.isEmpty()) {
       localSamples.addAll(selector.getRemoteSamples().requestSenderSamples(unlogged));
       // Segments that retention has deleted during an ordinary outage are not worth a scan.
       if (pool.call(SampleArchive::readSnapshotIds).stream().anyMatch(shared::contains)) {
-        localSamples.addAll(pool.call(connection -> HistorySamples.findStoredSamples(connection, unlogged)));
+        localSamples.addAll(
+            pool.call(connection -> HistorySamples.findStoredSamples(connection, unlogged)));
       }
     }
-    return shared.filterOrigins(HistorySamples.findContradictedOrigins(samples, localSamples)::contains);
+    return shared.filterOrigins(
+        HistorySamples.findContradictedOrigins(samples, localSamples)::contains);
   }
 
-  private List<Sample> readLoggedSamples(int channel, VersionVector ids, Mark mark) throws SQLException {
+  private List<Sample> readLoggedSamples(int channel, VersionVector ids, Mark mark)
+      throws SQLException {
     List<Sample> samples = new ArrayList<>();
     VersionVector remaining = ids;
     ChannelCursor cursor = new ChannelCursor(log, channel, mark.getPosition(channel));
     for (LogEntry entry; !remaining.isEmpty() && (entry = cursor.peek()) != null; ) {
       Segment segment = entry.segment();
       List<Sample> found =
-          HistorySamples.findSamples(log.getStore(), segment, remaining.getCounters(segment.origin()));
+          HistorySamples.findSamples(
+              log.getStore(), segment, remaining.getCounters(segment.origin()));
       samples.addAll(found);
       remaining = remaining.subtract(HistorySamples.collectIds(found));
       if (found.isEmpty()) {

@@ -1,13 +1,12 @@
 package org.rowship.coordination.recovery;
 
 import com.google.common.collect.Maps;
-import org.rowship.platform.routing.RpcException;
-import java.util.Map;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -16,6 +15,7 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
+import org.rowship.platform.routing.RpcException;
 import org.rowship.replication.progress.Replication;
 
 /** Gets history samples from other offices, for changes that this office's log does not have. */
@@ -78,7 +78,8 @@ final class RemoteSamples {
   }
 
   /** An office that fails or does not answer within {@code timeout} gives no sample. */
-  Set<History.Sample> requestSamples(Map<Integer, VersionVector> candidatesByOfficeId, Duration timeout)
+  Set<History.Sample> requestSamples(
+      Map<Integer, VersionVector> candidatesByOfficeId, Duration timeout)
       throws InterruptedException, ExecutionException {
     List<CompletableFuture<Response>> calls = new ArrayList<>();
     candidatesByOfficeId.forEach(
@@ -86,7 +87,11 @@ final class RemoteSamples {
           for (int channel : candidates.countByOffice().keySet()) {
             // An office of an earlier format has no such endpoint.
             calls.add(
-                rpc.callAsync(officeId, ENDPOINT, new Request(channel, candidates.filterOffice(channel)), timeout)
+                rpc.callAsync(
+                        officeId,
+                        ENDPOINT,
+                        new Request(channel, candidates.filterOffice(channel)),
+                        timeout)
                     .exceptionally(failure -> new Response(List.of())));
           }
         });
@@ -111,7 +116,8 @@ final class RemoteSamples {
                     .handle(
                         (response, failure) ->
                             failure == null
-                                || (failure.getCause() instanceof RpcException cause && !cause.isTimeout())));
+                                || (failure.getCause() instanceof RpcException cause
+                                    && !cause.isTimeout())));
     return Set.copyOf(Maps.filterValues(answers, CompletableFuture::join).keySet());
   }
 }

@@ -45,7 +45,8 @@ public record SampleArchive(int officeId, SegmentStore store) implements LogRete
         row -> new ChangeId(row.getLong(1), row.getLong(2)));
   }
 
-  @Override public void beforeDiscard(
+  @Override
+  public void beforeDiscard(
       Connection connection, int channel, long endPosition, List<Long> peerPositions)
       throws SQLException {
     if (channel != officeId) {

@@ -1,8 +1,8 @@
 package org.rowship.coordination.recovery;
 
-import java.util.Comparator;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +28,7 @@ import org.rowship.storage.log.SegmentLog;
 /** Chooses the samples by which each neighbor can check its own history. */
 final class SampleSelector {
   static final int SAMPLE_COUNT = 8;
+
   /** A hello has these for each office behind the peer. */
   private static final int RELAYED_SAMPLE_COUNT = 3;
 
@@ -41,11 +42,13 @@ final class SampleSelector {
   /** Has the last two for each peer, because two copies of it can connect in turn. */
   private final Map<Integer, List<OlderSamples>> olderSamples = new ConcurrentHashMap<>();
 
-  private final Replication replication; private final SegmentLog log;
+  private final Replication replication;
+  private final SegmentLog log;
   private final ConnectionPool pool;
   private final CompletableFuture<RemoteSamples> remote = new CompletableFuture<>();
 
-  SampleSelector(Replication replication, SegmentLog log, ConnectionPool pool) { this.replication = replication;
+  SampleSelector(Replication replication, SegmentLog log, ConnectionPool pool) {
+    this.replication = replication;
     this.log = log;
     this.pool = pool;
   }
@@ -89,29 +92,36 @@ final class SampleSelector {
     return samples;
   }
 
-  private List<History.Sample> selectNewestSamples(int channel, int segmentCount) throws SQLException {
+  private List<History.Sample> selectNewestSamples(int channel, int segmentCount)
+      throws SQLException {
     List<History.Sample> samples = new ArrayList<>();
     for (Map.Entry<Long, Segment> entry : readSegments(channel, Long.MAX_VALUE, segmentCount)) {
       if (!entry.getValue().counters().isEmpty()) {
         samples.add(HistorySamples.createSample(log.getStore(), entry.getValue()));
       }
     }
-    if (samples.size() < segmentCount) { samples.addAll(pool.call(connection -> SampleArchive.readSamples(connection, channel))); }
+    if (samples.size() < segmentCount) {
+      samples.addAll(pool.call(connection -> SampleArchive.readSamples(connection, channel)));
+    }
     return samples;
   }
 
   /**
    * A peer that lacks changes of an earlier incarnation was restored, or rolled back and then
    * restarted. It cannot check the newest samples, so the link is reopened with ones that it can. A
-   * peer asks for the same by naming its own origins among its samples. The same holds for a peer that
-   * lacks changes of an office behind it.
+   * peer asks for the same by naming its own origins among its samples. The same holds for a peer
+   * that lacks changes of an office behind it.
    */
   void prepareOlderSamples(int peerId, Message.Hello hello)
       throws SQLException, InterruptedException, ExecutionException {
-    VersionVector known = log.getLogged().filterOffices(replication.getOfficeIdsBehind(peerId)::contains);
+    VersionVector known =
+        log.getLogged().filterOffices(replication.getOfficeIdsBehind(peerId)::contains);
     Set<Long> origins = new HashSet<>(known.subtract(hello.logged()).asMap().keySet());
     origins.remove(hello.origin());
-    hello.history().samples().stream().map(History.Sample::id).filter(id -> id.getOfficeId() == peerId).forEach(id -> origins.add(id.origin()));
+    hello.history().samples().stream()
+        .map(History.Sample::id)
+        .filter(id -> id.getOfficeId() == peerId)
+        .forEach(id -> origins.add(id.origin()));
     VersionVector candidates = known.intersect(hello.logged()).filterOrigins(origins::contains);
     List<OlderSamples> previous = olderSamples.getOrDefault(peerId, List.of());
     if (previous.stream()
@@ -136,7 +146,10 @@ final class SampleSelector {
     if (!unsampled.isEmpty()) {
       samples.addAll(
           pool.call(connection -> HistorySamples.findStoredSamples(connection, unsampled)));
-      samples.addAll(remote.get().requestSamples(peerId, unsampled.filterOffice(peerId).intersect(log.getLogStart())));
+      samples.addAll(
+          remote
+              .get()
+              .requestSamples(peerId, unsampled.filterOffice(peerId).intersect(log.getLogStart())));
     }
     olderSamples.put(
         peerId,

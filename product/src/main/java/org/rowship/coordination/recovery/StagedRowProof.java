@@ -1,26 +1,26 @@
 package org.rowship.coordination.recovery;
 
-import org.rowship.platform.database.ConnectionPool;
-import org.rowship.replication.progress.Replication;
-import org.rowship.platform.database.Sql;
-import org.rowship.core.version.CounterBlocks;
-import org.rowship.core.version.ChangeId;
-import org.rowship.storage.store.StoredChanges;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import com.google.common.collect.Maps;
-import org.rowship.core.version.VersionVector;
-import com.google.common.collect.Sets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.io.IOException;
-import java.util.HashSet;
 import java.util.concurrent.ExecutionException;
 import org.rowship.core.shipping.History.Sample;
+import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterBlocks;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.progress.Replication;
+import org.rowship.storage.store.StoredChanges;
 
 /**
- * Tries to prove the staged rows of an {@link UnprovenHistory} before they are published. Unlike the
- * handshake, it can wait for the head office, and asks all offices behind the neighbor.
+ * Tries to prove the staged rows of an {@link UnprovenHistory} before they are published. Unlike
+ * the handshake, it can wait for the head office, and asks all offices behind the neighbor.
  */
 record StagedRowProof(Replication replication, ConnectionPool pool, SampleSelector selector) {
   /** An office may read a channel's whole log for its answer. */
@@ -60,7 +60,8 @@ record StagedRowProof(Replication replication, ConnectionPool pool, SampleSelect
     VersionVector.Builder proven = new VersionVector.Builder();
     for (Sample match : Sets.intersection(remoteSamples, localSamples)) {
       // Two histories can close the same gap.
-      if (match.editedAtMicros() != Sample.CLOSED_GAP && !contradicted.contains(match.id().origin())) {
+      if (match.editedAtMicros() != Sample.CLOSED_GAP
+          && !contradicted.contains(match.id().origin())) {
         proven.add(HistorySamples.getProvenRange(match.id()));
       }
     }
@@ -71,7 +72,8 @@ record StagedRowProof(Replication replication, ConnectionPool pool, SampleSelect
                 "DELETE FROM rowship.adopted_row a WHERE %s AND NOT %s"
                     .formatted(
                         IS_STAGED,
-                        StoredChanges.getUnknownCondition(proven.build(), "a.unproven_origin", "a.unproven_counter")),
+                        StoredChanges.getUnknownCondition(
+                            proven.build(), "a.unproven_origin", "a.unproven_counter")),
                 peerId));
   }
 
@@ -81,13 +83,16 @@ record StagedRowProof(Replication replication, ConnectionPool pool, SampleSelect
     RemoteSamples remote = selector.getRemoteSamples();
     Set<Integer> officeIds = replication.getOfficeIdsBehind(peerId);
     Set<Integer> reachableIds = remote.findReachableOffices(officeIds);
-    if (Sets.difference(officeIds, reachableIds).contains(replication.getTopology().getHead().id())) {
+    if (Sets.difference(officeIds, reachableIds)
+        .contains(replication.getTopology().getHead().id())) {
       throw new IOException("the head office has not answered a request for history samples");
     }
-    VersionVector unproven = pool.call(connection -> new UnprovenHistory(connection, peerId).readChanges());
+    VersionVector unproven =
+        pool.call(connection -> new UnprovenHistory(connection, peerId).readChanges());
     Set<Sample> samples = new HashSet<>();
     for (VersionVector candidates : List.of(stagedIds, unproven)) {
-      samples.addAll(remote.requestSamples(Maps.toMap(reachableIds, unused -> candidates), SEARCH_TIMEOUT));
+      samples.addAll(
+          remote.requestSamples(Maps.toMap(reachableIds, unused -> candidates), SEARCH_TIMEOUT));
     }
     return samples;
   }

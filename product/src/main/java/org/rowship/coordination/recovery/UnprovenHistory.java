@@ -13,9 +13,9 @@ import org.rowship.storage.log.VersionVectorStore;
 
 /**
  * Changes whose IDs a neighbor claims: this office's own without proof that it has the same
- * changes, and relayed ones that it contradicts.
- * Anti-entropy compares the copies by content. A snapshot merge could replace such a change before
- * that, so its row is first staged, and published as a conflict if it has been replaced.
+ * changes, and relayed ones that it contradicts. Anti-entropy compares the copies by content. A
+ * snapshot merge could replace such a change before that, so its row is first staged, and published
+ * as a conflict if it has been replaced.
  */
 record UnprovenHistory(Connection connection, int peerId) {
   private record Request(long id, VersionVector changes, boolean needsStaging) {}
@@ -98,7 +98,8 @@ record UnprovenHistory(Connection connection, int peerId) {
           UPDATE rowship.comparison_request SET needs_staging = false,
             staged_origin = (SELECT origin FROM rowship.adopted_row WHERE origin = ? LIMIT 1)
           WHERE request_id = ?
-          """, stagedOrigin,
+          """,
+          stagedOrigin,
           request.id());
     }
   }

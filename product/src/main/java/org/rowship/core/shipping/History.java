@@ -1,13 +1,13 @@
 package org.rowship.core.shipping;
 
-import org.rowship.core.codec.MalformedDataException;
-import org.rowship.core.version.CounterSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.Encoder;
+import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.ChangeId;
+import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -38,8 +38,8 @@ public record History(List<Sample> samples, List<Long> supersededOrigins, List<F
     public static final long CLOSED_GAP = Long.MIN_VALUE;
 
     /**
-     * Two consecutive samples with this edit time are the start and the exclusive end of a range in which
-     * the sender has found other changes than the receiver's. Formats before 3 ignore them.
+     * Two consecutive samples with this edit time are the start and the exclusive end of a range in
+     * which the sender has found other changes than the receiver's. Formats before 3 ignore them.
      */
     private static final long CONTRADICTED_BOUND = Long.MIN_VALUE + 1;
   }
@@ -50,7 +50,9 @@ public record History(List<Sample> samples, List<Long> supersededOrigins, List<F
     changes.forEach(
         (origin, counters) -> {
           for (int index = 0; index < counters.getBoundCount(); index++) {
-            bounds.add(new Sample(new ChangeId(origin, counters.getBound(index)), Sample.CONTRADICTED_BOUND));
+            bounds.add(
+                new Sample(
+                    new ChangeId(origin, counters.getBound(index)), Sample.CONTRADICTED_BOUND));
           }
         });
     return bounds;
@@ -58,12 +60,17 @@ public record History(List<Sample> samples, List<Long> supersededOrigins, List<F
 
   public VersionVector getContradictedChanges() {
     List<ChangeId> bounds =
-        samples.stream().filter(sample -> sample.editedAtMicros() == Sample.CONTRADICTED_BOUND).map(Sample::id).toList();
+        samples.stream()
+            .filter(sample -> sample.editedAtMicros() == Sample.CONTRADICTED_BOUND)
+            .map(Sample::id)
+            .toList();
     VersionVector.Builder changes = new VersionVector.Builder();
     for (int index = 0; index + 1 < bounds.size(); index += 2) {
       ChangeId first = bounds.get(index);
-      long endCounter = bounds.get(index + 1).counter(); if (first.counter() < 0 || endCounter <= first.counter()) {
-        throw new MalformedDataException("the contradicted counters " + first.counter() + " to " + endCounter + " are no range");
+      long endCounter = bounds.get(index + 1).counter();
+      if (first.counter() < 0 || endCounter <= first.counter()) {
+        throw new MalformedDataException(
+            "the contradicted counters " + first.counter() + " to " + endCounter + " are no range");
       }
       changes.add(first.origin(), CounterSet.ofRange(first.counter(), endCounter - 1));
     }

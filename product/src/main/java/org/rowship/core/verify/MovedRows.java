@@ -18,8 +18,6 @@ public final class MovedRows {
   /** With more rows, it takes others for moved too, until fewer differ. */
   private static final int EXPECTED_ROW_COUNT = 500_000;
 
-  
-
   private static final double FALSE_POSITIVE_RATE = 1e-6;
 
   /** The rows that one office has and the reference lacks, or with {@code isAbsent} the reverse. */
@@ -76,7 +74,12 @@ public final class MovedRows {
     if (!other.lacksChangeOf(holder)) {
       return List.of();
     }
-    boolean mayBeReplaced = other.getHeads().stream().anyMatch(head -> !head.toId().mayBeSeed() && holder.digests().stream().noneMatch(head::namesSameChange));
+    boolean mayBeReplaced =
+        other.getHeads().stream()
+            .anyMatch(
+                head ->
+                    !head.toId().mayBeSeed()
+                        && holder.digests().stream().noneMatch(head::namesSameChange));
     return holder.digests().stream()
         .filter(head -> head.role() == HeadDigest.Role.ROW && head.detail() != null)
         .filter(head -> other.digests().stream().noneMatch(head::namesSameChange))

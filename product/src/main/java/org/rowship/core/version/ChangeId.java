@@ -28,7 +28,8 @@ public record ChangeId(long origin, long counter) implements Comparable<ChangeId
     return counter <= 1;
   }
 
-  @Override public int compareTo(ChangeId other) {
+  @Override
+  public int compareTo(ChangeId other) {
     return origin != other.origin
         ? Long.compare(origin, other.origin)
         : Long.compare(counter, other.counter);

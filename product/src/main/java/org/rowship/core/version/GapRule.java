@@ -13,6 +13,9 @@ public final class GapRule {
   /** An origin with more ranges is fragmented. */
   public static final int MAX_RANGE_COUNT = 4096;
 
+  /** A restored backlog keeps this many gaps open until the office has caught up. */
+  public static final int MAX_RESTORED_RANGE_COUNT = 100_000;
+
   private static final int KEPT_COUNTER_COUNT = 2 * CounterBlocks.SIZE;
 
   /** Where the counters of one origin are. A result may omit what is outside {@code gaps}. */

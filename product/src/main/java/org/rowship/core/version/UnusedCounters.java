@@ -44,9 +44,9 @@ public final class UnusedCounters {
     return filled.build();
   }
 
-  public boolean isFragmented() {
+  public boolean isFragmented(int maxRangeCount) {
     int start = unused.nextSetBit(0);
-    for (int count = 0; start >= 0 && count < GapRule.MAX_RANGE_COUNT; count++) {
+    for (int count = 0; start >= 0 && count < maxRangeCount; count++) {
       start = unused.nextSetBit(unused.nextClearBit(start));
     }
     return start >= 0;

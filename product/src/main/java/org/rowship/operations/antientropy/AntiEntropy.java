@@ -1,6 +1,5 @@
 package org.rowship.operations.antientropy;
 
-import org.rowship.coordination.recovery.HistoryGuard;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.recovery.HistoryGuard;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.operations.comparison.ComparisonProtocol;
@@ -51,7 +51,8 @@ public final class AntiEntropy {
   /** A catch-up goes first. Most of its rows would be skipped as being in transit anyway. */
   private static final long MAX_BACKLOG_ROW_COUNT = 50_000;
 
-  private final Replication replication; private final HistoryGuard historyGuard;
+  private final Replication replication;
+  private final HistoryGuard historyGuard;
   private final Supplier<Catalog> catalogs;
   private final ConnectionPool connections;
   private final Rpc rpc;
@@ -76,8 +77,13 @@ public final class AntiEntropy {
   }
 
   public AntiEntropy(
-      Replication replication, HistoryGuard historyGuard, Supplier<Catalog> catalogs, ConnectionPool connections, Rpc rpc) {
-    this.replication = replication; this.historyGuard = historyGuard;
+      Replication replication,
+      HistoryGuard historyGuard,
+      Supplier<Catalog> catalogs,
+      ConnectionPool connections,
+      Rpc rpc) {
+    this.replication = replication;
+    this.historyGuard = historyGuard;
     this.catalogs = catalogs;
     this.connections = connections;
     this.rpc = rpc;
@@ -241,7 +247,8 @@ public final class AntiEntropy {
   private void completeRun(Run run, ComparisonStore.Result result, boolean isPeerUpgraded)
       throws SQLException, IOException, InterruptedException {
     int peerId = run.neighbor.peerId();
-    historyGuard.deleteProvenRows(peerId); if (isPeerUpgraded) {
+    historyGuard.deleteProvenRows(peerId);
+    if (isPeerUpgraded) {
       rpc.call(peerId, RECORD_RESULT, result, REQUEST_TIMEOUT);
     }
     connections.run(

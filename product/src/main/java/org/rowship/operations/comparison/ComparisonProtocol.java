@@ -158,13 +158,17 @@ public final class ComparisonProtocol {
   /** The office's time budget allows the next background snapshot after {@code delayMillis}. */
   public record Closed(long delayMillis) {}
 
-  /** A null {@code range} is the whole table. {@code keepsNestedXml} is false if the caller or an office has a format before 3. */
+  /**
+   * A null {@code range} is the whole table. {@code keepsNestedXml} is false if the caller or an
+   * office has a format before 3.
+   */
   record Scan(
       Target target,
       int tableId,
       VersionVector inTransit,
       @Nullable KeyRange range,
-      boolean detailed, boolean keepsNestedXml)
+      boolean detailed,
+      boolean keepsNestedXml)
       implements Request {}
 
   record ScanResult(long rowCount, List<String> keysInTransit, long elapsedMillis) {}

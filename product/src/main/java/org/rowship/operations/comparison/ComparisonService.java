@@ -64,8 +64,7 @@ public final class ComparisonService {
       serveEndpoint(
           endpoint,
           (senderId, request) ->
-              repairs.repairRows(
-                  snapshots.renewLease(request.target()).getQueries(), request));
+              repairs.repairRows(snapshots.renewLease(request.target()).getQueries(), request));
     }
     tasks.startPeriodic(
         "verify-expiry", EXPIRY_INTERVAL, tasks.isolateFailures(snapshots::closeExpiredSnapshots));

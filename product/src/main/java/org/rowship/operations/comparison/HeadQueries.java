@@ -50,20 +50,22 @@ final class HeadQueries {
 
   private final SchemaVersion schemaVersion;
   private final VersionVector inTransit;
-  private final @Nullable KeyRange range; private final boolean keepsNestedXml;
+  private final @Nullable KeyRange range;
+  private final boolean keepsNestedXml;
 
   /** SQL for a row's {@link HeadDigest.Detail#visibleHash}, or null if digests have no details. */
   private final @Nullable String visibleHash;
 
-  
-
-  private HeadQueries( SchemaVersion schemaVersion, boolean keepsNestedXml,
+  private HeadQueries(
+      SchemaVersion schemaVersion,
+      boolean keepsNestedXml,
       VersionVector inTransit,
       @Nullable KeyRange range,
       @Nullable String visibleHash) {
     this.schemaVersion = schemaVersion;
     this.inTransit = inTransit;
-    this.range = range; this.keepsNestedXml = keepsNestedXml;
+    this.range = range;
+    this.keepsNestedXml = keepsNestedXml;
     this.visibleHash = visibleHash;
   }
 
@@ -78,14 +80,18 @@ final class HeadQueries {
           "hashint4extended(1, hash_record_extended(ROW(%s%s), 0)) | 1"
               .formatted(new TombstoneTable(table).getCompactKey("t"), columns);
     }
-    return new HeadQueries(table, scan.keepsNestedXml(), scan.inTransit(), scan.range(), visibleHash);
+    return new HeadQueries(
+        table, scan.keepsNestedXml(), scan.inTransit(), scan.range(), visibleHash);
   }
 
   HeadQueries withoutRange() {
-    return new HeadQueries(schemaVersion, keepsNestedXml, inTransit, null, visibleHash); }
+    return new HeadQueries(schemaVersion, keepsNestedXml, inTransit, null, visibleHash);
+  }
 
- /** Returns queries with the same hashes that cover the whole table, without details. */
- HeadQueries withoutScan() { return new HeadQueries(schemaVersion, keepsNestedXml, VersionVector.EMPTY, null, null); }
+  /** Returns queries with the same hashes that cover the whole table, without details. */
+  HeadQueries withoutScan() {
+    return new HeadQueries(schemaVersion, keepsNestedXml, VersionVector.EMPTY, null, null);
+  }
 
   SchemaVersion getSchemaVersion() {
     return schemaVersion;

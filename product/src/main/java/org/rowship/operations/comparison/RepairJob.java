@@ -46,7 +46,8 @@ final class RepairJob implements ApplyJob {
       "SELECT %s FROM %s, LATERAL (SELECT * FROM rowship.conflict_entry t WHERE t.table_id = u.table_id AND t.key = u.key AND t.is_head OFFSET 0) t";
   private static final int MAX_LOSER_BYTES = Change.MAX_IMAGE_BYTES;
 
-  private final HeadQueries queries; private final SchemaVersion schemaVersion;
+  private final HeadQueries queries;
+  private final SchemaVersion schemaVersion;
   private final Map<String, List<HeadDigest>> expected;
   private final Map<RowKey, List<Change>> sourceHeads;
   private final int sourceId;
@@ -56,13 +57,15 @@ final class RepairJob implements ApplyJob {
   private final VersionVector.Builder deliveredIds = new VersionVector.Builder();
 
   /** Merges by {@link HeadUnion} if {@code unproven} is set, and replaces otherwise. */
-  RepairJob( HeadQueries scanQueries,
+  RepairJob(
+      HeadQueries scanQueries,
       Map<String, List<HeadDigest>> expected,
       List<Change> sourceHeads,
       int sourceId,
       @Nullable VersionVector unproven) {
     this.unproven = unproven;
-    queries = scanQueries.withoutScan(); schemaVersion = queries.getSchemaVersion();
+    queries = scanQueries.withoutScan();
+    schemaVersion = queries.getSchemaVersion();
     this.expected = expected;
     this.sourceHeads = sourceHeads.stream().collect(Collectors.groupingBy(Change::key));
     this.sourceId = sourceId;
@@ -184,8 +187,7 @@ final class RepairJob implements ApplyJob {
   private List<Change> filterKeys(Connection connection, List<Change> keys, boolean isExpected)
       throws SQLException {
     Map<String, List<HeadDigest>> actual =
-        queries
-            .readDigests(connection, keys.stream().map(RepairJob::encodeKey).toList());
+        queries.readDigests(connection, keys.stream().map(RepairJob::encodeKey).toList());
     return keys.stream()
         .filter(key -> getDigests(actual, key).equals(getDigests(expected, key)) == isExpected)
         .toList();

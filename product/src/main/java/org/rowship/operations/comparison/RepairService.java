@@ -80,7 +80,8 @@ final class RepairService {
       } while (!slice.last());
       List<String> blockKeys = keys.subList(0, slice.keyCount());
       RepairJob job =
-          new RepairJob( scanQueries,
+          new RepairJob(
+              scanQueries,
               Maps.toMap(blockKeys, key -> Objects.requireNonNull(request.expected().get(key))),
               block.size() == 0 ? List.of() : BlockCodec.decode(block.toByteArray()),
               request.source().officeId(),

@@ -248,10 +248,15 @@ public final class SnapshotSet implements AutoCloseable {
   <Q extends Request, R> Map<Office, R> callOfficesWithFormat(
       int minVersion, Endpoint<Q, R> endpoint, Function<Target, Q> request)
       throws InterruptedException {
-    List<Office> receivers = offices.stream().filter(office -> hasFormat(office, minVersion)).toList();
- return callEach(receivers, endpoint, request, requestTimeout); }
+    List<Office> receivers =
+        offices.stream().filter(office -> hasFormat(office, minVersion)).toList();
+    return callEach(receivers, endpoint, request, requestTimeout);
+  }
 
-  boolean hasFormat(Office office, int minVersion) { ComparisonProtocol.Extension extension = getSnapshot(office).extension(); return extension != null && extension.formatVersion() >= minVersion; }
+  boolean hasFormat(Office office, int minVersion) {
+    ComparisonProtocol.Extension extension = getSnapshot(office).extension();
+    return extension != null && extension.formatVersion() >= minVersion;
+  }
 
   <R> Map<Office, R> callOffices(Collection<Office> receivers, Endpoint<Target, R> endpoint)
       throws InterruptedException {

@@ -43,7 +43,8 @@ public final class Convergence {
   private final Stopwatch stopwatch = Stopwatch.createStarted();
   private final Set<Integer> capturedIds = new HashSet<>();
   private final Set<Integer> appliedIds = new HashSet<>();
-  private final Set<Integer> repairingIds = new HashSet<>(); private final Set<Integer> unadoptedIds = new HashSet<>();
+  private final Set<Integer> repairingIds = new HashSet<>();
+  private final Set<Integer> unadoptedIds = new HashSet<>();
   private Set<Integer> activeIds = Set.of();
   private VersionVector target = VersionVector.EMPTY;
   private MigrationProgress capturedVersions = MigrationProgress.EMPTY;
@@ -103,7 +104,8 @@ public final class Convergence {
   }
 
   /** Also fails, without waiting for an operator, if an office has rows that are set aside. */
-  public static Result tryAwaitDelivery(AdminClient client, Duration timeout, Consumer<Result> onDelay)
+  public static Result tryAwaitDelivery(
+      AdminClient client, Duration timeout, Consumer<Result> onDelay)
       throws IOException, InterruptedException {
     Convergence convergence = new Convergence(client);
     Result result = convergence.runProbes(timeout, onDelay);
@@ -172,7 +174,9 @@ public final class Convergence {
       Probe.Result result = client.call(Probe.ENDPOINT, probe, timeout.plus(RESPONSE_MARGIN));
       unavailability = null;
       activeIds = result.activeIds();
-      repairingIds.addAll(result.listRepairingIds()); unadoptedIds.removeAll(result.doneIds()); unadoptedIds.addAll(result.listUnadoptedIds());
+      repairingIds.addAll(result.listRepairingIds());
+      unadoptedIds.removeAll(result.doneIds());
+      unadoptedIds.addAll(result.listUnadoptedIds());
       if (captured) {
         appliedIds.addAll(result.doneIds());
         if (!includesMerges && !target.containsAll(result.captured())) {

@@ -33,8 +33,11 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
       MigrationProgress versions,
       Set<Integer> activeIds,
       Set<Integer> doneIds,
-      @Nullable Set<Integer> repairingIds, @Nullable Set<Integer> unadoptedIds) {
-    Set<Integer> listUnadoptedIds() { return unadoptedIds == null ? Set.of() : unadoptedIds; }
+      @Nullable Set<Integer> repairingIds,
+      @Nullable Set<Integer> unadoptedIds) {
+    Set<Integer> listUnadoptedIds() {
+      return unadoptedIds == null ? Set.of() : unadoptedIds;
+    }
 
     Set<Integer> listRepairingIds() {
       return repairingIds == null ? Set.of() : repairingIds;

@@ -30,17 +30,21 @@ public final class ProbeService {
   private final Rpc rpc;
   private final Supplier<CompletableFuture<VersionVector>> mergeDrains;
   private final Supplier<CompletableFuture<Boolean>> lossChecks;
-  private final RepairCheck repairCheck; private final AdoptionCheck adoptionCheck;
+  private final RepairCheck repairCheck;
+  private final AdoptionCheck adoptionCheck;
   private volatile boolean closed;
 
   /** Tells whether anti-entropy is likely to change this office's rows or a neighbor's. */
   @FunctionalInterface
   public interface RepairCheck {
-    boolean isRepairPending() throws SQLException; }
+    boolean isRepairPending() throws SQLException;
+  }
 
   /** Tells whether rows wait for {@code rowship office adopt}. */
   @FunctionalInterface
-  public interface AdoptionCheck { boolean hasUnadoptedRows() throws SQLException; }
+  public interface AdoptionCheck {
+    boolean hasUnadoptedRows() throws SQLException;
+  }
 
   /**
    * {@code lossChecks} is {@link LossDetector#requestCheck}, and {@code mergeDrains} is {@link
@@ -51,7 +55,10 @@ public final class ProbeService {
       Rpc rpc,
       Supplier<CompletableFuture<Boolean>> lossChecks,
       Supplier<CompletableFuture<VersionVector>> mergeDrains,
-      RepairCheck repairCheck, AdoptionCheck adoptionCheck, TaskGroup tasks) { this.adoptionCheck = adoptionCheck;
+      RepairCheck repairCheck,
+      AdoptionCheck adoptionCheck,
+      TaskGroup tasks) {
+    this.adoptionCheck = adoptionCheck;
     this.mergeDrains = mergeDrains;
     this.repairCheck = repairCheck;
     this.lossChecks = lossChecks;
@@ -91,7 +98,8 @@ public final class ProbeService {
     private final VersionVector.Builder captured = new VersionVector.Builder();
     private final Set<Integer> activeIds = new HashSet<>();
     private final Set<Integer> doneIds = new HashSet<>();
-    private final Set<Integer> repairingIds = new HashSet<>(); private final Set<Integer> unadoptedIds = new HashSet<>();
+    private final Set<Integer> repairingIds = new HashSet<>();
+    private final Set<Integer> unadoptedIds = new HashSet<>();
     private MigrationProgress versions = MigrationProgress.EMPTY;
     private @Nullable CompletableFuture<Boolean> lossCheck;
     private @Nullable CompletableFuture<VersionVector> merges;
@@ -132,7 +140,10 @@ public final class ProbeService {
       }
       try {
         if (repairCheck.isRepairPending()) {
-          repairingIds.add(replication.getOfficeId()); } else if (adoptionCheck.hasUnadoptedRows()) { unadoptedIds.add(replication.getOfficeId()); }
+          repairingIds.add(replication.getOfficeId());
+        } else if (adoptionCheck.hasUnadoptedRows()) {
+          unadoptedIds.add(replication.getOfficeId());
+        }
       } catch (SQLException e) {
         throw AdminException.createUnavailable(String.valueOf(e.getMessage()));
       }
@@ -190,7 +201,8 @@ public final class ProbeService {
         versions = versions.merge(result.versions());
         activeIds.addAll(result.activeIds());
         doneIds.addAll(result.doneIds());
-        repairingIds.addAll(result.listRepairingIds()); unadoptedIds.addAll(result.listUnadoptedIds());
+        repairingIds.addAll(result.listRepairingIds());
+        unadoptedIds.addAll(result.listUnadoptedIds());
         answeredIds.add(peer.peerId());
       } else if (!peer.connected()) {
         calls.remove(peer.peerId());
@@ -224,7 +236,8 @@ public final class ProbeService {
       if (probe.visitedIds().isEmpty()) {
         replication.getTopology().getActiveOffices().forEach(office -> activeIds.add(office.id()));
       }
-      return new Probe.Result(captured.build(), versions, activeIds, doneIds, repairingIds, unadoptedIds);
+      return new Probe.Result(
+          captured.build(), versions, activeIds, doneIds, repairingIds, unadoptedIds);
     }
   }
 }

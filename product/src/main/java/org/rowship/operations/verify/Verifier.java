@@ -107,8 +107,14 @@ public final class Verifier {
         tables.add(verifier.compareTable(table));
       }
       tables.sort(Comparator.comparing(VerifyReport.TableResult::table));
-      List<String> officesWithUncomparedSchema = snapshots.getOffices().stream().filter(other -> snapshots.getSnapshot(other).extension() == null).map(Office::name).toList();
-      return new VerifyReport( verifier.differingRowCount == 0 && officesWithUncomparedSchema.isEmpty()
+      List<String> officesWithUncomparedSchema =
+          snapshots.getOffices().stream()
+              .filter(other -> snapshots.getSnapshot(other).extension() == null)
+              .map(Office::name)
+              .toList();
+      return new VerifyReport(
+          verifier.differingRowCount == 0
+              && officesWithUncomparedSchema.isEmpty()
               && snapshots.getProblems().isEmpty()
               && schemaDifferences.isEmpty(),
           (System.nanoTime() - startNanos) / 1e9,
@@ -118,7 +124,8 @@ public final class Verifier {
           repairer == null ? 0 : repairer.getRepairedCopyCount(),
           options != null && options.isDryRun(),
           snapshots.getProblems(),
-          schemaDifferences, officesWithUncomparedSchema);
+          schemaDifferences,
+          officesWithUncomparedSchema);
     } finally {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }

@@ -109,7 +109,12 @@ public record VerifyReport(
                 : String.join(", ", problems.stream().map(Problem::office).toList()),
             schemaDifferences.isEmpty()
                 ? ""
-                : " Schema differences: " + schemaDifferences.size() + ".", officesWithUncomparedSchema.isEmpty() ? "" : " Schemas not compared: " + String.join(", ", officesWithUncomparedSchema) + ". Repeat the command once no office has release 0.1.0.");
+                : " Schema differences: " + schemaDifferences.size() + ".",
+            officesWithUncomparedSchema.isEmpty()
+                ? ""
+                : " Schemas not compared: "
+                    + String.join(", ", officesWithUncomparedSchema)
+                    + ". Repeat the command once no office has release 0.1.0.");
   }
 
   private static void appendLine(StringBuilder text, String line) {

@@ -58,7 +58,10 @@ final class BacklogGaps {
         }
       }
       unused.removeAll(logged.getCounters(backlog.origin));
-      if (unused.isFragmented()) {
+      boolean mayHideChanges =
+          !backlog.isCurrent && Sql.queryBoolean(connection, "SELECT rowship.record_restore()");
+      if (unused.isFragmented(
+          mayHideChanges ? GapRule.MAX_RESTORED_RANGE_COUNT : GapRule.MAX_RANGE_COUNT)) {
         unusedByOrigin.put(backlog.origin, unused);
         if (!backlog.isCurrent) {
           ComparisonRequests.recordClosedGaps(

@@ -1,9 +1,9 @@
 package org.rowship.replication.progress;
 
-import java.util.Set;
 import java.util.HashSet;
-import org.rowship.core.topology.Office;
 import java.util.List;
+import java.util.Set;
+import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 
@@ -62,7 +62,8 @@ public interface OfficeProgress {
     Topology topology = getTopology();
     Set<Integer> officeIds = new HashSet<>(Set.of(neighborId));
     for (Office office : topology.getActiveOffices()) {
-      if (office.id() != getOfficeId() && topology.getNextHopId(getOfficeId(), office.id()) == neighborId) {
+      if (office.id() != getOfficeId()
+          && topology.getNextHopId(getOfficeId(), office.id()) == neighborId) {
         officeIds.add(office.id());
       }
     }

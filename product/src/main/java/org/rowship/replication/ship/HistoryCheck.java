@@ -1,11 +1,11 @@
 package org.rowship.replication.ship;
 
-import org.rowship.core.version.CounterSet;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutionException;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
+import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 
 /** Detects, in a handshake, an office that was cloned or rolled back. */

@@ -1,6 +1,5 @@
 package org.rowship.replication.ship;
 
-import org.rowship.core.version.CounterSet;
 import com.google.common.base.Ticker;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.FrameDecompressor;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.MessageCodec;
+import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.link.Link;
 import org.rowship.platform.link.LinkListener;
@@ -300,7 +300,9 @@ public final class PeerSession implements LinkListener {
     if (!peerHasRows && !shipper.hasSentSnapshot()) {
       local.historyCheck().checkFirstCopy(link.getPeerId(), progress.logged());
     }
-    if (peerHasRows) { checkOwnCounters(progress.logged().getCounters(local.origin()), shipper); }
+    if (peerHasRows) {
+      checkOwnCounters(progress.logged().getCounters(local.origin()), shipper);
+    }
     peerLogged = peerLogged.union(progress.logged());
     shipper.recordStated(progress.logged());
     markTracker.recordFlushed(peerLogged.subtract(progress.unflushed()));
@@ -312,7 +314,9 @@ public final class PeerSession implements LinkListener {
   }
 
   private void checkOwnCounters(CounterSet claimed, Shipper shipper) {
-    local.historyCheck().checkUnsentChanges(link.getPeerId(), shipper.findUnsentCounters(local.origin(), claimed));
+    local
+        .historyCheck()
+        .checkUnsentChanges(link.getPeerId(), shipper.findUnsentCounters(local.origin(), claimed));
   }
 
   private void recordCaughtUp(boolean isStated, Shipper shipper) {

@@ -1,6 +1,5 @@
 package org.rowship.replication.ship;
 
-import org.rowship.core.version.CounterSet;
 import com.google.common.base.Ticker;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.rowship.core.segment.Segment;
 import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.PeerVersionVector;
+import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.ChannelCursor;
@@ -66,7 +66,8 @@ final class Shipper {
    */
   private @Nullable Long incompletePayloadId;
 
-  private boolean hasSentSnapshot; private VersionVector sentInSnapshots = VersionVector.EMPTY;
+  private boolean hasSentSnapshot;
+  private VersionVector sentInSnapshots = VersionVector.EMPTY;
   private int lastTurn;
   private long deadlineNanos;
 
@@ -114,7 +115,10 @@ final class Shipper {
     return log.getLogStart().union(withheld).subtract(peerVersionVector.toVersionVector());
   }
 
-  /** Returns those {@code counters} of {@code origin} that the peer has neither stated nor been sent. */
+  /**
+   * Returns those {@code counters} of {@code origin} that the peer has neither stated nor been
+   * sent.
+   */
   CounterSet findUnsentCounters(long origin, CounterSet counters) {
     return counters.isEmpty()
         ? counters
@@ -128,7 +132,8 @@ final class Shipper {
   }
 
   void startSnapshot(SnapshotHeader header) {
-    hasSentSnapshot = true; sentInSnapshots = sentInSnapshots.union(header.covered());
+    hasSentSnapshot = true;
+    sentInSnapshots = sentInSnapshots.union(header.covered());
     boolean isGrowth =
         incompletePayloadId != null && incompletePayloadId == header.chunkedPayload().id();
     frames.write(

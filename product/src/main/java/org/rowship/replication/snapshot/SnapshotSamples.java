@@ -33,7 +33,7 @@ final class SnapshotSamples {
   synchronized void recordChanges(List<Change> changes) {
     for (Change change : changes) {
       ChangeId id = change.id();
-      
+
       if (id.getOfficeId() == source.peerId()
           && !id.mayBeSeed()
           && SnapshotRole.of(change) != SnapshotRole.MISSING_BASE

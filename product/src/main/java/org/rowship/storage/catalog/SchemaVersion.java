@@ -85,12 +85,17 @@ public record SchemaVersion(
 
   /** Returns SQL for the other columns of {@code row} as a row image. */
   public String getValuesImage(String row) {
-    return getValuesImage(row, /* keepsNestedXml= */ true); }
+    return getValuesImage(row, /* keepsNestedXml= */ true);
+  }
 
   /** Without {@code keepsNestedXml}, returns the image that the formats before 3 compute. */
-  public String getValuesImage(String row, boolean keepsNestedXml) { return getImage(valueColumns, row, keepsNestedXml); }
+  public String getValuesImage(String row, boolean keepsNestedXml) {
+    return getImage(valueColumns, row, keepsNestedXml);
+  }
 
-  private static String getImage(List<Column> columns, String row, boolean keepsNestedXml) { return columns.stream().map(column -> column.toWire(row, keepsNestedXml))
+  private static String getImage(List<Column> columns, String row, boolean keepsNestedXml) {
+    return columns.stream()
+        .map(column -> column.toWire(row, keepsNestedXml))
         .collect(Collectors.joining(", ", "record_send(ROW(", "))"));
   }
 }

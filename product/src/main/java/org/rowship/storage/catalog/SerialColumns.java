@@ -83,6 +83,12 @@ public final class SerialColumns {
   /** Keeps the sequences with a range above the values that they gave before a restore. */
   public static void advanceRanges(Connection connection) throws SQLException {
     Sql.call(connection, "SELECT rowship.advance_sequence_ranges()");
+    recordDirectoryTime(connection);
+  }
+
+  /** Lets a later file copy be recognized. It must follow {@link #advanceRanges}. */
+  public static void recordDirectoryTime(Connection connection) throws SQLException {
+    Sql.call(connection, "SELECT rowship.record_directory_time()");
   }
 
   /**

@@ -60,7 +60,9 @@ class ConvergenceTest {
               rpc,
               () -> CompletableFuture.completedFuture(true),
               () -> CompletableFuture.completedFuture(VersionVector.EMPTY),
-              () -> false, () -> false, tasks);
+              () -> false,
+              () -> false,
+              tasks);
       if (office.id() == 4) {
         probes.registerEndpoint(admin);
         admin.register(StatusService.GET, status::getStatus);
