@@ -20,7 +20,9 @@ BEGIN
   IF NOT rowship.is_stamp_final(${relations}) THEN
     RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s changed or skipped the stamp of a row', TG_RELID::regclass);
   END IF;
-  IF pg_trigger_depth() > 1 THEN
+  -- A mark that a write finds belongs to a delete of its own statement, which will be captured after it.
+  IF pg_trigger_depth() > 1 OR TG_OP <> 'DELETE' AND current_setting('rowship.delete_marks_${table_id}', true) <> ''
+      AND NOT rowship.captures_rows(${is_partitioned}) THEN
     unused_result := set_config('rowship.has_nested_writes', 'on', true);
   END IF;
   ${body}

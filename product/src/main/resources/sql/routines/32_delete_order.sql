@@ -1,6 +1,7 @@
 -- A delete draws its counter when it is captured, after the statements that its triggers have run. So a statement's first
--- deleted row records a mark, the last counter before it. Once the transaction has a nested statement, each delete gets a hint in
--- the outbox with that mark, by which the agent orders it. The marks of a table are in a setting, indexed by trigger depth.
+-- deleted row records a mark, the last counter before it. Once the transaction has a nested statement, or a write that was
+-- captured before a delete of the same statement, each delete gets a hint in the outbox with that mark, by which the agent orders it.
+-- The marks of a table are in a setting, indexed by trigger depth.
 -- It is a list and no array literal, whose nulls would depend on array_nulls.
 -- An application can change that setting, and so only the order of its own transaction's deletes among other keys' changes.
 

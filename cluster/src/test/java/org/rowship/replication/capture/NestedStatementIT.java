@@ -21,6 +21,9 @@ class NestedStatementIT {
       CREATE TABLE leg (id int PRIMARY KEY, route int, UNIQUE (id, route)) PARTITION BY RANGE (id);
       CREATE TABLE leg_low PARTITION OF leg FOR VALUES FROM (0) TO (10); CREATE TABLE leg_high PARTITION OF leg DEFAULT;
       CREATE TABLE stock (id int PRIMARY KEY, quantity int);
+      CREATE TABLE node (id int PRIMARY KEY, route int UNIQUE, parent_id int REFERENCES node ON DELETE CASCADE);
+      CREATE TABLE slot (id int, route int, region int DEFAULT 0, PRIMARY KEY (id, region), UNIQUE (route, region)) PARTITION BY LIST (region);
+      CREATE TABLE slot_default PARTITION OF slot DEFAULT;
       CREATE TABLE audit (position serial, entry text);
       CREATE FUNCTION record_change() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
         INSERT INTO public.audit (entry) VALUES (concat(left(TG_OP, 1), coalesce(NEW.id, OLD.id))); RETURN NULL; END $$;
@@ -35,7 +38,7 @@ class NestedStatementIT {
         END IF;
         RETURN coalesce(NEW, OLD);
       END $$;
-      DO $$ DECLARE name text; BEGIN FOREACH name IN ARRAY '{rate,stop,leg,stock}'::text[] LOOP EXECUTE format('
+      DO $$ DECLARE name text; BEGIN FOREACH name IN ARRAY '{rate,stop,leg,stock,node,slot}'::text[] LOOP EXECUTE format('
         CREATE TRIGGER audit AFTER INSERT OR UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION record_change();
         ALTER TABLE %1$s ENABLE REPLICA TRIGGER audit;
         CREATE TRIGGER before_row BEFORE INSERT OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION run_nested();
@@ -50,7 +53,7 @@ class NestedStatementIT {
   static final TestCluster cluster =
       new TestCluster(
           "head: {id: 1}\ndepot: {id: 2, parent: head}",
-          "rate: {}\nstop: {}\nleg: {}\nstock: {token: true}",
+          "rate: {}\nstop: {}\nleg: {}\nnode: {}\nslot: {}\nstock: {token: true}",
           SCHEMA);
 
   @BeforeEach
@@ -59,7 +62,8 @@ class NestedStatementIT {
         "depot",
         """
         DELETE FROM rate; DELETE FROM leg;
-        INSERT INTO rate VALUES (1, 1), (2, 2), (3, 3); INSERT INTO stop VALUES (7, 3, 7); INSERT INTO leg VALUES (4), (5)
+        INSERT INTO rate VALUES (1, 1), (2, 2), (3, 3); INSERT INTO stop VALUES (7, 3, 7); INSERT INTO leg VALUES (4), (5);
+        DELETE FROM node; DELETE FROM slot; INSERT INTO node VALUES (1, 1), (2, 2); INSERT INTO slot VALUES (1, 1), (2, 2)
         """);
     clearAudit();
   }
@@ -83,6 +87,33 @@ class NestedStatementIT {
   void changesArriveInTheOrderOfTheirWrites(
       String event, String nested, String statement, String expectedAudit) throws Exception {
     cluster.execute("depot", "SET nested.%s = '%s'; %s".formatted(event, nested, statement));
+    assertAudit(expectedAudit);
+  }
+
+  /** No statement is nested, but the write that reuses the value is captured before the delete. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          WITH d AS (DELETE FROM node WHERE id = 1 RETURNING route) UPDATE node SET route = d.route FROM d WHERE id = 2     | D1 U2
+          WITH d AS (DELETE FROM rate WHERE id = 1 RETURNING route) INSERT INTO rate SELECT 9, route FROM d LIMIT 1         | D1 I9
+          WITH d AS (DELETE FROM slot WHERE id = 1 RETURNING route) UPDATE slot SET route = (TABLE d LIMIT 1) WHERE id = 2  | D1 U2
+          SET enable_seqscan = off; SET enable_bitmapscan = off; UPDATE rate SET id = 16 - 7 * id, route = id - 1 WHERE id < 3 | D1 I9 U2
+          WITH u AS (UPDATE rate SET id = 8, route = 8 WHERE id = 1 RETURNING 1) INSERT INTO rate SELECT 9, 1 FROM u LIMIT 1 | D1 I8 I9
+          """)
+  void deletePrecedesTheLaterWritesOfItsStatement(String statement, String expectedAudit) throws Exception {
+    // The eviction of row 1 would look like its delete, so it must outrank the other rows.
+    cluster.execute(
+        "depot",
+        "SET rowship.force_edit = on;"
+            + "UPDATE node SET id = 1 WHERE id = 1; UPDATE rate SET id = 1 WHERE id = 1; UPDATE slot SET id = 1 WHERE id = 1;".repeat(30));
+    clearAudit();
+    cluster.execute("depot", statement);
+    assertAudit(expectedAudit);
+  }
+
+  private static void assertAudit(String expectedAudit) throws SQLException {
     cluster.waitUntilConverged();
     assertThat(
             cluster.queryString(

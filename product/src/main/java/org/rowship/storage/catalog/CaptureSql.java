@@ -57,10 +57,10 @@ final class CaptureSql {
     Map<String, String> bodies = new HashMap<>();
     bodies.put("insert", captureInserts(selectRows(insertedRows, getImageColumns())));
     String takeMark = renderFragment("delete_mark", oldRows, Map.of());
-    // A move between partitions leaves a mark too.
+    // A move between partitions leaves a mark too. Any other belongs to a delete of this statement.
     bodies.put(
         "update",
-        (isPartitioned ? takeMark : "")
+        (isPartitioned ? "IF rowship.captures_rows(true) THEN " + takeMark + " END IF;" : "")
             + logReplacedRows()
             + captureUpdates("old_rows", "new_rows"));
     bodies.put(
