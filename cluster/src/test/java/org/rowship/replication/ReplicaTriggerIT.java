@@ -1,5 +1,7 @@
 package org.rowship.replication;
 
+import java.util.stream.IntStream;
+import org.rowship.testing.Waits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -77,6 +79,65 @@ class ReplicaTriggerIT {
             .formatted(scanShare, keyCount));
     cluster.healLink("depot");
     assertAuditsEqual();
+  }
+
+  @Test
+  void changeWaitsForItsBaseFromAnotherOffice() throws Exception {
+    cluster.execute("head", "INSERT INTO parcel VALUES (1)");
+    cluster.waitUntilConverged();
+    cluster.execute(
+        "other",
+        """
+        CREATE FUNCTION refuse_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'label refused'; END $$;
+        CREATE TRIGGER refuse_row AFTER INSERT ON label FOR EACH ROW EXECUTE FUNCTION refuse_row();
+        ALTER TABLE label ENABLE REPLICA TRIGGER refuse_row
+        """);
+    try {
+      cluster.execute("depot", "INSERT INTO label VALUES (-1); DELETE FROM label WHERE id = -1");
+      Waits.waitUntilAsserted(() -> assertThat(cluster.readAgentLog("other")).contains("label refused"));
+      cluster.execute("depot", "UPDATE parcel SET value = 'first'; INSERT INTO parcel VALUES (2)");
+      cluster.waitUntilValue("head", "SELECT count(*) FROM parcel", 2);
+      cluster.execute("head", "UPDATE parcel SET value = 'second' WHERE id = 1; DELETE FROM parcel WHERE id = 2");
+      Waits.waitUntilAsserted(() -> assertThat(cluster.readAgentLog("other")).contains("waits for its base"));
+    } finally {
+      cluster.execute("other", "DROP FUNCTION refuse_row CASCADE");
+    }
+
+    assertAuditsEqual();
+  }
+
+  /** Each of the head office's rows evicts one of the depot's. */
+  @Test
+  void collidingChangesShareStatementsAndKeepTheirOrder() throws Exception {
+    cluster.execute("head", "INSERT INTO parcel SELECT generate_series(1, 300)");
+    cluster.waitUntilConverged();
+    cluster.cutLink("depot");
+    cluster.execute(
+        "depot",
+        """
+        INSERT INTO parcel SELECT 2000000 + n, n FROM generate_series(1, 600) n; TRUNCATE audit;
+        CREATE TRIGGER record_statement AFTER INSERT OR UPDATE ON parcel EXECUTE FUNCTION record_change();
+        ALTER TABLE parcel ENABLE REPLICA TRIGGER record_statement
+        """);
+    cluster.execute(
+        "head",
+        """
+        INSERT INTO parcel SELECT 3000000 - n, n FROM generate_series(1, 300) n;
+        DO 'BEGIN FOR n IN 301..600 LOOP UPDATE parcel SET code = n WHERE id = 601 - n; END LOOP; END'
+        """);
+    cluster.healLink("depot");
+    cluster.waitUntilConverged();
+    cluster.execute("depot", "DROP TRIGGER record_statement ON parcel");
+    List<String> codes =
+        cluster.queryStrings(
+            "depot", "SELECT split_part(entry, ' ', -1) FROM audit WHERE entry ~ '(INSERT|UPDATE) ' ORDER BY position");
+    long statementCount = cluster.queryLong("depot", "SELECT count(*) FROM audit WHERE entry ~ '(INSERT|UPDATE)$'");
+    cluster.execute("head", "DELETE FROM parcel");
+    cluster.waitUntilValue("head", "SELECT count(*) FROM parcel", 600);
+    cluster.waitUntilConverged();
+
+    assertThat(codes).isEqualTo(IntStream.rangeClosed(1, 600).mapToObj(String::valueOf).toList());
+    assertThat(statementCount).isLessThan(30);
   }
 
   /** A repeated key selects the loop, and distinct keys one statement for each run. */

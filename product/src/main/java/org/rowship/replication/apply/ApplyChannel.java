@@ -25,6 +25,12 @@ final class ApplyChannel {
 
   private static final Duration MAX_REWRITE_DELAY = Duration.ofMinutes(1);
 
+  /** A base may be destroyed, cut off, or in a segment that waits for this channel. */
+  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(20);
+
+  /** All entries that were logged when a base was first missing share one timeout. */
+  private record BaseWait(long startNanos, long endPosition) {}
+
   private final ChannelCursor cursor;
   private final SegmentGate gate;
   private final PartialEntries partialEntries;
@@ -40,6 +46,7 @@ final class ApplyChannel {
   private @Nullable LockEscalation escalation;
   private ApplyScheduler.@Nullable Wait failureWait;
   private ApplyScheduler.@Nullable Wait gateWait;
+  private @Nullable BaseWait baseWait;
 
   ApplyChannel(ChannelCursor cursor, SegmentGate gate, ChangeDeferrer deferrer) {
     this.cursor = cursor;
@@ -67,6 +74,11 @@ final class ApplyChannel {
   LockPolicy getLockPolicy(LogEntry next, long nowNanos) {
     return (escalation == null ? new LockEscalation(nowNanos) : escalation)
         .getPolicy(ScheduledBatch.isStreamed(next.segment()));
+  }
+
+  /** Returns whether a batch that starts now may fail with a {@link MissingBaseException}. */
+  boolean waitsForBases(long nowNanos) {
+    return baseWait == null || nowNanos - baseWait.startNanos() < BASE_TIMEOUT.toNanos();
   }
 
   ApplyScheduler.@Nullable Wait getReportedWait(long nowNanos) {
@@ -106,6 +118,9 @@ final class ApplyChannel {
     }
     if (!isRunning()) {
       committedPosition = cursor.getPosition();
+    }
+    if (baseWait != null && committedPosition.position() >= baseWait.endPosition()) {
+      baseWait = null;
     }
     String cause = entry == null ? null : gate.findWaitCause(entry.segment(), applied);
     gateWait =
@@ -152,6 +167,9 @@ final class ApplyChannel {
 
   void recordFailure(ScheduledBatch batch, ApplyFailure failure, long nowNanos) {
     LockPolicy policy = batch.getLockPolicy();
+    if (baseWait == null && failure.cause() instanceof MissingBaseException) {
+      baseWait = new BaseWait(nowNanos, cursor.getChannelEnd().position());
+    }
     if (!isRewinding) {
       isRewinding = true;
       failureCount++;

@@ -27,6 +27,11 @@ public interface ApplyJob {
     return false;
   }
 
+  /** Returns whether the job is retried if {@code change} has a replica trigger and lacks its base. */
+  default boolean waitsForBase(Change change) {
+    return false;
+  }
+
   Arrival getArrival(Change change);
 
   void apply(ApplyTransaction transaction)

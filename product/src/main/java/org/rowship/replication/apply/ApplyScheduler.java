@@ -1,5 +1,6 @@
 package org.rowship.replication.apply;
 
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
@@ -156,7 +157,7 @@ public final class ApplyScheduler {
     }
     if (!entries.isEmpty()) {
       rateLimiter.recordStart(nowNanos);
-      running.add(new ScheduledBatch(entries, true, LockPolicy.SHORT_TIMEOUT));
+      addBatch(entries, true, LockPolicy.SHORT_TIMEOUT, nowNanos);
     }
   }
 
@@ -186,12 +187,18 @@ public final class ApplyScheduler {
       int shift = policy.isQueued() ? 0 : Math.min(30, 2 * channel.getFailureCount());
       List<LogEntry> entries =
           channel.takeEntries(applied, Math.max(1, batchRowCount >> shift), BATCH_IMAGE_BYTES);
-      running.add(new ScheduledBatch(entries, false, policy));
+      addBatch(entries, false, policy, nowNanos);
       roundRobin.remove(channel);
       roundRobin.add(channel);
       return true;
     }
     return false;
+  }
+
+  private void addBatch(List<LogEntry> entries, boolean isLive, LockPolicy policy, long nowNanos) {
+    Set<Integer> channelsAwaitingBases =
+        Set.copyOf(Maps.filterValues(channels, channel -> channel.waitsForBases(nowNanos)).keySet());
+    running.add(new ScheduledBatch(entries, isLive, policy, channelsAwaitingBases));
   }
 
   /** A transaction is never split, so it can have many times the rows of a batch. */

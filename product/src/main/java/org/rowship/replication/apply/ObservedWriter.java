@@ -1,5 +1,6 @@
 package org.rowship.replication.apply;
 
+import com.google.common.collect.Multimaps;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -32,7 +33,7 @@ import org.rowship.storage.store.UniqueColumns;
  * be undone, so the rows are first locked and compared with their bases, beside earlier batches.
  * Each {@link RowRun} is one statement. The first run is written beside earlier batches too, and
  * only its AFTER triggers wait for their commits. Many short runs share a {@link RowLoop}. A change
- * of a row that did not match goes through the {@link SlowPath} alone.
+ * of a row that did not match goes through the {@link SlowPath} alone, and changes that evict rows in runs.
  */
 final class ObservedWriter {
   /** Planning a {@link RowLoop} takes as long as starting this many runs. */
@@ -99,19 +100,58 @@ final class ObservedWriter {
   /** Writes the remaining changes, once {@link #lockRows} was given all their edits. */
   void writeRemaining() throws SQLException {
     while (nextIndex < changes.size()) {
-      Change change = changes.get(nextIndex);
       if (hasNextMatch(false)) {
         writeMatchedChanges(false);
       } else if (hasNextMatch(true)) {
         InternalWrite.STAMP.runMarked(transaction.getConnection(), () -> writeMatchedChanges(true));
+      } else if (transaction.getChecks().isEvicting() && !changes.get(nextIndex).isDelete()) {
+        mergeEvictingRuns();
       } else {
-        transaction.setSequencePosition(change);
-        SlowPath.applyChanges(transaction, List.of(change), key -> List.of(change));
-        TriggerCheck.checkUnmodified(transaction, List.of(change));
-        nextIndex++;
+        mergeChanges(1);
       }
     }
     triggerCheck.finishCheck();
+  }
+
+  /**
+   * Merges the next inserts and updates of one table's distinct keys. The {@link SlowPath} keeps
+   * the order only within one operation, so it gets each run of equal operations separately.
+   */
+  private void mergeEvictingRuns() throws SQLException {
+    Table table = getTable(changes.get(nextIndex));
+    Set<RowKey> keys = new HashSet<>();
+    List<Change> candidates =
+        changes.subList(nextIndex, changes.size()).stream()
+            .takeWhile(change -> change.key().tableId() == table.id() && !change.isDelete() && keys.add(change.key()))
+            .toList();
+    Map<RowKey, RowStore.LockedRow> locked =
+        transaction.getRowStore(table.schemaVersion()).lockRows(candidates);
+    UniqueColumns uniqueColumns = UniqueColumns.of(table);
+    List<RowWrite.Operation> operations = new ArrayList<>();
+    for (Change change : candidates) {
+      // This throws if the change's migration has not run here.
+      transaction.getCatalog().getSchemaVersion(table.id(), change.schemaVersionId());
+      RowStore.LockedRow row = locked.get(change.key());
+      operations.add(
+          chooseOperation(row == null ? null : row.uniqueImage(), uniqueColumns.projectImage(requireNonNull(change.values()))));
+    }
+    int startIndex = 0;
+    for (int index = 1; index <= operations.size(); index++) {
+      if (index == operations.size() || operations.get(index) != operations.get(startIndex)) {
+        mergeChanges(index - startIndex);
+        startIndex = index;
+      }
+    }
+  }
+
+  /** Passes the next {@code changeCount} changes, whose keys differ, to the {@link SlowPath}. */
+  private void mergeChanges(int changeCount) throws SQLException {
+    List<Change> run = changes.subList(nextIndex, nextIndex + changeCount);
+    transaction.setSequencePosition(run.get(0));
+    transaction.requireBases(run);
+    SlowPath.applyChanges(transaction, run, Multimaps.index(run, Change::key)::get);
+    TriggerCheck.checkUnmodified(transaction, run);
+    nextIndex += changeCount;
   }
 
   private void lockGroup(SchemaVersion schemaVersion, List<Change> netChanges) throws SQLException {

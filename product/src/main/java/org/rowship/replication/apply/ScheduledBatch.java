@@ -1,5 +1,6 @@
 package org.rowship.replication.apply;
 
+import java.util.Set;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,9 +27,11 @@ public final class ScheduledBatch {
   private final List<LogEntry> entries;
   private final boolean isLive;
   private final LockPolicy lockPolicy;
+  private final Set<Integer> channelsAwaitingBases;
   private final Map<Integer, ChannelPosition> channelEnds = new HashMap<>();
 
-  ScheduledBatch(List<LogEntry> entries, boolean isLive, LockPolicy lockPolicy) {
+  ScheduledBatch(List<LogEntry> entries, boolean isLive, LockPolicy lockPolicy, Set<Integer> channelsAwaitingBases) {
+    this.channelsAwaitingBases = channelsAwaitingBases;
     this.entries = entries;
     this.isLive = isLive;
     this.lockPolicy = lockPolicy;
@@ -78,6 +81,11 @@ public final class ScheduledBatch {
 
   boolean isLive() {
     return isLive;
+  }
+
+  /** See {@link ApplyChannel#waitsForBases}. */
+  boolean waitsForBases(int channel) {
+    return channelsAwaitingBases.contains(channel);
   }
 
   LockPolicy getLockPolicy() {

@@ -82,6 +82,11 @@ final class SegmentBatch implements ApplyJob {
   }
 
   @Override
+  public boolean waitsForBase(Change change) {
+    return scheduled.waitsForBases(change.id().getOfficeId());
+  }
+
+  @Override
   public Arrival getArrival(Change change) {
     return arrivals.getOrDefault(change.id().getOfficeId(), NO_ARRIVAL);
   }

@@ -1,5 +1,6 @@
 package org.rowship.replication.apply;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -51,7 +52,7 @@ class BatchOrderTest {
     return new ScheduledBatch(
         List.of(new LogEntry(segment, channel, new ChannelPosition(1, 1, 0))),
         true,
-        new LockPolicy(true, 0, 0, false, false));
+        new LockPolicy(true, 0, 0, false, false), Set.of());
   }
 
   private static List<RowEdit> createEdits(int... keys) {

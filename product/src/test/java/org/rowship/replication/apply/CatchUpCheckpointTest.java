@@ -1,5 +1,6 @@
 package org.rowship.replication.apply;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ class CatchUpCheckpointTest {
     for (int index = 0; index < rowCounts.length; index++) {
       Segment segment = new Segment(1, CounterSet.EMPTY, rowCounts[index], 0, new byte[0], null);
       LogEntry entry = new LogEntry(segment, 1, ChannelPosition.START);
-      checkpoint.recordCommit(new ScheduledBatch(List.of(entry), isLive, LockPolicy.SHORT_TIMEOUT));
+      checkpoint.recordCommit(new ScheduledBatch(List.of(entry), isLive, LockPolicy.SHORT_TIMEOUT, Set.of()));
       if (checkpoint.endInterval()) {
         indexes.add(index);
       }
