@@ -1,5 +1,7 @@
 package org.rowship.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -14,8 +16,12 @@ class StalePlanIT {
   static final TestCluster cluster =
       new TestCluster(
               "head: {id: 1}\ndepot: {id: 2, parent: head}",
-              "item: {}\nscan: {}",
-              "CREATE TABLE item (id int PRIMARY KEY, name text); CREATE TABLE scan (id int PRIMARY KEY, name text)")
+              "item: {}\nscan: {}\nbatch_first: {}\nbatch_last: {}",
+              """
+              CREATE TABLE item (id int PRIMARY KEY, name text); CREATE TABLE scan (id int PRIMARY KEY, name text);
+              CREATE TABLE batch_first (id int, batch text, name text, PRIMARY KEY (batch, id)); CREATE INDEX ON batch_first (batch);
+              CREATE TABLE batch_last (id int, batch text, name text, PRIMARY KEY (id, batch)); CREATE INDEX ON batch_last (batch)
+              """)
           .withSeed(
               "INSERT INTO item SELECT i, 'seed' FROM generate_series(1, " + ROW_COUNT + ") i")
           .withPostgresSetting("autovacuum", "off");
@@ -37,6 +43,23 @@ class StalePlanIT {
         .isEqualTo(ROW_COUNT);
     assertThat(cluster.queryStrings("head", "SELECT DISTINCT name FROM item"))
         .containsExactly("again");
+  }
+
+  /** The statistics say that no two rows share a batch. */
+  @ParameterizedTest
+  @ValueSource(strings = {"batch_first", "batch_last"})
+  void probesThePrimaryKeyBesideAnIndexOnPartOfIt(String table) throws Exception {
+    cluster.execute("depot", "INSERT INTO %s SELECT n, n FROM generate_series(1, 5000) n".formatted(table));
+    cluster.waitUntilConverged();
+    cluster.executeAsAdmin("head", "ANALYZE " + table);
+    cluster.execute("depot", "INSERT INTO %s SELECT -n, 'new' FROM generate_series(1, 500) n".formatted(table));
+    cluster.waitUntilConverged();
+
+    cluster.execute("depot", "UPDATE %s SET name = 'updated' WHERE id < 0".formatted(table));
+    cluster.waitUntilValue("head", "SELECT count(name) FROM " + table, 500);
+    cluster.waitUntilValue("head", "SELECT n_tup_upd >= 500 FROM pg_stat_user_tables WHERE relname = '%s'".formatted(table), "t");
+
+    assertThat(cluster.queryLong("head", "SELECT idx_tup_read FROM pg_stat_user_indexes WHERE indexrelname = ?", table + "_batch_idx")).isLessThan(10_000);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package org.rowship.storage.store;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.rowship.platform.database.Sql;
 import com.google.common.base.Joiner;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,6 +53,36 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
               ? "ANY (ARRAY[" + value + "])"
               : value;
       comparisons.add("t." + column.getQuotedName() + " = " + operand);
+    }
+    String equality = String.join(" AND ", comparisons);
+    return comparisons.size() == 1
+        ? equality
+        : "CASE WHEN rowship.needs_key_range(%s, ARRAY[%s]) THEN %s ELSE %s END"
+            .formatted(
+                Sql.quoteLiteral(schemaVersion.tableName()),
+                Stream.of(schemaVersion.getKeyNames()).map(Sql::quoteLiteral).collect(Collectors.joining(", ")),
+                getKeyRange(),
+                equality);
+  }
+
+  /**
+   * Returns an equivalent of the key's equality. Statistics can promise one row from an index on
+   * part of the key, and each probe then reads all rows that share that part. Here the planner
+   * expects several rows from the first or the last column alone, and a high cost to filter each.
+   */
+  private String getKeyRange() {
+    List<String> comparisons = new ArrayList<>();
+    for (Column column : schemaVersion.keyColumns()) {
+      int index = comparisons.size();
+      String format = "t.%1$s = %3$s";
+      if (index == schemaVersion.keyColumns().size() - 1) {
+        format = "t.%1$s BETWEEN %2$s AND %3$s";
+      } else if (index == 0 && column.isScalar()) {
+        format = "t.%1$s = ANY (ARRAY[%2$s, %3$s])";
+      }
+      String value = column.keyFromWire("u.k" + index);
+      comparisons.add(
+          format.formatted(column.getQuotedName(), value, "coalesce(%1$s, rowship.add_planner_cost(%1$s))".formatted(value)));
     }
     return String.join(" AND ", comparisons);
   }
