@@ -41,7 +41,12 @@ BEGIN
         LATERAL (SELECT ARRAY(SELECT literal[1] FROM regexp_matches(body || call_text, $r$['.]"?([^'".]+)"?(?=')$r$, 'g') literal
           WHERE is_dynamic AND literal[1] IN (SELECT lower(relname) FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'f')))) n (named_tables)),
     -- The bits of tgtype are 4 for INSERT, 8 for DELETE and 16 for UPDATE.
-    inserter AS (SELECT effect.* FROM member JOIN effect USING (tgfoid, tgargs) WHERE is_replica AND tgtype & 4 <> 0)
+    inserter AS (SELECT effect.* FROM member JOIN effect USING (tgfoid, tgargs) WHERE is_replica AND tgtype & 4 <> 0),
+    -- The insert triggers undo a trigger's work if they have its function, or write all that it writes.
+    paired AS (
+      SELECT e.*, (e.tgfoid IN (SELECT tgfoid FROM inserter) OR CASE WHEN e.targets = '{}' THEN e.routine_ids && ARRAY(SELECT unnest(routine_ids) FROM inserter)
+        ELSE e.targets <@ ARRAY(SELECT unnest(targets) FROM inserter) END) IS TRUE AS sees_inserts
+      FROM effect e)
     SELECT g.tgname, g.tgrelid::regclass,
       ARRAY(SELECT refobjid FROM pg_depend WHERE (classid, objid) = ('pg_trigger'::regclass, g.oid)) AS dependencies,
       -- IS DISTINCT FROM, NULLIF and CASE cannot qualify their operator.
@@ -63,12 +68,13 @@ BEGIN
           CASE c.tgenabled WHEN 'A' THEN 'ENABLE ALWAYS' WHEN 'R' THEN 'ENABLE REPLICA' WHEN 'O' THEN 'ENABLE' ELSE 'DISABLE' END, c.tgname), '' ORDER BY c.oid)
         FROM member c WHERE c.oid = g.oid OR c.tgname = g.tgname AND c.tgparentid <> 0
           AND g.tgrelid IN (SELECT relid FROM pg_partition_ancestors(c.tgrelid))) family (has_replica, restore_modes),
-      -- The insert triggers undo this one's work if they have its function, or write all that it writes.
-      LATERAL (SELECT (e.tgfoid IN (SELECT tgfoid FROM inserter) OR CASE WHEN e.targets = '{}' THEN e.routine_ids && ARRAY(SELECT unnest(routine_ids) FROM inserter)
-          ELSE e.targets <@ ARRAY(SELECT unnest(targets) FROM inserter) END) IS TRUE
-        FROM effect e WHERE (e.tgfoid, e.tgargs) = (g.tgfoid, g.tgargs)) i (sees_inserts),
-      LATERAL (SELECT CASE WHEN is_replicated AND has_replica AND strpos(own_suffix, 'rowship.is_internal_write()') = 0
-        AND (tgtype & 16 <> 0 OR tgtype & 8 <> 0 AND NOT sees_inserts) THEN sees_inserts::text END) n (new_argument)
+      -- An insert trigger's rows outlive a removal if only triggers that do not see it would delete them.
+      LATERAL (SELECT e.sees_inserts, g.tgtype & 12 = 4 AND e.targets <> '{}' AND e.targets <@ ARRAY(
+          SELECT target FROM member d JOIN paired p USING (tgfoid, tgargs), unnest(p.targets) target
+          WHERE d.is_replica AND d.tgtype & 8 <> 0 GROUP BY target HAVING NOT bool_or(p.sees_inserts))
+        FROM paired e WHERE (e.tgfoid, e.tgargs) = (g.tgfoid, g.tgargs)) i (sees_inserts, outlives_removal),
+      LATERAL (SELECT CASE WHEN is_replicated AND has_replica AND strpos(own_suffix, 'rowship.is_internal_write()') = 0 THEN
+        CASE WHEN outlives_removal THEN 'false' WHEN tgtype & 16 <> 0 OR tgtype & 8 <> 0 AND NOT sees_inserts THEN sees_inserts::text END END) n (new_argument)
     WHERE tgparentid = 0 AND old_argument IS DISTINCT FROM new_argument
   LOOP
     BEGIN

@@ -95,6 +95,44 @@ class InternalWriteIT {
   }
 
   @Test
+  void rowReturnsPastATriggerThatCopiesAndCascades() throws Exception {
+    cluster.execute(
+        "depot",
+        """
+        CREATE TABLE code_copy (id int PRIMARY KEY, code text);
+        CREATE FUNCTION write_code() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          IF TG_OP = 'INSERT' THEN INSERT INTO public.code_copy VALUES (NEW.id, NEW.code);
+          ELSE UPDATE public.code_copy SET code = NEW.code WHERE id = NEW.id; END IF; RETURN NULL; END $$;
+        CREATE FUNCTION delete_code() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN DELETE FROM public.code_copy WHERE id = OLD.id; DELETE FROM public.note WHERE parcel_id = OLD.id; RETURN OLD; END';
+        CREATE TRIGGER write_code AFTER INSERT OR UPDATE ON parcel FOR EACH ROW EXECUTE FUNCTION write_code();
+        CREATE TRIGGER delete_code BEFORE DELETE ON parcel FOR EACH ROW EXECUTE FUNCTION delete_code();
+        ALTER TABLE parcel ENABLE ALWAYS TRIGGER write_code, ENABLE ALWAYS TRIGGER delete_code;
+        INSERT INTO parcel VALUES (51, 'old'); INSERT INTO note VALUES (51)
+        """);
+    try {
+      cluster.waitUntilConverged();
+      cluster.cutLink("depot");
+      // The depot evicts row 51 with a new value, and row 52 before any trigger has seen it.
+      cluster.execute("head", "UPDATE parcel SET code = 'a'; INSERT INTO parcel VALUES (52, 'b')");
+      cluster.execute(
+          "depot",
+          "SET rowship.force_edit = on; INSERT INTO parcel VALUES (53, 'a'), (54, 'b');"
+              + "UPDATE parcel SET code = code WHERE id > 52;".repeat(3));
+      cluster.healLink("depot");
+      cluster.waitUntilValue("depot", "SELECT min(id) FROM parcel", 53);
+
+      cluster.execute("depot", "UPDATE parcel SET code = id");
+
+      cluster.waitUntilValue("depot", "SELECT count(*) FROM parcel JOIN code_copy USING (id, code)", 4);
+      assertThat(cluster.queryStrings("depot", "TABLE note")).containsExactly("51");
+    } finally {
+      cluster.execute("depot", "DROP FUNCTION write_code, delete_code CASCADE");
+    }
+    cluster.waitUntilConverged();
+  }
+
+  @Test
   void deleteIsCapturedWithoutArrayNulls() throws Exception {
     cluster.execute("head", "INSERT INTO parcel VALUES (41)");
     cluster.execute("head", "SET array_nulls = off; DELETE FROM parcel");

@@ -1,5 +1,6 @@
 package org.rowship.replication.constraint;
 
+import java.util.function.Function;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -128,16 +129,26 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
 
   @Override
   public void reinstateRow(Change row) throws SQLException {
-    reinstateRows(List.of(row));
+    reinstateRows(List.of(row), false);
   }
 
-  void reinstateRows(List<Change> changes) throws SQLException {
+  /**
+   * With {@code isUpdate}, the insert triggers whose local rows have outlived the eviction do not
+   * fire, and an update of each row follows.
+   */
+  void reinstateRows(List<Change> changes, boolean isUpdate) throws SQLException {
     tombstones.lockKeys(changes);
     checkUnchanged(readTombstoneIds(changes).equals(toVersions(changes)));
     tombstones.deleteTombstones(changes);
     violations.deleteEntries(changes);
     violations.requeueMerges(changes);
-    rows.appendRows(changes, change -> new Arrival(0, 0));
+    Function<Change, Arrival> arrivals = change -> new Arrival(0, 0);
+    if (isUpdate) {
+      InternalWrite.REMOVAL.runMarked(connection, () -> rows.appendRows(changes, arrivals));
+      rows.updateRows(changes.stream().map(row -> row.withBase(row.id())).toList(), arrivals);
+    } else {
+      rows.appendRows(changes, arrivals);
+    }
     checkReturned(changes);
     if (!table.foreignKeys().isEmpty() || table.hasDeferrableIndex()) {
       checks.addRows(changes, dependencyVector);

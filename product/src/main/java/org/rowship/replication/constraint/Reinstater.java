@@ -26,6 +26,8 @@ import org.rowship.replication.constraint.ViolationStore.Scope;
  * return in sets, which are split if they collide with each other or the table refuses one.
  */
 final class Reinstater {
+  private static final int MAX_COLLISION_COUNT = 2;
+
   private final Connection connection;
   private final TableConstraints table;
   private final Evictor evictor;
@@ -70,17 +72,17 @@ final class Reinstater {
     }
     violations.markSuperseded(superseded);
     evicted.sort(evictor.getRank().reversed());
-    reinstateBisecting(evicted, true);
+    reinstateBisecting(evicted, 0);
   }
 
-  /** A single row collides if a writer has just taken its value, or if a trigger's write does. */
-  private void reinstateBisecting(List<Change> rows, boolean retriesCollision) throws SQLException {
+  /** A single row collides if a writer has just taken its value, or if a trigger's write does. So it is tried again, and then as an update. */
+  private void reinstateBisecting(List<Change> rows, int collisionCount) throws SQLException {
     if (rows.isEmpty()) {
       return;
     }
     Sql.execute(connection, "SAVEPOINT reinstatement");
     try {
-      reinstateUnblocked(rows);
+      reinstateUnblocked(rows, collisionCount == MAX_COLLISION_COUNT);
       Sql.execute(connection, "RELEASE reinstatement");
     } catch (SQLException e) {
       if (isTransient(e)) {
@@ -89,10 +91,10 @@ final class Reinstater {
       Sql.execute(connection, "ROLLBACK TO reinstatement; RELEASE reinstatement");
       if (rows.size() > 1) {
         for (List<Change> half : Lists.partition(rows, (rows.size() + 1) / 2)) {
-          reinstateBisecting(half, true);
+          reinstateBisecting(half, 0);
         }
-      } else if (TransactionChecks.isCollision(e) && retriesCollision) {
-        reinstateBisecting(rows, false);
+      } else if (TransactionChecks.isCollision(e) && collisionCount < MAX_COLLISION_COUNT) {
+        reinstateBisecting(rows, collisionCount + 1);
       } else {
         violations.markRefused(
             rows.get(0), String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
@@ -106,7 +108,7 @@ final class Reinstater {
         && !SqlStates.isRaisedByApplication(failure);
   }
 
-  private void reinstateUnblocked(List<Change> rows) throws SQLException {
+  private void reinstateUnblocked(List<Change> rows, boolean isUpdate) throws SQLException {
     List<Colliders> colliders = Colliders.findColliders(connection, table, table.indexes(), rows);
     Plan plan = new Plan(evictor.getRank());
     for (int index = 0; index < rows.size(); index++) {
@@ -116,7 +118,7 @@ final class Reinstater {
     violations.updateColliders(plan.blocked);
     if (hasReturns) {
       evictor.evictRows(List.copyOf(plan.outranked.values()));
-      evictor.reinstateRows(plan.admitted);
+      evictor.reinstateRows(plan.admitted, isUpdate);
       if (rows.size() > 1
           && table.hasDeferrableIndex()
           && !evictor.findDuplicates(plan.admitted).isEmpty()) {

@@ -12,7 +12,7 @@ public enum InternalWrite {
   /** An update of only the stamp columns. */
   STAMP("stamp"),
 
-  /** A delete of a row that can return. */
+  /** A delete of a row that can return, or the insert that undoes it. */
   REMOVAL("removal");
 
   private final String settingValue;
