@@ -1,20 +1,20 @@
 -- Compares each row that keeping a loser or a merge has replaced, and the loser's own key, with the table. Returns for each a hash
 -- of what it replaces, and JSON for the first rows. A row's values share 40,000 characters, which bounds the agent's memory.
 WITH conflict AS MATERIALIZED (
-  SELECT table_name, row_key, replaced_row, other_replaced_rows,
+  SELECT conflict_id, table_name, row_key,
     -- The text forms of the row with the loser's key, because the log's JSON hides some changes.
     nullif(current_setting('rowship.previewed_row'), '')::jsonb AS previewed_row
   FROM rowship.conflict
   WHERE conflict_id = ? AND kept <> 'winner' AND kind <> 'foreign_key_violation'),
 replaced AS (
-  SELECT r.*, (SELECT jsonb_object_agg(name, old_row -> name) FROM unnest(rowship.get_key_columns(table_name::regclass)) name) AS row_key
-  FROM (
-    SELECT 1, table_name, replaced_row FROM conflict WHERE replaced_row IS NOT NULL AND previewed_row IS NULL
-    UNION ALL
-    SELECT 1 + o.row_index, o.entry ->> 'table', o.entry -> 'row'
-    FROM conflict, jsonb_array_elements(other_replaced_rows) WITH ORDINALITY o (entry, row_index)) r (row_index, table_name, old_row)),
+  SELECT 1 + p.row_index AS row_index, t.relation::text AS table_name, p.row_values || coalesce(p.text_forms, '{}') AS old_row,
+    (SELECT jsonb_object_agg(name, p.row_values -> name) FROM unnest(rowship.get_key_columns(t.relation)) name) AS row_key
+  FROM conflict c, LATERAL (SELECT * FROM rowship.replaced_row_log p WHERE p.conflict_id = c.conflict_id OFFSET 0) p
+    JOIN rowship.readable_table t USING (table_id)
+  WHERE p.resolver_origin = rowship.get_origin() AND p.keep <> 'winner' AND p.row_values <> 'null' AND (p.row_index > 0 OR previewed_row IS NULL)),
 compared AS MATERIALIZED (
-  SELECT r.*, rowship.get_stamped_row(table_name::regclass, row_key) AS new_row FROM replaced r
+  SELECT r.*, json_row || coalesce(rowship.select_text_forms(rowship.get_text_row(table_name::regclass, row_key), json_row), '{}') AS new_row
+  FROM replaced r, rowship.get_stamped_row(table_name::regclass, row_key) json_row
   UNION ALL
   SELECT CASE WHEN previewed_row IS NOT NULL THEN 1 END, table_name, previewed_row, row_key, rowship.get_text_row(table_name::regclass, row_key)
   FROM conflict c

@@ -1,8 +1,12 @@
 -- Rows that break a constraint only together with another office's rows, and rows that a repair replaced.
 
--- Returns the row_index of one of up to 256 parts of a replaced row's JSON.
+-- Returns the row_index of one of up to 255 parts of a replaced row's JSON.
 CREATE OR REPLACE FUNCTION rowship.get_part_index(row_index int, part_index int) RETURNS bigint LANGUAGE sql IMMUTABLE
 RETURN -2 - (row_index + 1::bigint) * 256 - part_index;
+
+-- Returns the row_index of the text forms that a replaced row's JSON does not show. See rowship.select_text_forms.
+CREATE OR REPLACE FUNCTION rowship.get_text_index(row_index int) RETURNS bigint LANGUAGE sql IMMUTABLE
+RETURN rowship.get_part_index(row_index, 255);
 
 CREATE OR REPLACE VIEW rowship.stored_replaced_row AS
 SELECT conflict_id, resolver_origin, row_index, table_id, origin, counter, edited_at, result_epoch, result_version, result_edited_at,
@@ -16,7 +20,9 @@ SELECT conflict_id, resolver_origin, row_index, table_id, origin, counter, edite
   resolved_at, resolved_by, keep, coalesce(row_values, (
     SELECT string_agg(p.row_values #>> '{}', '' ORDER BY p.row_index DESC)::jsonb FROM rowship.stored_replaced_row p
     WHERE (p.conflict_id, p.resolver_origin) = (r.conflict_id, r.resolver_origin)
-      AND p.row_index BETWEEN rowship.get_part_index(r.row_index, 255) AND rowship.get_part_index(r.row_index, 0))) AS row_values
+      AND p.row_index BETWEEN rowship.get_part_index(r.row_index, 254) AND rowship.get_part_index(r.row_index, 0))) AS row_values,
+  (SELECT p.row_values FROM rowship.stored_replaced_row p WHERE jsonb_typeof(p.row_values) = 'object'
+    AND (p.conflict_id, p.resolver_origin, p.row_index) = (r.conflict_id, r.resolver_origin, rowship.get_text_index(r.row_index)) LIMIT 1) AS text_forms
 FROM rowship.stored_replaced_row r WHERE row_index >= -1;
 
 -- The last branch has the entries that only other offices have derived. See rowship.publish_conflict.

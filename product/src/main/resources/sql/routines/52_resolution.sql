@@ -8,7 +8,7 @@ WITH CHECK OPTION;
 CREATE OR REPLACE VIEW rowship.new_replaced_row AS
 SELECT conflict_id, resolver_origin, row_index, table_id, keep, origin, counter, edited_at,
   result_epoch, result_version, result_edited_at, row_values
-FROM rowship.replaced_row r WHERE resolver_origin = rowship.get_origin() AND row_index = 0 AND EXISTS (
+FROM rowship.replaced_row r WHERE resolver_origin = rowship.get_origin() AND row_index IN (0, rowship.get_text_index(0)) AND EXISTS (
   SELECT FROM rowship.readable_conflict c WHERE c.conflict_id = r.conflict_id AND has_table_privilege(c.relation, 'UPDATE') OFFSET 0)
 WITH CHECK OPTION;
 GRANT INSERT ON rowship.new_resolution, rowship.new_replaced_row TO PUBLIC;
@@ -29,9 +29,11 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.log_replaced_rows(
   relation regclass, keep text, conflict_ids bigint[], row_indexes int[], stamped_rows jsonb[], are_replaced boolean[])
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
-SET enable_seqscan = off SET jit = off AS $$
+SET enable_seqscan = off SET jit = off SET TimeZone = 'UTC'
+SET DateStyle = 'ISO' SET IntervalStyle = postgres SET lc_monetary = 'C' SET extra_float_digits = 3 AS $$
 DECLARE
   max_kept_bytes CONSTANT int := 65536;
+  text_row_sql text := rowship.get_text_row_sql(relation, false);
 BEGIN
   INSERT INTO rowship.new_replaced_row
   SELECT u.conflict_id, rowship.get_origin(), u.row_index, t.table_id, keep, s._origin, s._origin_counter, s._edited_at,
@@ -43,6 +45,17 @@ BEGIN
     jsonb_to_record(u.stamped_row) s (_origin bigint, _origin_counter bigint, _edited_at timestamptz, _token_epoch bigint, _version bigint),
     rowship.replicated_table t
   WHERE t.relation = log_replaced_rows.relation;
+  IF text_row_sql IS NOT NULL THEN
+    EXECUTE format($sql$
+      INSERT INTO rowship.new_replaced_row
+      SELECT u.conflict_id, rowship.get_origin(), rowship.get_text_index(u.row_index), r.table_id, 'winner', NULL, NULL, NULL, 0, 0, now(), w.text_forms
+      FROM unnest($1, $2, $3, $4) u (conflict_id, row_index, stamped_row, is_replaced), rowship.replicated_table r, LATERAL (
+        SELECT rowship.select_text_forms(%s, u.stamped_row) FROM %s t
+        WHERE %s AND concat(t._origin, ':', t._origin_counter) = rowship.get_change_id(u.stamped_row) OFFSET 0) w (text_forms)
+      WHERE r.relation = $5 AND w.text_forms IS NOT NULL AND (u.is_replaced OR pg_column_size(u.stamped_row) <= $6)$sql$,
+      text_row_sql, relation, rowship.get_key_match(relation, 'u.stamped_row'))
+    USING conflict_ids, row_indexes, stamped_rows, are_replaced, relation, max_kept_bytes;
+  END IF;
 END $$;
 
 -- Makes the capture triggers log the rows that this transaction replaces for a conflict. A null conflict_id ends that.

@@ -12,7 +12,7 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.check_replaced_row() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 BEGIN
-  IF NEW.resolver_origin IS DISTINCT FROM rowship.get_origin() OR NEW.row_index IS DISTINCT FROM 0 OR NOT EXISTS (
+  IF NEW.resolver_origin IS DISTINCT FROM rowship.get_origin() OR (NEW.row_index IN (0, rowship.get_text_index(0))) IS NOT TRUE OR NOT EXISTS (
       SELECT FROM rowship.readable_conflict c WHERE c.conflict_id = NEW.conflict_id AND has_table_privilege(c.relation, 'UPDATE')) THEN
     RAISE with_check_option_violation USING
       MESSAGE = 'new row violates check option for view "new_replaced_row"',

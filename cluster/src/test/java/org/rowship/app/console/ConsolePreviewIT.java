@@ -13,9 +13,13 @@ class ConsolePreviewIT {
   static final TestCluster cluster =
       new TestCluster(
               "head: {id: 1}\ndepot: {id: 2, parent: head}",
-              "sample: {}\nshared: {}\nrenamed: {}\nlabel: {}\ntruck: {}\ntrip: {}\nrate: {token: true}",
+              "sample: {}\nsample_copy: {}\nshared: {}\nrenamed: {}\nlabel: {}\ntruck: {}\ntrip: {}\nrate: {token: true}",
               """
               CREATE TABLE sample (id int PRIMARY KEY, nothing jsonb, number jsonb, spaced json, padded text, bounded int[], zero float8);
+              CREATE TABLE sample_copy (id int PRIMARY KEY, layout jsonb, slots int[]);
+              CREATE FUNCTION copy_sample() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN UPDATE public.sample_copy SET (layout, slots) = (OLD.nothing, OLD.bounded); RETURN NULL; END';
+              CREATE TRIGGER copy_sample AFTER UPDATE ON sample FOR EACH ROW WHEN (OLD.padded = 'a') EXECUTE FUNCTION copy_sample();
               CREATE TABLE shared (id int PRIMARY KEY, note text);
               CREATE TABLE renamed (id int PRIMARY KEY, note text);
               CREATE TABLE label (id int PRIMARY KEY, note text);
@@ -29,6 +33,7 @@ class ConsolePreviewIT {
           .withSeed(
               """
               INSERT INTO sample VALUES (1); INSERT INTO shared VALUES (1); INSERT INTO renamed VALUES (1);
+              INSERT INTO sample_copy VALUES (1, 'null', '[5:6]={1,2}');
               INSERT INTO label VALUES (1); INSERT INTO truck VALUES (9, 'MB-9');
               """);
 
@@ -44,6 +49,19 @@ class ConsolePreviewIT {
     assertExactValues(browser, "#conflict-detail tr");
     browser.clickElement("#keep-loser", "");
     assertExactValues(browser, "#dialog tr");
+    browser.waitForText("#dialog tr", "layoutnullNULL");
+    browser.waitForText("#dialog tr", "slots[5:6]={1,2}{1,2}");
+    browser.clickElement("#dialog-cancel", "");
+
+    cluster.execute("head", "UPDATE sample SET (number, bounded, zero) = ('null', '[2:3]={1,2}', '-0')");
+    keepLoser("public.sample");
+    browser.setValue("#conflict-state", "resolved");
+    browser.waitForText("#conflict-detail", "as they were then");
+    browser.waitForText("#conflict-detail tr.different", "nothingNULLnull");
+    browser.waitForText("#conflict-detail tr.different", "numbernull\"1\"");
+    browser.waitForText("#conflict-detail tr.different", "spaced[1,2][1,  2]");
+    browser.waitForText("#conflict-detail tr.different", "bounded[2:3]={1,2}[0:1]={1,2}");
+    browser.waitForText("#conflict-detail tr:not(.different)", "zero-0-0");
   }
 
   private static void assertExactValues(Browser browser, String rows) throws Exception {

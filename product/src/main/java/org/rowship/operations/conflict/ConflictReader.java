@@ -14,30 +14,49 @@ import org.rowship.platform.database.Sql;
 public final class ConflictReader {
   public static final int MAX_PAGE_SIZE = 10_000;
 
+  /**
+   * The text forms of the winner that the resolution of {@code x} found. After a token transfer
+   * they belong to the moved entry, and an evicted winner has them in its own entry.
+   */
+  private static final String RESOLVED_TEXT_FORMS =
+      """
+      WITH eviction AS (SELECT * FROM rowship.violation v WHERE (v.cause, v.table_id, v.key) = ('eviction', e.table_id, e.key_image))
+      SELECT p.text_forms FROM rowship.replaced_row_log p
+      WHERE p.conflict_id = ANY (x.conflict_id || ARRAY(SELECT conflict_id FROM eviction)) AND p.text_forms IS NOT NULL
+        AND (p.resolver_origin, p.row_index, p.origin, p.edited_at) = (x.resolver_origin, 0, x.resolved_winning_origin, x.resolved_winning_edited_at)
+      UNION ALL
+      SELECT exact_values::jsonb FROM eviction v WHERE (v.origin, v.edited_at, v.losing_row::jsonb) = (x.resolved_winning_origin, x.resolved_winning_edited_at, x.resolved_winning_row)
+      LIMIT 1
+      """;
+
   private static final String COMPARISON =
       """
       SELECT winner IS NOT NULL, losing_row IS NOT NULL, resolved_winning_row IS NOT NULL, key, is_different,
         rowship.truncate_text(winning, share),
         rowship.truncate_text(losing, share), absent_side, %s
       FROM (SELECT *, nullif(coalesce(resolved_winning_row, winning_row), 'null') AS winner,
-          (SELECT rowship.get_text_row(relation, winning_key) FROM rowship.conflict_detail x
-            WHERE x.conflict_id = c.conflict_id AND x.resolved_winning_row IS NULL LIMIT 1) AS winning_texts,
-          (SELECT exact_values FROM rowship.conflict_log x WHERE x.conflict_id = c.conflict_id LIMIT 1) AS losing_texts
-        FROM %s WHERE conflict_id = ? LIMIT 1) c
-      LEFT JOIN LATERAL (SELECT key, a.attnum,
-          CASE WHEN jsonb_exists(winning_texts, key) AND (jsonb_exists(losing_texts, key) OR is_json) THEN winning_texts ->> key
-            WHEN is_json THEN nullif(w.value, 'null')::text ELSE w.value #>> '{}' END,
-          CASE WHEN jsonb_exists(losing_texts, key) AND (winning_texts IS NOT NULL OR is_json) THEN losing_texts ->> key ELSE l.value #>> '{}' END,
+          (SELECT CASE WHEN x.resolved_winning_row IS NULL THEN rowship.get_text_row(relation, winning_key)
+              WHEN x.resolver_origin IS NULL THEN losing_texts ELSE (%s) END
+            FROM rowship.conflict_detail x WHERE x.conflict_id = c.conflict_id LIMIT 1) AS winning_texts
+        FROM %s, LATERAL (SELECT table_id, key, exact_values FROM rowship.conflict_log x WHERE x.conflict_id = c.conflict_id LIMIT 1) e (table_id, key_image, losing_texts)
+        WHERE conflict_id = ? LIMIT 1) c
+      LEFT JOIN LATERAL (SELECT key, a.attnum, winning, losing,
           CASE WHEN winner IS NOT NULL AND w.value IS NULL THEN 'winning' WHEN losing_row IS NOT NULL AND l.value IS NULL THEN 'losing' END,
-          coalesce(CASE WHEN resolved_winning_row IS NULL THEN key = ANY (differing_columns::text[]) END, w.value::text IS DISTINCT FROM l.value::text),
+          coalesce(CASE WHEN resolved_winning_row IS NULL THEN key = ANY (differing_columns::text[]) END,
+            w.value::text IS DISTINCT FROM l.value::text OR winning IS DISTINCT FROM losing),
           least(? / (2 * count(*) OVER ()), 2147483647)::int
         FROM jsonb_each(winner) w FULL JOIN jsonb_each(losing_row) l USING (key)
         LEFT JOIN pg_attribute a ON a.attrelid = table_name::regclass AND a.attname = key,
-          LATERAL (SELECT a.atttypid IN ('json'::regtype, 'jsonb'::regtype)) j (is_json)
+          LATERAL (SELECT a.atttypid IN ('json'::regtype, 'jsonb'::regtype)) j (is_json),
+          LATERAL (SELECT
+            CASE WHEN jsonb_exists(winning_texts, key) AND (jsonb_exists(losing_texts, key) OR is_json OR jsonb_typeof(w.value) NOT IN ('string', 'boolean'))
+              THEN winning_texts ->> key WHEN is_json THEN nullif(w.value, 'null')::text ELSE w.value #>> '{}' END,
+            CASE WHEN jsonb_exists(losing_texts, key) AND (winning_texts IS NOT NULL OR is_json OR (jsonb_typeof(w.value) IN ('array', 'object')) IS NOT TRUE)
+              THEN losing_texts ->> key ELSE l.value #>> '{}' END) shown (winning, losing)
         WHERE coalesce(a.attgenerated, '') = '') compared (key, attnum, winning, losing, absent_side, is_different, share) ON true
       ORDER BY attnum, key
       """
-          .formatted(Conflict.COLUMNS, Conflict.SOURCE);
+          .formatted(Conflict.COLUMNS, RESOLVED_TEXT_FORMS, Conflict.SOURCE);
 
   private final Connection connection;
 

@@ -1,5 +1,6 @@
 package org.rowship.storage.catalog;
 
+import org.rowship.platform.database.Sql;
 import static org.rowship.storage.catalog.OutboxSql.appendChunks;
 import static org.rowship.storage.catalog.OutboxSql.appendRow;
 
@@ -153,10 +154,17 @@ final class CaptureSql {
       return "";
     }
     String columns =
-        ", %s AS row_json, %s AS logged_key"
+        ", %s AS row_json, %s AS logged_key, %s AS text_row"
             .formatted(
-                selectJson(schemaVersion.getColumns()), selectJson(schemaVersion.keyColumns()));
+                selectJson(schemaVersion.getColumns()), selectJson(schemaVersion.keyColumns()), selectTextForms());
     return renderFragment("replaced_rows", selectRows("old_rows", columns), Map.of());
+  }
+
+  private String selectTextForms() {
+    return schemaVersion.valueColumns().stream()
+        .filter(column -> !column.isExactInJson())
+        .map(column -> "%s, %s COLLATE \"C\"".formatted(Sql.quoteLiteral(column.name()), column.toText("r." + column.getQuotedName())))
+        .collect(Collectors.joining(", ", "jsonb_object(ARRAY[", "]::text[])"));
   }
 
   /** A user's type gets its text form, because its cast to json would run as the agent's role. */
