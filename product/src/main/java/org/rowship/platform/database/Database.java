@@ -40,13 +40,13 @@ public final class Database {
   private static final String SESSION_SETTINGS =
       """
       SET search_path = pg_catalog, pg_temp; SET jit = off;
-      SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+      SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = %s;
       SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed';
       SET default_transaction_read_only = off; SET row_security = off;
       SET standard_conforming_strings = on; SET quote_all_identifiers = off; SET TimeZone = 'UTC';
       SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) IS NOT NULL;
       SELECT set_config('synchronous_commit', 'local', false) WHERE current_setting('synchronous_commit') = 'off';
-      """;
+      """.formatted(SessionKeepalive.IDLE_TIMEOUT.toMillis());
 
   /**
    * The agent never waits for a synchronous standby, because it recovers from a failover as from a
@@ -223,5 +223,6 @@ public final class Database {
               + " put PostgreSQL's own host and port in the database URL (applications may keep the pooler)");
     }
     applySettings(connection);
+    SessionKeepalive.scheduleQueries(connection.unwrap(BaseConnection.class));
   }
 }

@@ -1,5 +1,6 @@
 package org.rowship.replication.apply;
 
+import org.rowship.platform.database.SessionKeepalive;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutionException;
@@ -49,7 +50,8 @@ final class ApplyWorker implements AutoCloseable {
   ApplyWorker(Connection connection, Context context) throws SQLException {
     this.connection = connection;
     this.context = context;
-    Sql.execute(connection, SETTINGS);
+    // The server is not idle while it sends a result that a paused agent does not read.
+    Sql.execute(connection, SETTINGS + "; SET tcp_user_timeout = " + SessionKeepalive.IDLE_TIMEOUT.toMillis());
     backendPid = Sql.queryInt(connection, "SELECT pg_backend_pid()");
     connection.setAutoCommit(false);
   }

@@ -80,7 +80,6 @@ final class WorkerPool {
   }
 
   private void serveWork(Connection connection) throws Exception {
-    SessionKeepalive keepalive = new SessionKeepalive(connection);
     ApplyWorker worker = new ApplyWorker(connection, context);
     BlockingQueue<Work> inbox = new LinkedBlockingQueue<>();
     synchronized (this) {
@@ -88,15 +87,11 @@ final class WorkerPool {
       workerCount++;
       requestWork(inbox);
     }
-    try (worker;
-        keepalive) {
-      tasks.start("apply-keepalive", keepalive::sendQueries);
+    try (worker) {
       while (true) {
         Work work = inbox.poll(IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         if (work != null) {
-          keepalive.setActive(true);
           Runnable completion = work.run(worker);
-          keepalive.setActive(false);
           requestWork(inbox);
           completion.run();
         } else if (tryRetire(inbox)) {
