@@ -1,5 +1,8 @@
 package org.rowship.operations.conflict;
 
+import org.rowship.core.version.ChangeId;
+import java.util.stream.LongStream;
+import java.util.function.Predicate;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -37,8 +40,17 @@ public final class UnreportedConflicts {
       UPDATE rowship.conflict_entry SET is_reported = true WHERE ctid = ANY (ARRAY(
         SELECT ctid FROM rowship.conflict_entry e WHERE %s AND NOT EXISTS (
           SELECT FROM rowship.missing_base m
-          WHERE m.table_id = e.table_id AND m.key = e.key AND m.version > e.version AND m.sequence_number > ?)
+          WHERE m.table_id = e.table_id AND m.key = e.key AND m.version > e.version AND %%s)
         FOR UPDATE SKIP LOCKED))
+      """
+          .formatted(IS_UNREPORTED_LOSER);
+
+  /** The limit bounds the agent's memory. Later checks get the other bases. */
+  private static final String AWAITED_BASES =
+      """
+      SELECT m.origin, m.counter, m.sequence_number FROM rowship.conflict_entry e, LATERAL (
+        SELECT * FROM rowship.missing_base m WHERE m.table_id = e.table_id AND m.key = e.key AND m.version > e.version OFFSET 0) m
+      WHERE %s LIMIT 20000
       """
           .formatted(IS_UNREPORTED_LOSER);
 
@@ -80,6 +92,20 @@ public final class UnreportedConflicts {
     return Sql.queryBoolean(connection, EXISTS, minAge.toMillis());
   }
 
+  /** Reports the losers all of whose awaited bases satisfy {@code isLost}, and returns their number. */
+  public int reportLosers(Predicate<ChangeId> isLost) throws SQLException {
+    LongStream.Builder lostNumbers = LongStream.builder();
+    Sql.forEachRow(
+        connection,
+        AWAITED_BASES,
+        row -> {
+          if (isLost.test(new ChangeId(row.getLong(1), row.getLong(2)))) {
+            lostNumbers.add(row.getLong(3));
+          }
+        });
+    return Sql.update(connection, REPORT_LOSERS.formatted("m.sequence_number NOT IN (SELECT unnest(?))"), (Object) lostNumbers.build().filter(number -> number <= lastSequenceNumber).toArray());
+  }
+
   /**
    * Reports the entries that wait only for these bases and dependency vectors, and returns their
    * number. The office must have applied and checked every surviving change from before the moment.
@@ -88,7 +114,7 @@ public final class UnreportedConflicts {
     BinaryArray dependencyVectorArray = new BinaryArray(WireType.BYTEA, dependencyVectors.size());
     dependencyVectors.forEach(dependencyVectorArray::addBytes);
     AwaitedDependencies.deleteCovered(connection, awaitedDependencies.countsByChannel());
-    return Sql.update(connection, REPORT_LOSERS, lastSequenceNumber)
+    return Sql.update(connection, REPORT_LOSERS.formatted("m.sequence_number > ?"), lastSequenceNumber)
         + Sql.update(connection, REPORT_VIOLATIONS, dependencyVectorArray);
   }
 }

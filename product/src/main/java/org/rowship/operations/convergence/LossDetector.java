@@ -1,5 +1,7 @@
 package org.rowship.operations.convergence;
 
+import org.rowship.core.version.ChangeId;
+import java.util.function.Consumer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Reports the conflicts that wait for destroyed changes. A change that was committed before a probe
  * is destroyed if this office still lacks it after applying all that every active office had logged
- * in that probe. While any office does not answer, nothing is reported.
+ * in that probe. While any office does not answer, only the losers behind a change that its own office and all reachable ones lack are reported, and they are not merged.
  */
 public final class LossDetector {
   private static final Logger LOG = LoggerFactory.getLogger(LossDetector.class);
@@ -87,10 +89,16 @@ public final class LossDetector {
    */
   public static @Nullable VersionVector findSurvivingChanges(ProbeService probes)
       throws InterruptedException, AdminException {
+    return findSurvivingChanges(probes, incompleteResult -> {});
+  }
+
+  private static @Nullable VersionVector findSurvivingChanges(ProbeService probes, Consumer<Probe.Result> onIncomplete)
+      throws InterruptedException, AdminException {
     VersionVector surviving = VersionVector.EMPTY;
     for (int index = 0; index < PROBE_COUNT; index++) {
       Probe.Result result = probes.runProbe(new Probe(null, PROBE_TIMEOUT.toMillis(), Set.of()));
       if (!result.doneIds().containsAll(result.activeIds())) {
+        onIncomplete.accept(result);
         return null;
       }
       surviving = surviving.union(result.captured());
@@ -110,10 +118,20 @@ public final class LossDetector {
     }
   }
 
+  /** Returns whether no answering office has {@code id}, and its own has answered or is retired. */
+  private static boolean isLost(Probe.Result result, ChangeId id) {
+    return (result.doneIds().contains(id.getOfficeId()) || !result.activeIds().contains(id.getOfficeId())) && !result.captured().contains(id);
+  }
+
   private boolean tryReport(UnreportedConflicts conflicts, ProbeService probes)
       throws SQLException, InterruptedException, AdminException {
-    VersionVector surviving = findSurvivingChanges(probes);
+    List<Probe.Result> incompleteResults = new ArrayList<>();
+    VersionVector surviving = findSurvivingChanges(probes, incompleteResults::add);
     if (surviving == null) {
+      int loserCount = conflicts.reportLosers(id -> isLost(incompleteResults.get(0), id));
+      if (loserCount > 0) {
+        LOG.warn("reported {} conflicts that waited for changes that no reachable office has", loserCount);
+      }
       return false;
     }
     Deadline deadline = Deadline.after(APPLY_TIMEOUT);
