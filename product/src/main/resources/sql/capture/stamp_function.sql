@@ -30,6 +30,21 @@ BEGIN
   END IF;
 END $rowship$;
 
+-- Stamps a row whose key is updated as the successor of the row that its statement has taken from that key, which has no
+-- tombstone yet. IMMUTABLE makes PL/pgSQL call it without a new snapshot, so it sees the table as that statement does.
+CREATE OR REPLACE FUNCTION rowship.look_up_freed_key_${table_id}(INOUT NEW record)
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $rowship$
+DECLARE
+  freed record;
+BEGIN
+  SELECT t._version, t._token_epoch, t._token_holder INTO freed FROM ${table} t WHERE ${new_key_match};
+  -- The token guard takes version 1 for a key that had no token.
+  IF FOUND AND (freed._token_holder <> 0 OR NEW._token_holder = 0) THEN
+    NEW._version := greatest(NEW._version, freed._version + 2);
+    NEW._token_epoch := greatest(NEW._token_epoch, freed._token_epoch);
+  END IF;
+END $rowship$;
+
 -- Stamps the row. It runs last among the BEFORE triggers, so it sees the final values.
 -- A SET clause would cost a third of its time, so it qualifies every function and operator instead.
 -- A _counter that differs from _origin_counter marks a changed key, or a row that a row trigger captures.
@@ -83,6 +98,9 @@ BEGIN
       OR rowship.has_table_functions(${relations}) OR rowship.is_lookup_useful(drawn_counter) THEN
       NEW := rowship.look_up_base_${table_id}(NEW);
     END IF;
+    IF OLD._version IS NOT NULL THEN
+      NEW := rowship.look_up_freed_key_${table_id}(NEW);
+    END IF;
   END IF;
   ${value_guard}
   NEW._origin := rowship.get_origin();
@@ -91,7 +109,7 @@ BEGIN
   RETURN NEW;
 END $rowship$;
 
-REVOKE ALL ON FUNCTION rowship.look_up_base_${table_id}, rowship.stamp_${table_id} FROM PUBLIC;
+REVOKE ALL ON FUNCTION rowship.look_up_base_${table_id}, rowship.look_up_freed_key_${table_id}, rowship.stamp_${table_id} FROM PUBLIC;
 
 -- Its condition is never true. See routines/32_delete_order.sql.
 CREATE OR REPLACE TRIGGER "!rowship_mark_delete" AFTER DELETE ON ${table} FOR EACH ROW

@@ -100,6 +100,22 @@ final class CaptureTriggersIT {
   }
 
   @Test
+  void orphanCanTakeAKeyThatItsStatementHasFreed() throws SQLException {
+    cluster.executeAsAdmin(
+        "head",
+        """
+        INSERT INTO printer VALUES (2); INSERT INTO label VALUES (11, NULL), (12, 2), (13, 2);
+        SET session_replication_role = replica; DELETE FROM printer""");
+    assertThatThrownBy(() -> cluster.execute("head", "UPDATE label SET id = id - 1, printer_id = printer_id + 1"))
+        .hasMessageContaining("violates foreign key constraint");
+
+    cluster.execute("head", "UPDATE label SET id = id - 1");
+
+    cluster.waitUntilValue("depot", "SELECT string_agg(id || ':' || _version, ' ' ORDER BY id) FROM label", "10:1 11:3 12:3");
+    cluster.execute("head", "DELETE FROM label");
+  }
+
+  @Test
   void deferredForeignKeyOfARestampedRowIsCheckedAtCommit() throws SQLException {
     cluster.execute("head", "INSERT INTO line VALUES (1) ON CONFLICT DO NOTHING");
     try (Connection connection = cluster.connect("head")) {

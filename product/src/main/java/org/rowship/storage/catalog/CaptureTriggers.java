@@ -146,6 +146,7 @@ public final class CaptureTriggers {
             .map(CaptureTriggers::toRegclass)
             .collect(Collectors.joining(", ", "VARIADIC ARRAY[", "]")));
     variables.put("tombstones", tombstones.getName());
+    variables.put("new_key_match", schemaVersion.getKeyMatch("NEW"));
     variables.put("new_compact_key", tombstones.getCompactKey("NEW"));
     variables.put(
         "value_guard",
