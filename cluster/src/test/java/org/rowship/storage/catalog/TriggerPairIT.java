@@ -36,6 +36,16 @@ class TriggerPairIT {
           PERFORM write_audit() @ PERFORM write_audit(); IF remove_entry(OLD.id) IS NULL THEN END IF @ false
           INSERT INTO public.record DEFAULT VALUES @ DELETE FROM crm.record @ false
           INSERT INTO crm.record DEFAULT VALUES @ DELETE FROM "crm".record @ true
+          INSERT INTO public.record DEFAULT VALUES @ DELETE FROM record @ true
+          INSERT INTO record DEFAULT VALUES @ DELETE FROM public.record @ true
+          INSERT INTO record DEFAULT VALUES @ DELETE FROM crm.record @ false
+          INSERT INTO crm.record DEFAULT VALUES @ DELETE FROM record @ false
+          INSERT INTO crm.office DEFAULT VALUES @ DELETE FROM office @ true
+          INSERT INTO crm.record DEFAULT VALUES @ PERFORM remove_record() @ true
+          INSERT INTO record DEFAULT VALUES @ PERFORM remove_record() @ false
+          INSERT INTO public.record DEFAULT VALUES @ EXECUTE format('DELETE FROM %I', 'record') @ true
+          INSERT INTO crm.record DEFAULT VALUES @ EXECUTE format('DELETE FROM %s', 'crm.record') @ true
+          INSERT INTO record DEFAULT VALUES @ EXECUTE format('DELETE FROM %I.%I', 'crm', 'record') @ false
           PERFORM write_audit() FROM note @ PERFORM write_audit(); DELETE FROM note @ false
           """)
   void deleteTriggerSeesARemovalOnlyIfInsertsUndoItsWrites(
@@ -46,7 +56,8 @@ class TriggerPairIT {
           connection,
           """
           CREATE SCHEMA crm; CREATE TABLE crm.record (); CREATE TABLE record ();
-          CREATE TABLE audit (); CREATE TABLE note ();
+          CREATE FUNCTION remove_record() RETURNS void LANGUAGE sql SET search_path = "$user", crm, public AS 'DELETE FROM record';
+          CREATE TABLE crm.office (); CREATE TABLE audit (); CREATE TABLE note ();
           CREATE TABLE entry (id int); CREATE TABLE bilješka (); CREATE TABLE "Local Note" ();
           CREATE FUNCTION add_entry(int) RETURNS void LANGUAGE sql AS 'INSERT INTO entry VALUES ($1)';
           CREATE FUNCTION remove_entry(int) RETURNS void LANGUAGE sql BEGIN ATOMIC DELETE FROM entry WHERE id = $1; END;
