@@ -21,10 +21,28 @@ Under `standard_conforming_strings = off`, the patterns made each `ALTER TABLE` 
 **Fix.** Both sides are now reduced to the tables that they write, through all functions that they call and without comments. Dynamic SQL
 counts the tables in its literals and arguments. An unknown target hides the removal, because a blocked return loses nothing.
 
-**Open.** One function that both maintains a copy and cascades has no right answer. A function that is replaced counts only after the
+**Open.** A function that is replaced counts only after the
 table's next `ALTER TABLE`.
 
 **Test.** `TriggerPairIT`.
 
 **Equal names.** The tester of this fix paired a cascade into `crm.entry` with an insert into `audit.entry`, so an eviction deleted
 local rows. A name that several relations have now keeps its schema. `TriggerPairIT` has both directions.
+
+**Unqualified names.** The next tester found that `public.office` and `office` then counted as two tables, also if the second relation of that
+name was Rowship's. A total kept an evicted row. Only the application's tables count now, and a name without a schema is resolved by the
+search paths of the routines and the database. `TriggerPairIT` has ten such pairs.
+
+## One delete trigger that copies and cascades
+
+**Cause.** It must not see the removal, so the copy keeps its row, and the insert trigger violates the copy's key at the return.
+
+**Fix.** An insert trigger whose tables only such triggers clean gets the condition too. A return that fails with a unique violation is
+repeated without that trigger, and an update follows, since the row can have been evicted with new values. Hiding each return would be wrong
+for a row that was evicted on arrival.
+
+**Test.** `InternalWriteIT.rowReturnsPastATriggerThatCopiesAndCascades`. **Cost.** Such rows return one at a time, in three attempts.
+
+**Open.** A function that also gets inserts sees the removal and cascades (`trigger_copies_and_cascades`). A total raises no error, so it counts
+a return twice, and an edit of the evicted row is applied as an insert. One call either runs all of a function or none of it. Suppressing only the
+cascade needs triggers of Rowship's on the application's local tables, which the agent need not own.

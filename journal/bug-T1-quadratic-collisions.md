@@ -11,10 +11,15 @@
 | `a = x OR a IS NULL AND x IS NULL` used no index and no hash | One branch for each combination of nulls in the first four columns; a shadow uses a window |
 | A batch of swaps was bisected down to single swaps | If its net effect collides and a key repeats, its changes are written in order, by the loop that replica triggers use |
 | An `ANALYZE` during the apply transaction recorded no rows for `rowship.violation`. The monitor then scanned it as the outer relation, and `ANY` became a join filter | The monitor disables sequential scans like apply, except to find the children of removed parents. The import test now sets such statistics |
+| Under a replica trigger, each change of a colliding batch took the slow path alone | Runs of one operation on distinct keys of one table take it together. In `ReplicaTriggerIT`, 600 collisions took 900 writing statements, and now fewer than 30 |
+| Under stale statistics, the planner probed an index on part of the key, and read all rows that share that part | For such a table, the first key column is compared with an array of its value twice, and the last with a range, so the planner expects several rows from either alone. An operand with a high cost that is never evaluated makes filtering them expensive. See `StalePlanIT` |
 
-**Open.** `secondary_index_probe`: with stale statistics, the planner probes a smaller non-unique index instead of the primary key. A row
-comparison would exclude that index, but before PostgreSQL 18 it scans all entries that share the first key column. `BETWEEN` on the last key column would
-raise that index's estimate, but prunes no hash partition, and does nothing against an index on the first column. Neither was built.
+What failed: a row comparison or the cost alone did not select the primary key, since one expected row is filtered once. A null as the second element
+adds nothing to the estimate.
+
+**Open.** An index on a middle key column or on several of three or more still promises one row (`secondary_index_probe`). A range there
+would make the primary key's scan read all rows with that prefix, and a range on the last column prunes no hash partition. Collisions whose
+tables or operations alternate still take statements of their own, to keep the trigger's order.
 
 **Tests.** The last four of `CollisionRecoveryIT`. Three count rows read, statements or subtransactions; one imports 40,000 colliding rows.
 

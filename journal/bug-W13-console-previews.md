@@ -19,7 +19,14 @@
 
 **Cost.** A merge in the console runs twice, so its triggers fire once more in a transaction that is rolled back.
 
-**Remainder.** A resolution's log stores replaced rows as `jsonb`. So a resolved conflict's winner, and the preview of rows other
-than the loser's own, still have JSON's precision, and a preview omits a row whose change JSON cannot show
-(`resolved_winner_array_bounds`, `preview_omits_json_null`). A fix needs text forms in the replicated `rowship.replaced_row`, in a form that
-0.2.0 ignores, from the capture triggers and the resolution alike. It was not built.
+## Resolved winners and a preview's other rows
+
+**Cause.** A resolution logged replaced rows only as `jsonb`, which hides JSON `null`, array bounds and `-0`.
+
+**Fix.** The resolution and the capture triggers log one more row of `rowship.replaced_row`, with the text forms that differ from the JSON.
+It has the last `row_index` of a large row's parts, which 0.2.0 ignores. The comparison and the preview read it. Text forms above
+4 MB are not logged, because the console truncates them anyway.
+
+**Test.** `ConsolePreviewIT.distinguishesValuesThatAreEqualInJson`.
+
+**Cost.** Not measured. A replaced row with an array or another such value replicates a second log row.

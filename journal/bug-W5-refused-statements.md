@@ -12,9 +12,22 @@
 **Cost.** Outside UTC, capture calls `format_in_utc` for each value of a user's type, or of an array or range of `timestamptz`
 (not measured).
 
+## An orphan could not take a key that its statement had freed
+
+**Cause.** The freed key had no tombstone when the row was stamped, so the row was restamped. PostgreSQL checks each foreign key of a row
+version of the current transaction, also an unchanged one.
+
+**Fix.** For a key update, the stamp reads the row that had the new key in the statement's snapshot, and takes the final version from it.
+So there is no restamp. The function is declared `IMMUTABLE`, for which PL/pgSQL takes no new snapshot. A protected row that takes the key of
+an unprotected one is still restamped, because the token guard needs its version.
+
+**Test.** `CaptureTriggersIT.orphanCanTakeAKeyThatItsStatementHasFreed`.
+
+**Cost.** One index probe for each updated key; not measured.
+
 ## Open
 
-- **An unchanged unique column in `SET` deadlocks with inserts of children.** With any `BEFORE UPDATE` row trigger, PostgreSQL
-  chooses the row lock from the `SET` list, before it knows the values. The stamp needs that trigger. Not attempted.
-- **A restamp checks an orphan's unchanged foreign key.** PostgreSQL checks each foreign key of a row version of the current
-  transaction. Skipping that is safe only if the replaced version had no queued check, which SQL cannot see. Not attempted.
+**An unchanged unique column in `SET` deadlocks with inserts of children.** With any `BEFORE UPDATE` row trigger, PostgreSQL locks the row
+by the `SET` list before it evaluates the trigger's condition or function, so no trigger can weaken that lock. The only fix is a stamp without
+such a trigger. A default or generated column cannot read the old row. A second update from an `AFTER` trigger would make `RETURNING` show the
+old stamp, and would refuse each edit of an orphan, as above.

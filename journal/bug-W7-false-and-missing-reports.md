@@ -17,8 +17,8 @@ conflicts in `rowship.resolution`; tokens cannot move without it anyway.
 
 `two_key_changes` stays: a key change is documented as a delete and an insert, both new rows are kept, and nothing is lost.
 
-**Open.** Edits that arrive both demoted and through a retired depot's hub; a dump from an exported snapshot; a loser behind a destroyed
-base. An accepted orphan still hides the loss of a second parent while the first is missing, or while the head office is unreachable.
+**Open.** Edits that arrive both demoted and through a retired depot's hub; a dump from an exported snapshot.
+An accepted orphan still hides the loss of a second parent while the first is missing, or while the head office is unreachable.
 
 **Tests.** `CollisionRecoveryIT`, `ProtectedViolationIT`. The foreign key during an exchange has none.
 
@@ -26,3 +26,15 @@ base. An accepted orphan still hides the loss of a second parent while the first
 
 **A later race.** `HandoverIT` failed once under load: the merger had resolved a late edit's equal copy before `DuplicateLosers` saw it,
 so the copy stayed in the view as resolved. `DuplicateLosers` now withdraws such a resolution too, and that test has a step for it.
+
+## A loser behind a destroyed base stayed hidden while any office was offline
+
+**Cause.** `LossDetector` reported nothing unless every active office had answered its probe.
+
+**Fix.** After an incomplete probe, it reports the losers whose bases no answering office has, if each base's own office has answered or
+is retired. An offline office can still have such a base, and the loser then becomes `superseded` if it was an ancestor. Merging one would be
+wrong, so the merger still waits for all offices.
+
+**Test.** `LostBaseIT`.
+
+**Cost.** An ancestor can show as a conflict until that office returns.

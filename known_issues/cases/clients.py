@@ -63,36 +63,6 @@ def check_unchanged_unique_column_deadlock_control():
     run_parent_updates("UPDATE @customer SET order_count = order_count + 1 WHERE id = 1")
 
 
-def run_unique_value_move(script):
-    schema = """CREATE TABLE customer (id bigint PRIMARY KEY, email text UNIQUE, name text,
-            parent_id bigint REFERENCES customer ON DELETE CASCADE);
-        CREATE TABLE audit (number serial, entry text);
-        CREATE FUNCTION audit_row() RETURNS trigger LANGUAGE plpgsql
-        AS $$ BEGIN INSERT INTO audit (entry) VALUES (TG_OP || ' ' || coalesce(NEW.id, OLD.id)); RETURN NULL; END $$;
-        CREATE TRIGGER audit AFTER INSERT OR UPDATE OR DELETE ON customer FOR EACH ROW EXECUTE FUNCTION audit_row();
-        ALTER TABLE customer ENABLE ALWAYS TRIGGER audit;"""
-    with SmallCluster(schema, ["customer"]) as cluster:
-        cluster.run_sql(HUB, "INSERT INTO customer VALUES (1, 'a'), (2, NULL)",
-                        *[f"UPDATE customer SET name = '{name}' WHERE id = 1" for name in "xyz"])
-        cluster.assert_converged()
-        cluster.run_sql("head", "DELETE FROM audit")
-        cluster.run_sql(HUB, script)
-        cluster.assert_converged()
-        assert_equal(cluster.get_value("head", "SELECT array_agg(entry ORDER BY number) FROM audit"), ["DELETE 1", "UPDATE 2"], "the audit")
-
-
-@register_case
-def check_unique_value_move():
-    """A replica trigger sees a delete and an update if one statement gives a deleted row's unique value to another row."""
-    run_unique_value_move("WITH d AS (DELETE FROM customer WHERE id = 1 RETURNING email) UPDATE customer SET email = d.email FROM d WHERE id = 2")
-
-
-@register_case
-def check_unique_value_move_control():
-    """The same, with two statements in one transaction."""
-    run_unique_value_move("DELETE FROM customer WHERE id = 1; UPDATE customer SET email = 'a' WHERE id = 2")
-
-
 def run_index_beside_local_insert(script):
     with SmallCluster("CREATE TABLE item (id int PRIMARY KEY, name text); CREATE TABLE history (entry text);", ["item"]) as cluster:
         script_file = cluster.directory / "_index.sql"

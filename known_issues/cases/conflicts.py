@@ -16,15 +16,14 @@ def run_trigger_behind_successor(is_delayed):
               INSERT INTO public.audit (operation, parcel_id, weight) VALUES (TG_OP, coalesce(NEW.id, OLD.id), NEW.weight); RETURN NULL; END $$""",
             "CREATE TRIGGER audit_parcel AFTER INSERT OR UPDATE OR DELETE ON parcel FOR EACH ROW EXECUTE FUNCTION audit_parcel()",
             "ALTER TABLE parcel ENABLE REPLICA TRIGGER audit_parcel")
-        with cluster.open_connection(DEPOT_B) as locker:
-            locker.cursor().execute(f"BEGIN; SELECT FROM parcel WHERE id = {9 if is_delayed else 0} FOR UPDATE")
-            cluster.run_sql(DEPOT_A, "UPDATE parcel SET weight = 2 WHERE id = 9", "UPDATE parcel SET weight = 20 WHERE id = 1",
-                            "INSERT INTO parcel VALUES (2, 'B', 7)")
-            wait_until(lambda: cluster.get_value("head", "SELECT count(*) FROM parcel WHERE id = 2"), "parcel 2 at head")
-            time.sleep(2)
-            cluster.run_sql("head", "UPDATE parcel SET weight = 30 WHERE id = 1", "DELETE FROM parcel WHERE id = 2")
-            time.sleep(3)
-            locker.cursor().execute("COMMIT")
+        cluster.run_sql(DEPOT_B, f"ALTER TABLE audit ADD CONSTRAINT refusal CHECK (parcel_id <> {9 if is_delayed else 0})")
+        cluster.run_sql(DEPOT_A, "UPDATE parcel SET weight = 2 WHERE id = 9", "UPDATE parcel SET weight = 20 WHERE id = 1",
+                        "INSERT INTO parcel VALUES (2, 'B', 7)")
+        wait_until(lambda: cluster.get_value("head", "SELECT count(*) FROM parcel WHERE id = 2"), "parcel 2 at head")
+        time.sleep(2)
+        cluster.run_sql("head", "UPDATE parcel SET weight = 30 WHERE id = 1", "DELETE FROM parcel WHERE id = 2")
+        wait_until(lambda: cluster.get_value(DEPOT_B, "SELECT weight = 30 FROM parcel WHERE id = 1"), "the successor at depot-2")
+        cluster.run_sql(DEPOT_B, "ALTER TABLE audit DROP CONSTRAINT refusal")
         cluster.assert_converged()
         cluster.assert_no_conflicts()
         assert_equal(cluster.run_sql(DEPOT_B, "SELECT operation, parcel_id, weight FROM audit WHERE parcel_id < 9 ORDER BY parcel_id, position"),
@@ -33,7 +32,7 @@ def run_trigger_behind_successor(is_delayed):
 
 @register_case
 def check_trigger_behind_successor():
-    """A replica trigger fires for each non-concurrent change, also if another office's successor arrives first."""
+    """A replica trigger fires for each non-concurrent change, also if another office's successor arrives over 20 s earlier."""
     return run_trigger_behind_successor(True)
 
 

@@ -68,11 +68,6 @@ def get_item_value(cluster, office, key):
     return try_get_value(cluster, office, f"SELECT (SELECT value FROM item WHERE id = {key})")
 
 
-def get_status_problems(cluster, office):
-    status = json.loads(cluster.run_command("status", "--json", "--office", office, check=False).stdout or '{"problems": []}')
-    return format_line([problem["message"] for problem in status["problems"]], 700)
-
-
 def poll_condition(predicate, timeout_seconds):
     """Returns whether predicate became true. It is for steps that a correct build may skip or postpone."""
     try:
@@ -230,51 +225,6 @@ def check_fragmented_backup_commit_order_control():
     return run_fragmented_backup(upsert_count=11)
 
 
-def run_loser_behind_destroyed_base(is_unrelated_offline):
-    with SmallCluster((*THREE_OFFICES, HUB_B), ITEM_SCHEMA, ["item"], build_seed_sql(1)) as cluster:
-        stop_agent(cluster, HUB_B)
-        stop_agent(cluster, "head")
-        update_items(cluster, "head", "head edit", [1])
-        insert_padding(cluster, DEPOT_A)
-        for value in ("depot edit 1", "depot edit 2"):
-            update_items(cluster, DEPOT_A, value, [1])
-        require_condition(lambda: get_item_value(cluster, HUB_A, 1) == "depot edit 2", "the edits of depot-1 at hub-1")
-        update_items(cluster, HUB_A, "hub edit", [1])
-        # The hub's edit overtakes its base, which is behind the depot's backlog.
-        cluster.slow_link(HUB_A, 1)
-        start_agent(cluster, "head")
-        require_condition(lambda: get_item_value(cluster, "head", 1) == "hub edit", "the edit of hub-1 at head")
-        for office in (HUB_A, DEPOT_A):
-            destroy_office(cluster, office)
-        assert_exercised(cluster.get_value("head", "SELECT count(*) FROM item") < 3001, "head has the whole backlog")
-        cluster.heal_link(HUB_A)
-        for office in (HUB_A, DEPOT_A):
-            cluster.run_command("cluster", "start", office)
-        if not is_unrelated_offline:
-            start_agent(cluster, HUB_B)
-        loser_query = "SELECT count(*) FROM rowship.conflict WHERE losing_row->>'value' = 'head edit'"
-        start_time = time.monotonic()
-        if not poll_condition(lambda: cluster.get_value("head", loser_query), 90):
-            problems = get_status_problems(cluster, "head")
-            start_agent(cluster, HUB_B)
-            is_reported = poll_condition(lambda: cluster.get_value("head", loser_query), 60)
-            raise CheckFailed(f"the concurrent edit of head is in neither its table nor its conflict log 90 s after the rebuilds; "
-                              f"reported once hub-2 was back: {is_reported}; status: {problems}")
-        return f"the loser was reported {time.monotonic() - start_time:.0f} s after the rebuilds"
-
-
-@register_case
-def check_loser_behind_destroyed_base():
-    """An edit that lost to a successor of destroyed changes is reported, also while an unrelated office is offline."""
-    return run_loser_behind_destroyed_base(is_unrelated_offline=True)
-
-
-@register_case
-def check_loser_behind_destroyed_base_control():
-    """The same, with the unrelated office online."""
-    return run_loser_behind_destroyed_base(is_unrelated_offline=False)
-
-
 ACQUIRE_FIRST_ITEM_SQL = """CALL rowship.acquire_token('item', '{{"id": 1}}', '{}')""".format
 
 
@@ -301,42 +251,6 @@ def check_reboot_with_offline_child():
 def check_reboot_with_offline_child_control():
     """The same, with the depot online."""
     return run_reboot_with_offline_child(is_child_offline=False)
-
-
-def run_restamped_orphan(is_orphan):
-    schema = """CREATE TABLE parent (id bigint PRIMARY KEY);
-                CREATE TABLE child (id bigint PRIMARY KEY, parent_id bigint REFERENCES parent);"""
-    with SmallCluster(TWO_OFFICES, schema, ["parent", "child"], "INSERT INTO parent VALUES (1), (2);") as cluster:
-        stop_agent(cluster, HUB_A)
-        cluster.run_sql(HUB_A, "INSERT INTO child VALUES (1, 1), (2, 2)")
-        if is_orphan:
-            cluster.run_sql("head", "DELETE FROM parent WHERE id = 2")
-        start_agent(cluster, HUB_A)
-        cluster.assert_converged()
-        statement = "UPDATE {} SET id = id - 1"
-        plain_error = cluster.try_sql(HUB_A, """
-            CREATE TABLE plain_parent (id bigint PRIMARY KEY); INSERT INTO plain_parent SELECT id FROM parent;
-            CREATE TABLE plain_child (id bigint PRIMARY KEY, parent_id bigint); INSERT INTO plain_child SELECT id, parent_id FROM child ORDER BY id;
-            ALTER TABLE plain_child ADD FOREIGN KEY (parent_id) REFERENCES plain_parent NOT VALID""") \
-            or cluster.try_sql(HUB_A, statement.format("plain_child"))
-        assert_exercised(not plain_error, f"a plain table refuses the statement too: {plain_error}")
-        error = cluster.try_sql(HUB_A, statement.format("child"))
-        assert_true(not error, f"a plain table accepts the statement, but the replicated one raises {error and error.pgcode}: {format_line(error)}")
-        cluster.assert_converged()
-        cluster.assert_rows("SELECT id, parent_id FROM child ORDER BY id", [(0, 1), (1, 2)])
-        return "the statement was accepted and replicated"
-
-
-@register_case
-def check_restamped_orphan():
-    """A statement that gives an orphan a key that it has just freed is accepted, as on a plain table."""
-    return run_restamped_orphan(is_orphan=True)
-
-
-@register_case
-def check_restamped_orphan_control():
-    """The same, with the parent row present."""
-    return run_restamped_orphan(is_orphan=False)
 
 
 def run_small_snapshot_relay(is_log_expired):

@@ -15,7 +15,7 @@ class TwoOfficeCluster(Cluster):
 
 
 def run_update_of_import(index_sql):
-    schema = f"CREATE TABLE scan (id bigint, scanned_at timestamptz, state text, PRIMARY KEY (id, scanned_at)); {index_sql}"
+    schema = f"CREATE TABLE scan (id bigint, scanned_at timestamptz, state text, gate int DEFAULT 0, PRIMARY KEY (id, scanned_at, gate)); {index_sql}"
     seed = "INSERT INTO scan SELECT g, timestamptz '2026-01-01' + g * interval '1 s', 'done' FROM generate_series(1, 600000) g;"
     with TwoOfficeCluster(schema, ["scan"], seed) as cluster:
         for office in cluster.offices:
@@ -36,7 +36,7 @@ def run_update_of_import(index_sql):
 
 @register_case
 def check_secondary_index_probe():
-    """An update of 50,000 rows with one timestamp converges within 2 minutes, although that key column has its own index."""
+    """An update of 50,000 rows with one timestamp converges within 2 minutes, although that middle key column has its own index."""
     return run_update_of_import("CREATE INDEX ON scan (scanned_at);")
 
 

@@ -10,20 +10,25 @@ import org.rowship.testing.TestCluster;
 class LostBaseIT {
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(TestCluster.CHAIN, "item: {}", "CREATE TABLE item (id int PRIMARY KEY, amount int)")
-          .withSeed("INSERT INTO item SELECT generate_series(1, 3)").withExpectedDamage();
+      new TestCluster(
+              TestCluster.CHAIN, "item: {}", "CREATE TABLE item (id int PRIMARY KEY, amount int)")
+          .withSeed("INSERT INTO item SELECT generate_series(1, 3)")
+          .withExpectedDamage();
 
   /**
-   * The losers are put into the state that an overtaking edit leaves. The base of item 1 is a change
-   * that the hub has lost, that of item 2 is the offline depot's, and that of item 3 exists.
+   * The losers are put into the state that an overtaking edit leaves. The base of item 1 is a
+   * change that the hub has lost, that of item 2 is the offline depot's, and that of item 3 exists.
    */
   @Test
   void loserIsReportedOnceTheOfficeOfItsBaseLacksIt() throws Exception {
-    String selectOpenKeys = "SELECT string_agg(row_key ->> 'id', ' ') FROM rowship.conflict WHERE state = 'open'";
+    String selectOpenKeys =
+        "SELECT string_agg(row_key ->> 'id', ' ') FROM rowship.conflict WHERE state = 'open'";
     cluster.waitUntilConverged();
     cluster.cutLink("hub-1");
     cluster.execute("head", "UPDATE item SET amount = -1");
-    cluster.execute("hub-1", "UPDATE item SET amount = 1; UPDATE item SET amount = 2; UPDATE item SET amount = 3");
+    cluster.execute(
+        "hub-1",
+        "UPDATE item SET amount = 1; UPDATE item SET amount = 2; UPDATE item SET amount = 3");
     cluster.healLink("hub-1");
     cluster.waitUntilConverged();
     cluster.cutLink("depot-1");

@@ -1,16 +1,16 @@
 package org.rowship.replication;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.rowship.testing.Waits;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** The server ends the transactions of a paused agent, and only those. */
 @Timeout(400)
@@ -40,7 +40,8 @@ class PausedAgentIT {
               CREATE TRIGGER fill_socket AFTER INSERT ON scan FOR EACH ROW EXECUTE FUNCTION fill_socket();
               ALTER TABLE scan ENABLE REPLICA TRIGGER await_release, ENABLE REPLICA TRIGGER fill_socket
               """)
-          .withSeed("INSERT INTO item VALUES (1, 'seed'), (2, 'seed'); INSERT INTO rate VALUES (1)");
+          .withSeed(
+              "INSERT INTO item VALUES (1, 'seed'), (2, 'seed'); INSERT INTO rate VALUES (1)");
 
   @Test
   void pausedAgentReleasesItsRows() throws Exception {
@@ -76,7 +77,8 @@ class PausedAgentIT {
     cluster.waitUntilValue("depot", isHeld, "t");
     Waits.waitUntilAsserted(
         () -> {
-          assertThatThrownBy(() -> cluster.execute("other", acquire.formatted("1 s"))).hasMessageContaining("timed out");
+          assertThatThrownBy(() -> cluster.execute("other", acquire.formatted("1 s")))
+              .hasMessageContaining("timed out");
           assertThat(cluster.queryString("head", isHeld)).isEqualTo("t");
         });
 
@@ -87,7 +89,13 @@ class PausedAgentIT {
         cluster.execute(office, "DELETE FROM hold");
       }
       assertAll(
-          offices.stream().map(office -> () -> cluster.execute(office, "BEGIN; SET lock_timeout = '120 s'; LOCK rate, scan IN SHARE MODE; COMMIT")));
+          offices.stream()
+              .map(
+                  office ->
+                      () ->
+                          cluster.execute(
+                              office,
+                              "BEGIN; SET lock_timeout = '120 s'; LOCK rate, scan IN SHARE MODE; COMMIT")));
     } finally {
       cluster.execute("depot", "DELETE FROM flood");
       for (String office : offices) {

@@ -1,11 +1,10 @@
 package org.rowship.replication;
 
-import java.util.stream.IntStream;
-import org.rowship.testing.Waits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -14,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** A replica trigger gets each change in its origin's order. */
 @Timeout(300)
@@ -94,11 +94,15 @@ class ReplicaTriggerIT {
         """);
     try {
       cluster.execute("depot", "INSERT INTO label VALUES (-1); DELETE FROM label WHERE id = -1");
-      Waits.waitUntilAsserted(() -> assertThat(cluster.readAgentLog("other")).contains("label refused"));
+      Waits.waitUntilAsserted(
+          () -> assertThat(cluster.readAgentLog("other")).contains("label refused"));
       cluster.execute("depot", "UPDATE parcel SET value = 'first'; INSERT INTO parcel VALUES (2)");
       cluster.waitUntilValue("head", "SELECT count(*) FROM parcel", 2);
-      cluster.execute("head", "UPDATE parcel SET value = 'second' WHERE id = 1; DELETE FROM parcel WHERE id = 2");
-      Waits.waitUntilAsserted(() -> assertThat(cluster.readAgentLog("other")).contains("waits for its base"));
+      cluster.execute(
+          "head",
+          "UPDATE parcel SET value = 'second' WHERE id = 1; DELETE FROM parcel WHERE id = 2");
+      Waits.waitUntilAsserted(
+          () -> assertThat(cluster.readAgentLog("other")).contains("waits for its base"));
     } finally {
       cluster.execute("other", "DROP FUNCTION refuse_row CASCADE");
     }
@@ -130,8 +134,10 @@ class ReplicaTriggerIT {
     cluster.execute("depot", "DROP TRIGGER record_statement ON parcel");
     List<String> codes =
         cluster.queryStrings(
-            "depot", "SELECT split_part(entry, ' ', -1) FROM audit WHERE entry ~ '(INSERT|UPDATE) ' ORDER BY position");
-    long statementCount = cluster.queryLong("depot", "SELECT count(*) FROM audit WHERE entry ~ '(INSERT|UPDATE)$'");
+            "depot",
+            "SELECT split_part(entry, ' ', -1) FROM audit WHERE entry ~ '(INSERT|UPDATE) ' ORDER BY position");
+    long statementCount =
+        cluster.queryLong("depot", "SELECT count(*) FROM audit WHERE entry ~ '(INSERT|UPDATE)$'");
     cluster.execute("head", "DELETE FROM parcel");
     cluster.waitUntilValue("head", "SELECT count(*) FROM parcel", 600);
     cluster.waitUntilConverged();

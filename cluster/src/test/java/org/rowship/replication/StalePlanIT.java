@@ -1,11 +1,11 @@
 package org.rowship.replication;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.testing.TestCluster;
 
 /** Tables that the planner believes to be empty grow within one applied transaction. */
@@ -49,17 +49,27 @@ class StalePlanIT {
   @ParameterizedTest
   @ValueSource(strings = {"batch_first", "batch_last"})
   void probesThePrimaryKeyBesideAnIndexOnPartOfIt(String table) throws Exception {
-    cluster.execute("depot", "INSERT INTO %s SELECT n, n FROM generate_series(1, 5000) n".formatted(table));
+    cluster.execute(
+        "depot", "INSERT INTO %s SELECT n, n FROM generate_series(1, 5000) n".formatted(table));
     cluster.waitUntilConverged();
     cluster.executeAsAdmin("head", "ANALYZE " + table);
-    cluster.execute("depot", "INSERT INTO %s SELECT -n, 'new' FROM generate_series(1, 500) n".formatted(table));
+    cluster.execute(
+        "depot", "INSERT INTO %s SELECT -n, 'new' FROM generate_series(1, 500) n".formatted(table));
     cluster.waitUntilConverged();
 
     cluster.execute("depot", "UPDATE %s SET name = 'updated' WHERE id < 0".formatted(table));
     cluster.waitUntilValue("head", "SELECT count(name) FROM " + table, 500);
-    cluster.waitUntilValue("head", "SELECT n_tup_upd >= 500 FROM pg_stat_user_tables WHERE relname = '%s'".formatted(table), "t");
+    cluster.waitUntilValue(
+        "head",
+        "SELECT n_tup_upd >= 500 FROM pg_stat_user_tables WHERE relname = '%s'".formatted(table),
+        "t");
 
-    assertThat(cluster.queryLong("head", "SELECT idx_tup_read FROM pg_stat_user_indexes WHERE indexrelname = ?", table + "_batch_idx")).isLessThan(10_000);
+    assertThat(
+            cluster.queryLong(
+                "head",
+                "SELECT idx_tup_read FROM pg_stat_user_indexes WHERE indexrelname = ?",
+                table + "_batch_idx"))
+        .isLessThan(10_000);
   }
 
   @Test

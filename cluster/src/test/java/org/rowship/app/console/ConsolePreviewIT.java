@@ -53,7 +53,8 @@ class ConsolePreviewIT {
     browser.waitForText("#dialog tr", "slots[5:6]={1,2}{1,2}");
     browser.clickElement("#dialog-cancel", "");
 
-    cluster.execute("head", "UPDATE sample SET (number, bounded, zero) = ('null', '[2:3]={1,2}', '-0')");
+    cluster.execute(
+        "head", "UPDATE sample SET (number, bounded, zero) = ('null', '[2:3]={1,2}', '-0')");
     keepLoser("public.sample");
     browser.setValue("#conflict-state", "resolved");
     browser.waitForText("#conflict-detail", "as they were then");

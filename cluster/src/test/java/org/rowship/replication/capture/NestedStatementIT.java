@@ -102,12 +102,14 @@ class NestedStatementIT {
           SET enable_seqscan = off; SET enable_bitmapscan = off; UPDATE rate SET id = 16 - 7 * id, route = id - 1 WHERE id < 3 | D1 I9 U2
           WITH u AS (UPDATE rate SET id = 8, route = 8 WHERE id = 1 RETURNING 1) INSERT INTO rate SELECT 9, 1 FROM u LIMIT 1 | D1 I8 I9
           """)
-  void deletePrecedesTheLaterWritesOfItsStatement(String statement, String expectedAudit) throws Exception {
+  void deletePrecedesTheLaterWritesOfItsStatement(String statement, String expectedAudit)
+      throws Exception {
     // The eviction of row 1 would look like its delete, so it must outrank the other rows.
     cluster.execute(
         "depot",
         "SET rowship.force_edit = on;"
-            + "UPDATE node SET id = 1 WHERE id = 1; UPDATE rate SET id = 1 WHERE id = 1; UPDATE slot SET id = 1 WHERE id = 1;".repeat(30));
+            + "UPDATE node SET id = 1 WHERE id = 1; UPDATE rate SET id = 1 WHERE id = 1; UPDATE slot SET id = 1 WHERE id = 1;"
+                .repeat(30));
     clearAudit();
     cluster.execute("depot", statement);
     assertAudit(expectedAudit);

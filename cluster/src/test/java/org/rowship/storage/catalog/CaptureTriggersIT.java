@@ -106,12 +106,18 @@ final class CaptureTriggersIT {
         """
         INSERT INTO printer VALUES (2); INSERT INTO label VALUES (11, NULL), (12, 2), (13, 2);
         SET session_replication_role = replica; DELETE FROM printer""");
-    assertThatThrownBy(() -> cluster.execute("head", "UPDATE label SET id = id - 1, printer_id = printer_id + 1"))
+    assertThatThrownBy(
+            () ->
+                cluster.execute(
+                    "head", "UPDATE label SET id = id - 1, printer_id = printer_id + 1"))
         .hasMessageContaining("violates foreign key constraint");
 
     cluster.execute("head", "UPDATE label SET id = id - 1");
 
-    cluster.waitUntilValue("depot", "SELECT string_agg(id || ':' || _version, ' ' ORDER BY id) FROM label", "10:1 11:3 12:3");
+    cluster.waitUntilValue(
+        "depot",
+        "SELECT string_agg(id || ':' || _version, ' ' ORDER BY id) FROM label",
+        "10:1 11:3 12:3");
     cluster.execute("head", "DELETE FROM label");
   }
 

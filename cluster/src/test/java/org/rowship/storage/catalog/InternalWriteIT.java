@@ -124,7 +124,8 @@ class InternalWriteIT {
 
       cluster.execute("depot", "UPDATE parcel SET code = id");
 
-      cluster.waitUntilValue("depot", "SELECT count(*) FROM parcel JOIN code_copy USING (id, code)", 4);
+      cluster.waitUntilValue(
+          "depot", "SELECT count(*) FROM parcel JOIN code_copy USING (id, code)", 4);
       assertThat(cluster.queryStrings("depot", "TABLE note")).containsExactly("51");
     } finally {
       cluster.execute("depot", "DROP FUNCTION write_code, delete_code CASCADE");

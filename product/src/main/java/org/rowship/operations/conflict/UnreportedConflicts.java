@@ -1,12 +1,12 @@
 package org.rowship.operations.conflict;
 
-import org.rowship.core.version.ChangeId;
-import java.util.stream.LongStream;
-import java.util.function.Predicate;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.platform.database.BinaryArray;
 import org.rowship.platform.database.Sql;
@@ -92,7 +92,9 @@ public final class UnreportedConflicts {
     return Sql.queryBoolean(connection, EXISTS, minAge.toMillis());
   }
 
-  /** Reports the losers all of whose awaited bases satisfy {@code isLost}, and returns their number. */
+  /**
+   * Reports the losers all of whose awaited bases satisfy {@code isLost}, and returns their number.
+   */
   public int reportLosers(Predicate<ChangeId> isLost) throws SQLException {
     LongStream.Builder lostNumbers = LongStream.builder();
     Sql.forEachRow(
@@ -103,7 +105,10 @@ public final class UnreportedConflicts {
             lostNumbers.add(row.getLong(3));
           }
         });
-    return Sql.update(connection, REPORT_LOSERS.formatted("m.sequence_number NOT IN (SELECT unnest(?))"), (Object) lostNumbers.build().filter(number -> number <= lastSequenceNumber).toArray());
+    return Sql.update(
+        connection,
+        REPORT_LOSERS.formatted("m.sequence_number NOT IN (SELECT unnest(?))"),
+        (Object) lostNumbers.build().filter(number -> number <= lastSequenceNumber).toArray());
   }
 
   /**
@@ -114,7 +119,8 @@ public final class UnreportedConflicts {
     BinaryArray dependencyVectorArray = new BinaryArray(WireType.BYTEA, dependencyVectors.size());
     dependencyVectors.forEach(dependencyVectorArray::addBytes);
     AwaitedDependencies.deleteCovered(connection, awaitedDependencies.countsByChannel());
-    return Sql.update(connection, REPORT_LOSERS.formatted("m.sequence_number > ?"), lastSequenceNumber)
+    return Sql.update(
+            connection, REPORT_LOSERS.formatted("m.sequence_number > ?"), lastSequenceNumber)
         + Sql.update(connection, REPORT_VIOLATIONS, dependencyVectorArray);
   }
 }

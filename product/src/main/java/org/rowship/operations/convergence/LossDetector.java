@@ -1,7 +1,5 @@
 package org.rowship.operations.convergence;
 
-import org.rowship.core.version.ChangeId;
-import java.util.function.Consumer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,7 +9,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.conflict.UnreportedConflicts;
 import org.rowship.operations.merge.Merger;
@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Reports the conflicts that wait for destroyed changes. A change that was committed before a probe
  * is destroyed if this office still lacks it after applying all that every active office had logged
- * in that probe. While any office does not answer, only the losers behind a change that its own office and all reachable ones lack are reported, and they are not merged.
+ * in that probe. While any office does not answer, only the losers behind a change that its own
+ * office and all reachable ones lack are reported, and they are not merged.
  */
 public final class LossDetector {
   private static final Logger LOG = LoggerFactory.getLogger(LossDetector.class);
@@ -92,7 +93,8 @@ public final class LossDetector {
     return findSurvivingChanges(probes, incompleteResult -> {});
   }
 
-  private static @Nullable VersionVector findSurvivingChanges(ProbeService probes, Consumer<Probe.Result> onIncomplete)
+  private static @Nullable VersionVector findSurvivingChanges(
+      ProbeService probes, Consumer<Probe.Result> onIncomplete)
       throws InterruptedException, AdminException {
     VersionVector surviving = VersionVector.EMPTY;
     for (int index = 0; index < PROBE_COUNT; index++) {
@@ -120,7 +122,9 @@ public final class LossDetector {
 
   /** Returns whether no answering office has {@code id}, and its own has answered or is retired. */
   private static boolean isLost(Probe.Result result, ChangeId id) {
-    return (result.doneIds().contains(id.getOfficeId()) || !result.activeIds().contains(id.getOfficeId())) && !result.captured().contains(id);
+    return (result.doneIds().contains(id.getOfficeId())
+            || !result.activeIds().contains(id.getOfficeId()))
+        && !result.captured().contains(id);
   }
 
   private boolean tryReport(UnreportedConflicts conflicts, ProbeService probes)
@@ -130,7 +134,9 @@ public final class LossDetector {
     if (surviving == null) {
       int loserCount = conflicts.reportLosers(id -> isLost(incompleteResults.get(0), id));
       if (loserCount > 0) {
-        LOG.warn("reported {} conflicts that waited for changes that no reachable office has", loserCount);
+        LOG.warn(
+            "reported {} conflicts that waited for changes that no reachable office has",
+            loserCount);
       }
       return false;
     }

@@ -46,7 +46,8 @@ public final class Database {
       SET standard_conforming_strings = on; SET quote_all_identifiers = off; SET TimeZone = 'UTC';
       SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) IS NOT NULL;
       SELECT set_config('synchronous_commit', 'local', false) WHERE current_setting('synchronous_commit') = 'off';
-      """.formatted(SessionKeepalive.IDLE_TIMEOUT.toMillis());
+      """
+          .formatted(SessionKeepalive.IDLE_TIMEOUT.toMillis());
 
   /**
    * The agent never waits for a synchronous standby, because it recovers from a failover as from a

@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the server end a transaction of a paused agent or command, which would keep its locks. A running one
- * can wait longer inside a transaction, so it sends empty queries meanwhile.
+ * Makes the server end a transaction of a paused agent or command, which would keep its locks. A
+ * running one can wait longer inside a transaction, so it sends empty queries meanwhile.
  */
 public final class SessionKeepalive {
   public static final Duration IDLE_TIMEOUT = Duration.ofSeconds(45);
@@ -26,7 +26,8 @@ public final class SessionKeepalive {
 
   /** Sends the queries until {@code connection} is closed. Each waits for a running statement. */
   static void scheduleQueries(BaseConnection connection) {
-    CompletableFuture.delayedExecutor(INTERVAL.toMillis(), TimeUnit.MILLISECONDS, ThreadPools.getBackgroundPool())
+    CompletableFuture.delayedExecutor(
+            INTERVAL.toMillis(), TimeUnit.MILLISECONDS, ThreadPools.getBackgroundPool())
         .execute(
             () -> {
               if (!connection.getQueryExecutor().isClosed()) {

@@ -27,7 +27,9 @@ public interface ApplyJob {
     return false;
   }
 
-  /** Returns whether the job is retried if {@code change} has a replica trigger and lacks its base. */
+  /**
+   * Returns whether the job is retried if {@code change} has a replica trigger and lacks its base.
+   */
   default boolean waitsForBase(Change change) {
     return false;
   }

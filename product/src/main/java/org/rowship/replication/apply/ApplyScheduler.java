@@ -1,8 +1,8 @@
 package org.rowship.replication.apply;
 
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -197,7 +197,8 @@ public final class ApplyScheduler {
 
   private void addBatch(List<LogEntry> entries, boolean isLive, LockPolicy policy, long nowNanos) {
     Set<Integer> channelsAwaitingBases =
-        Set.copyOf(Maps.filterValues(channels, channel -> channel.waitsForBases(nowNanos)).keySet());
+        Set.copyOf(
+            Maps.filterValues(channels, channel -> channel.waitsForBases(nowNanos)).keySet());
     running.add(new ScheduledBatch(entries, isLive, policy, channelsAwaitingBases));
   }
 

@@ -1,11 +1,11 @@
 package org.rowship.replication.apply;
 
-import org.rowship.platform.database.SessionKeepalive;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.MalformedDataException;
+import org.rowship.platform.database.SessionKeepalive;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.constraint.Constraints;
@@ -51,7 +51,9 @@ final class ApplyWorker implements AutoCloseable {
     this.connection = connection;
     this.context = context;
     // The server is not idle while it sends a result that a paused agent does not read.
-    Sql.execute(connection, SETTINGS + "; SET tcp_user_timeout = " + SessionKeepalive.IDLE_TIMEOUT.toMillis());
+    Sql.execute(
+        connection,
+        SETTINGS + "; SET tcp_user_timeout = " + SessionKeepalive.IDLE_TIMEOUT.toMillis());
     backendPid = Sql.queryInt(connection, "SELECT pg_backend_pid()");
     connection.setAutoCommit(false);
   }

@@ -1,8 +1,8 @@
 package org.rowship.replication.apply;
 
-import com.google.common.collect.Multimaps;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Multimaps;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -33,7 +33,8 @@ import org.rowship.storage.store.UniqueColumns;
  * be undone, so the rows are first locked and compared with their bases, beside earlier batches.
  * Each {@link RowRun} is one statement. The first run is written beside earlier batches too, and
  * only its AFTER triggers wait for their commits. Many short runs share a {@link RowLoop}. A change
- * of a row that did not match goes through the {@link SlowPath} alone, and changes that evict rows in runs.
+ * of a row that did not match goes through the {@link SlowPath} alone, and changes that evict rows
+ * in runs.
  */
 final class ObservedWriter {
   /** Planning a {@link RowLoop} takes as long as starting this many runs. */
@@ -122,7 +123,11 @@ final class ObservedWriter {
     Set<RowKey> keys = new HashSet<>();
     List<Change> candidates =
         changes.subList(nextIndex, changes.size()).stream()
-            .takeWhile(change -> change.key().tableId() == table.id() && !change.isDelete() && keys.add(change.key()))
+            .takeWhile(
+                change ->
+                    change.key().tableId() == table.id()
+                        && !change.isDelete()
+                        && keys.add(change.key()))
             .toList();
     Map<RowKey, RowStore.LockedRow> locked =
         transaction.getRowStore(table.schemaVersion()).lockRows(candidates);
@@ -133,7 +138,9 @@ final class ObservedWriter {
       transaction.getCatalog().getSchemaVersion(table.id(), change.schemaVersionId());
       RowStore.LockedRow row = locked.get(change.key());
       operations.add(
-          chooseOperation(row == null ? null : row.uniqueImage(), uniqueColumns.projectImage(requireNonNull(change.values()))));
+          chooseOperation(
+              row == null ? null : row.uniqueImage(),
+              uniqueColumns.projectImage(requireNonNull(change.values()))));
     }
     int startIndex = 0;
     for (int index = 1; index <= operations.size(); index++) {

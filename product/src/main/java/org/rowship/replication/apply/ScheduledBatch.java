@@ -1,12 +1,12 @@
 package org.rowship.replication.apply;
 
-import java.util.Set;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
@@ -30,7 +30,11 @@ public final class ScheduledBatch {
   private final Set<Integer> channelsAwaitingBases;
   private final Map<Integer, ChannelPosition> channelEnds = new HashMap<>();
 
-  ScheduledBatch(List<LogEntry> entries, boolean isLive, LockPolicy lockPolicy, Set<Integer> channelsAwaitingBases) {
+  ScheduledBatch(
+      List<LogEntry> entries,
+      boolean isLive,
+      LockPolicy lockPolicy,
+      Set<Integer> channelsAwaitingBases) {
     this.channelsAwaitingBases = channelsAwaitingBases;
     this.entries = entries;
     this.isLive = isLive;

@@ -75,7 +75,10 @@ final class Reinstater {
     reinstateBisecting(evicted, 0);
   }
 
-  /** A single row collides if a writer has just taken its value, or if a trigger's write does. So it is tried again, and then as an update. */
+  /**
+   * A single row collides if a writer has just taken its value, or if a trigger's write does. So it
+   * is tried again, and then as an update.
+   */
   private void reinstateBisecting(List<Change> rows, int collisionCount) throws SQLException {
     if (rows.isEmpty()) {
       return;

@@ -1,6 +1,5 @@
 package org.rowship.storage.catalog;
 
-import org.rowship.platform.database.Sql;
 import static org.rowship.storage.catalog.OutboxSql.appendChunks;
 import static org.rowship.storage.catalog.OutboxSql.appendRow;
 
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.rowship.core.change.Change;
 import org.rowship.core.topology.Office;
+import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlTemplate;
 import org.rowship.platform.database.WireType;
 
@@ -156,14 +156,21 @@ final class CaptureSql {
     String columns =
         ", %s AS row_json, %s AS logged_key, %s AS text_row"
             .formatted(
-                selectJson(schemaVersion.getColumns()), selectJson(schemaVersion.keyColumns()), selectTextForms());
+                selectJson(schemaVersion.getColumns()),
+                selectJson(schemaVersion.keyColumns()),
+                selectTextForms());
     return renderFragment("replaced_rows", selectRows("old_rows", columns), Map.of());
   }
 
   private String selectTextForms() {
     return schemaVersion.valueColumns().stream()
         .filter(column -> !column.isExactInJson())
-        .map(column -> "%s, %s COLLATE \"C\"".formatted(Sql.quoteLiteral(column.name()), column.toText("r." + column.getQuotedName())))
+        .map(
+            column ->
+                "%s, %s COLLATE \"C\""
+                    .formatted(
+                        Sql.quoteLiteral(column.name()),
+                        column.toText("r." + column.getQuotedName())))
         .collect(Collectors.joining(", ", "jsonb_object(ARRAY[", "]::text[])"));
   }
 

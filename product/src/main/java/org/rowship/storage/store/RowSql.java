@@ -1,15 +1,15 @@
 package org.rowship.storage.store;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.rowship.platform.database.Sql;
 import com.google.common.base.Joiner;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
@@ -60,7 +60,9 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
         : "CASE WHEN rowship.needs_key_range(%s, ARRAY[%s]) THEN %s ELSE %s END"
             .formatted(
                 Sql.quoteLiteral(schemaVersion.tableName()),
-                Stream.of(schemaVersion.getKeyNames()).map(Sql::quoteLiteral).collect(Collectors.joining(", ")),
+                Stream.of(schemaVersion.getKeyNames())
+                    .map(Sql::quoteLiteral)
+                    .collect(Collectors.joining(", ")),
                 getKeyRange(),
                 equality);
   }
@@ -82,7 +84,10 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
       }
       String value = column.keyFromWire("u.k" + index);
       comparisons.add(
-          format.formatted(column.getQuotedName(), value, "coalesce(%1$s, rowship.add_planner_cost(%1$s))".formatted(value)));
+          format.formatted(
+              column.getQuotedName(),
+              value,
+              "coalesce(%1$s, rowship.add_planner_cost(%1$s))".formatted(value)));
     }
     return String.join(" AND ", comparisons);
   }

@@ -1,9 +1,9 @@
 package org.rowship.replication.apply;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -52,7 +52,8 @@ class BatchOrderTest {
     return new ScheduledBatch(
         List.of(new LogEntry(segment, channel, new ChannelPosition(1, 1, 0))),
         true,
-        new LockPolicy(true, 0, 0, false, false), Set.of());
+        new LockPolicy(true, 0, 0, false, false),
+        Set.of());
   }
 
   private static List<RowEdit> createEdits(int... keys) {

@@ -1,10 +1,10 @@
 package org.rowship.replication.apply;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
@@ -35,7 +35,8 @@ class CatchUpCheckpointTest {
     for (int index = 0; index < rowCounts.length; index++) {
       Segment segment = new Segment(1, CounterSet.EMPTY, rowCounts[index], 0, new byte[0], null);
       LogEntry entry = new LogEntry(segment, 1, ChannelPosition.START);
-      checkpoint.recordCommit(new ScheduledBatch(List.of(entry), isLive, LockPolicy.SHORT_TIMEOUT, Set.of()));
+      checkpoint.recordCommit(
+          new ScheduledBatch(List.of(entry), isLive, LockPolicy.SHORT_TIMEOUT, Set.of()));
       if (checkpoint.endInterval()) {
         indexes.add(index);
       }
