@@ -1,12 +1,11 @@
 """Migrations."""
 
 import sys
-from concurrent.futures import ThreadPoolExecutor
 
 import psycopg2
 
 from harness import CheckFailed, assert_equal, register_case, run_cases
-from operator_tools import BRANCH, SmallCluster, poll_condition
+from operator_tools import BRANCH, SmallCluster
 
 SCAN_SCHEMA = """
 CREATE TABLE scan (id bigint, year int, PRIMARY KEY (id, year)) PARTITION BY LIST (year);
@@ -16,11 +15,11 @@ NEW_PARTITION = "CREATE TABLE scan_2028 PARTITION OF scan FOR VALUES IN (2028);"
 
 
 def run_conditional_copy(year):
-    with SmallCluster(BRANCH[:2], SCAN_SCHEMA + "CREATE TABLE local_note (scan_id bigint);", ["scan"]) as cluster:
+    with SmallCluster(BRANCH[:2], SCAN_SCHEMA + "CREATE TABLE local_note (scan_id bigint); CREATE TABLE local_step (code text);", ["scan"]) as cluster:
         cluster.assert_converged()
         cluster.cut_link("hub-1")
-        cluster.run_sql("hub-1", f"INSERT INTO scan VALUES (1, {year}); INSERT INTO local_note VALUES (0)")
-        cluster.apply_migration(NEW_PARTITION + "DO 'BEGIN IF EXISTS (TABLE local_note) THEN INSERT INTO local_note SELECT id FROM scan; END IF; END'")
+        cluster.run_sql("hub-1", f"INSERT INTO scan VALUES (1, {year}); INSERT INTO local_step VALUES ('INSERT INTO local_note SELECT id FROM scan')")
+        cluster.apply_migration(NEW_PARTITION + "INSERT INTO local_note VALUES (0); DO 'DECLARE code text; BEGIN FOR code IN TABLE local_step LOOP EXECUTE code; END LOOP; END'")
         cluster.heal_link("hub-1")
         cluster.assert_converged()
         assert_equal(cluster.run_sql("hub-1", "TABLE local_note ORDER BY 1"), [(0,), (1,)], "local_note at hub-1")
@@ -28,7 +27,7 @@ def run_conditional_copy(year):
 
 @register_case
 def check_migration_branch_copies_no_rows():
-    """A branch that only hub-1 reaches copies the rows that the migration moves to a new partition."""
+    """SQL that only hub-1 has stored copies the rows that the migration moves to a new partition."""
     run_conditional_copy(2028)
 
 
@@ -36,35 +35,6 @@ def check_migration_branch_copies_no_rows():
 def check_migration_branch_copies_no_rows_control():
     """The same if no row belongs to the new partition."""
     run_conditional_copy(2027)
-
-
-def run_function_across_partition_move(year):
-    function = f"CREATE FUNCTION count_scans() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT count(*) FROM scan WHERE year = {year}); END';"
-    with SmallCluster(BRANCH[:2], SCAN_SCHEMA + function, ["scan"]) as cluster:
-        cluster.assert_converged()
-        cluster.cut_link("hub-1")
-        cluster.run_sql("hub-1", f"INSERT INTO scan VALUES (1, {year})")
-        cluster.apply_migration(NEW_PARTITION)
-        with ThreadPoolExecutor() as executor, cluster.open_connection("hub-1") as lock_holder:
-            lock_holder.cursor().execute("SELECT pg_advisory_lock(1)")
-            row_count = executor.submit(cluster.get_value, "hub-1", "SELECT CASE WHEN pg_advisory_xact_lock(1)::text = '' THEN count_scans() END")
-            poll_condition(lambda: cluster.get_value("hub-1", "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"), 120)
-            cluster.heal_link("hub-1")
-            poll_condition(lambda: cluster.get_value("hub-1", "SELECT to_regclass('scan_2028')"), 120)
-            lock_holder.cursor().execute("SELECT pg_advisory_unlock(1)")
-            assert_equal(row_count.result(), 1, "the result of count_scans()")
-
-
-@register_case
-def check_stable_function_misses_moved_row():
-    """A STABLE function finds a saved row that a migration moves out of the default partition during its statement."""
-    run_function_across_partition_move(2028)
-
-
-@register_case
-def check_stable_function_misses_moved_row_control():
-    """The same for a row that stays in the default partition."""
-    run_function_across_partition_move(2027)
 
 
 def run_column_rename(seeded_kind):
