@@ -133,6 +133,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [L40](bug-L40-empty-token-cascade.md): a token call without a write deleted local rows.
 - [L50](bug-L50-cascade-from-earlier-head.md): an office got the cascade triggers of 0.2.0 from its head office.
 - [L100](bug-L100-adopted-replaced-row.md): the row that an adopted resolution had replaced was in no view.
+- [L140](bug-L140-joined-backlog-exchange.md): a table exchange lost changes of a restored dump's backlog.
 - [S1](bug-S1-join-text.md): `join` ran users' text as SQL.
 - [S2](bug-S2-code-as-the-agent.md): an ordinary role ran code as the agent's role.
 - [S3](bug-S3-guard-escalation.md): the agent's role, and so any table's owner, became a superuser.

@@ -39,6 +39,12 @@ public record Segment(
    */
   private static final int MAX_INLINE_BYTES = 8 * BlockCodec.TARGET_BYTES;
 
+  /**
+   * The least {@code rowCount} for which a receiver tries a table exchange, in every release. Below
+   * it, an exchange's fixed cost exceeds its gain.
+   */
+  public static final long MIN_EXCHANGED_ROW_COUNT = 250_000;
+
   public Segment(
       long origin,
       CounterSet counters,
@@ -52,6 +58,12 @@ public record Segment(
   public Segment withDependencyVector(DependencyVector newDependencyVector) {
     return new Segment(
         origin, counters, rowCount, imageBytes, block, chunkedPayload, newDependencyVector);
+  }
+
+  /** The {@code rowCount} of a chunked payload serves only scheduling and progress reports. */
+  public Segment withRowCount(long newRowCount) {
+    return new Segment(
+        origin, counters, newRowCount, imageBytes, block, chunkedPayload, dependencyVector);
   }
 
   public static Segment ofChanges(long origin, CounterSet counters, List<Change> changes) {

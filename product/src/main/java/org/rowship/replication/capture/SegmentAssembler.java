@@ -1,5 +1,6 @@
 package org.rowship.replication.capture;
 
+import org.rowship.storage.catalog.OfficeReleases;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
@@ -139,11 +140,11 @@ final class SegmentAssembler {
   }
 
   /** Ends the segment of the joined transactions, if there are any. */
-  void appendJoined() throws InterruptedException {
+  void appendJoined() throws SQLException, InterruptedException {
     LargeTransaction blocks = joinedBlocks;
     if (blocks != null) {
       blocks.writeBlock(joined);
-      appendLargeSegment(blocks, blocks.finish());
+      appendLargeSegment(blocks, preventOutdatedExchange(blocks.finish()));
     } else if (!joined.isEmpty()) {
       synchronized (this) {
         flush();
@@ -154,6 +155,17 @@ final class SegmentAssembler {
     joinedBlocks = null;
     joined.clear();
     joinedBytes = 0;
+  }
+
+  /**
+   * Joined transactions can change a key twice, with another office's change between. The table
+   * exchange of format 2 then loses one of them, so the segment states too few rows to start one.
+   */
+  private Segment preventOutdatedExchange(Segment segment) throws SQLException {
+    return segment.rowCount() < Segment.MIN_EXCHANGED_ROW_COUNT
+            || pool.call(connection -> OfficeReleases.findOutdatedOffices(connection, 3)).isEmpty()
+        ? segment
+        : segment.withRowCount(Segment.MIN_EXCHANGED_ROW_COUNT - 1);
   }
 
   private void addJoined(List<Change> changes) throws InterruptedException {

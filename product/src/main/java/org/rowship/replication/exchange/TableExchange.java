@@ -165,6 +165,9 @@ public final class TableExchange implements AutoCloseable {
         loadChanges(batch);
       }
       workers.finish();
+      if (source.isTransaction()) {
+        new TransactionBases(control).checkKeysUnique();
+      }
       finishExchange(committer);
     } catch (SQLException e) {
       throw watchdog.explainFailure(e);

@@ -38,6 +38,15 @@ record TransactionBases(Connection connection) {
         relation.getParameters());
   }
 
+  /** In joined transactions, the base of a key's second change can be another office's change. */
+  void checkKeysUnique() throws SQLException {
+    if (Sql.queryBoolean(
+        connection,
+        "SELECT count(*) > 0 FROM (SELECT FROM rowship_shadow.change_base GROUP BY table_id, key HAVING count(*) > 1) k")) {
+      throw new ExchangeRefusedException("it changes a row twice");
+    }
+  }
+
   /**
    * Records each base that is not the only head of its key, under the MVCC snapshot of the copy.
    */

@@ -35,9 +35,6 @@ import org.slf4j.LoggerFactory;
 public final class BulkTransactionGate implements SegmentGate {
   private static final Logger LOG = LoggerFactory.getLogger(BulkTransactionGate.class);
 
-  /** Below this, an exchange's fixed cost exceeds its gain. */
-  private static final long MIN_ROW_COUNT = 250_000;
-
   /** Longer than dropping the shadows of an earlier exchange, and shorter than a running one. */
   private static final Duration BUSY_TIMEOUT = Duration.ofSeconds(2);
 
@@ -85,7 +82,7 @@ public final class BulkTransactionGate implements SegmentGate {
   @Override
   public @Nullable String findWaitCause(Segment next, VersionVector applied) {
     ChunkedPayload payload = next.chunkedPayload();
-    if (payload == null || next.rowCount() < MIN_ROW_COUNT) {
+    if (payload == null || next.rowCount() < Segment.MIN_EXCHANGED_ROW_COUNT) {
       return null;
     }
     Attempt attempt = attempts.get(next.getChannel());
