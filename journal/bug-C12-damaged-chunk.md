@@ -15,6 +15,4 @@ in memory, so its neighbors get a snapshot. A damaged snapshot is deleted, and b
 
 **Cost.** A column in `rowship.part`, and a checksum for each write and read of a chunk. It was not timed.
 
-**Still open.** An office whose own copy is damaged before it has applied it stays blocked, and closes the links that need that
-transaction, until it is rebuilt. Forgetting the segment needs the later ones of its channel forgotten too, and was not tried.
-Inline segments and chunks from before the upgrade have no checksum.
+Inline segments and unapplied transactions followed in [W140](bug-W140-damaged-segment.md).

@@ -1,41 +1,13 @@
-"""Cases for the log's chunks and the size of version vectors."""
+"""Cases for the size of version vectors."""
 
 import random
 import sys
 
-from harness import ITEM_SCHEMA, ScenarioNotExercised, build_random_text_sql, register_case, run_cases, wait_until
+from harness import ITEM_SCHEMA, register_case, run_cases
 from operator_tools import SmallCluster
 
 HUB = "hub-1"
 PAIR = ["head", HUB]
-
-
-def run_damaged_chunk_case(damages_chunk):
-    with SmallCluster(PAIR, ITEM_SCHEMA, ["item"]) as cluster:
-        cluster.assert_converged()
-        with cluster.open_connection(HUB) as maintenance:
-            maintenance.cursor().execute("BEGIN; LOCK TABLE item")
-            cluster.run_sql("head", f"INSERT INTO item SELECT g, {build_random_text_sql(2048, 'g')} FROM generate_series(1, 1000) g")
-            wait_until(lambda: cluster.get_value(HUB, "SELECT count(parcel_id) FROM rowship.segment", is_admin=True),
-                       "the transaction in the log of hub-1", 120, ScenarioNotExercised)
-            cluster.run_command("cluster", "kill", HUB, "--process", "agent")
-            maintenance.cursor().execute("ROLLBACK")
-        if damages_chunk:
-            cluster.run_sql(HUB, r"UPDATE rowship.part SET bytes = overlay(bytes PLACING '\xffffffff' FROM 1) WHERE part_index = 0", is_admin=True)
-        cluster.run_command("cluster", "start", HUB)
-        cluster.assert_converged(30)
-
-
-@register_case
-def check_damaged_unapplied_chunk():
-    """An office requests a transaction again if its disk has damaged it before it was applied."""
-    run_damaged_chunk_case(True)
-
-
-@register_case
-def check_damaged_unapplied_chunk_control():
-    """The same without the damage."""
-    run_damaged_chunk_case(False)
 
 
 def encode_unsigned(*values):

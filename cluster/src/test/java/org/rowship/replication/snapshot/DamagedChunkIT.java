@@ -2,12 +2,17 @@ package org.rowship.replication.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.Connection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Sql;
+import org.rowship.storage.log.VersionVectorStore;
 import org.rowship.testing.TestCluster;
 
-/** A chunk that is damaged on the sender's disk does not reach the receiver's log. */
+/** A chunk or a segment that is damaged on one disk is neither sent nor applied. */
 class DamagedChunkIT {
   private static final String INSERT_1_MB =
       "INSERT INTO item SELECT rowship.next_key(), (SELECT string_agg(md5(random()::text || i || j), '') FROM generate_series(1, 64) j) FROM generate_series(1, 1000) i";
@@ -34,6 +39,89 @@ class DamagedChunkIT {
 
     cluster.waitUntilConverged();
     assertThat(cluster.readAgentLog("head")).contains("is damaged");
+  }
+
+  @Test
+  void sendsSnapshotInsteadOfDamagedSegment() throws Exception {
+    cluster.kill("depot", ProcessKind.AGENT);
+    cluster.execute("head", "INSERT INTO item VALUES (2, 'unsent')");
+    damageValue("head", "unsent");
+    cluster.start("head", ProcessKind.AGENT);
+    cluster.start("depot", ProcessKind.AGENT);
+
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryString("depot", "SELECT body FROM item WHERE id = 2"))
+        .isEqualTo("unsent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void receivesDamagedTransactionAgainInOrder(boolean isChunked) throws Exception {
+    String laterValue = "later " + isChunked;
+    try (Connection blocker = cluster.connectAsAdmin("depot")) {
+      Sql.execute(blocker, "BEGIN; LOCK TABLE public.item IN SHARE MODE");
+      cluster.execute("head", isChunked ? INSERT_1_MB : "INSERT INTO item VALUES (3, 'unapplied')");
+      cluster.execute("head", "INSERT INTO item VALUES (rowship.next_key(), '" + laterValue + "')");
+      waitUntilLogged("depot", laterValue);
+      if (isChunked) {
+        cluster.kill("depot", ProcessKind.AGENT);
+        cluster.executeAsAdmin("depot", DAMAGE_CHUNKS);
+      } else {
+        damageValue("depot", "unapplied");
+      }
+    }
+    cluster.start("depot", ProcessKind.AGENT);
+
+    cluster.waitUntilValue(
+        "depot", "SELECT count(*) FROM item WHERE body = '" + laterValue + "'", 1);
+    cluster.assertCopiesEqual();
+  }
+
+  @Test
+  void doesNotAddDamagedCountersToLogStart() throws Exception {
+    cluster.execute("depot", "INSERT INTO item VALUES (4, 'delivered')");
+    cluster.waitUntilConverged();
+    cluster.execute("depot", "INSERT INTO item VALUES (5, 'newest')");
+    cluster.waitUntilConverged();
+    // The first byte is a part of the origin.
+    cluster.executeAsAdmin("depot", formatBitFlip("delivered", "0"));
+    cluster.executeAsAdmin("depot", "UPDATE rowship.retention SET recent_log_bytes = 0");
+    cluster.execute("depot", (INSERT_1_MB + ";").repeat(5));
+
+    cluster.waitUntilValue(
+        "depot",
+        "SELECT count(*) FROM rowship.segment WHERE " + formatOffset("newest") + " > 0",
+        0);
+    try (Connection connection = cluster.connectAsAdmin("depot")) {
+      Sql.execute(connection, "UPDATE rowship.retention SET recent_log_bytes = DEFAULT");
+      assertThat(
+              VersionVectorStore.LOG_START
+                  .read(connection)
+                  .subtract(VersionVectorStore.APPLIED.read(connection))
+                  .asMap())
+          .isEmpty();
+    }
+  }
+
+  private static String formatOffset(String value) {
+    return "position('" + value + "'::bytea IN encoded)";
+  }
+
+  private static String formatBitFlip(String value, String offset) {
+    return "UPDATE rowship.segment SET encoded = set_byte(encoded, %1$s, get_byte(encoded, %1$s) # 1) WHERE %2$s > 0"
+        .formatted(offset, formatOffset(value));
+  }
+
+  private static void waitUntilLogged(String office, String value) {
+    cluster.waitUntilValue(
+        office, "SELECT count(*) FROM rowship.segment WHERE " + formatOffset(value) + " > 0", 1);
+  }
+
+  /** Also kills the agent, which has the newest segments in memory. */
+  private static void damageValue(String office, String value) throws Exception {
+    waitUntilLogged(office, value);
+    cluster.kill(office, ProcessKind.AGENT);
+    cluster.executeAsAdmin(office, formatBitFlip(value, formatOffset(value)));
   }
 
   @Test

@@ -1,12 +1,12 @@
 package org.rowship.replication.snapshot;
 
-import org.rowship.cluster.process.Commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.cluster.process.Commands;
 import org.rowship.coordination.membership.Backups;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
@@ -45,7 +45,8 @@ class JoinedBacklogIT {
   }
 
   private static Path dumpUncapturedChanges(TestCluster cluster, Backups backups) throws Exception {
-    String senderId = cluster.queryString("depot", "SELECT max(active_pid) FROM pg_replication_slots");
+    String senderId =
+        cluster.queryString("depot", "SELECT max(active_pid) FROM pg_replication_slots");
     Commands.runCommand("kill", "-STOP", senderId);
     try {
       cluster.execute("depot", "INSERT INTO scan SELECT generate_series(1, 250000)");

@@ -16,6 +16,7 @@ import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.CommitTimer;
 import org.rowship.storage.log.LogFlusher;
+import org.rowship.storage.log.LogRepair;
 import org.rowship.storage.log.LogRetention;
 import org.rowship.storage.log.LogWriter;
 import org.rowship.storage.log.Marks;
@@ -64,6 +65,7 @@ final class OfficeContext {
     pool = new ConnectionPool(database, tasks);
     scheduler = new JobScheduler(pool, tasks);
     Halt.checkAbsent(claimConnection);
+    LogRepair.repairChannels(claimConnection, officeId);
     LogRetention.deleteAbandonedChunks(claimConnection, officeId);
     ShadowCleaner.completeRestoredExchange(claimConnection);
     catalogs = new CatalogCache(claimConnection);
@@ -80,7 +82,8 @@ final class OfficeContext {
     topology.refresh(claimConnection, applied.get());
     log =
         new SegmentLog(
-            new PostgresSegmentStore(claimConnection),
+            new PostgresSegmentStore(
+                claimConnection, LogRepair.createListener(claimConnection, tasks)),
             applied.get(),
             marks.get(officeId),
             VersionVectorStore.LOG_START.read(claimConnection));

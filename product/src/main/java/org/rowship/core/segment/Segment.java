@@ -66,6 +66,11 @@ public record Segment(
         origin, counters, newRowCount, imageBytes, block, chunkedPayload, dependencyVector);
   }
 
+  /** Returns a segment without counters, which every reader skips. */
+  public static Segment createEmpty(int channel) {
+    return ofChanges((long) channel << ChangeId.INCARNATION_BITS, CounterSet.EMPTY, List.of());
+  }
+
   public static Segment ofChanges(long origin, CounterSet counters, List<Change> changes) {
     long imageBytes = Change.sumByteCounts(changes);
     byte[] block = changes.isEmpty() ? new byte[0] : BlockCodec.encode(changes);

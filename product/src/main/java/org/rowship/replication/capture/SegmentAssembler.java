@@ -1,6 +1,5 @@
 package org.rowship.replication.capture;
 
-import org.rowship.storage.catalog.OfficeReleases;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
@@ -18,6 +17,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.constraint.Constraints;
+import org.rowship.storage.catalog.OfficeReleases;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.ChunkWriter;
 import org.rowship.storage.log.LogWriter;

@@ -12,8 +12,6 @@ import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.segment.Segment;
-import org.rowship.core.version.ChangeId;
-import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 
@@ -28,21 +26,24 @@ public final class LogRetention {
   private static final long MIN_DELETE_BYTES = 4 << 20;
   private static final long MAX_DELETE_BYTES = 32 << 20;
 
-  /** The result omits each inline block's length from the end, which leaves at least the header. */
+  /**
+   * The result omits each inline block's length from the end, which leaves at least the header. A
+   * cleared segment keeps its byte_total, and has its header in 16 bytes.
+   */
   private static final String DELETE =
       """
       WITH deleted AS (DELETE FROM rowship.segment WHERE lane = ? AND position > ? AND position <= ? RETURNING *),
         deleted_parts AS (DELETE FROM rowship.part WHERE parcel_id = ANY (ARRAY(SELECT parcel_id FROM deleted WHERE parcel_id IS NOT NULL)))
-      SELECT substr(encoded, 1, length(encoded)
-        - coalesce(CASE WHEN parcel_id IS NULL THEN byte_total - lag(byte_total) OVER (ORDER BY position) END, 0)::int) FROM deleted
+      SELECT substr(encoded, 1, greatest(16, length(encoded)
+        - coalesce(CASE WHEN parcel_id IS NULL THEN byte_total - lag(byte_total) OVER (ORDER BY position) END, 0))::int), checksum, position FROM deleted
       """;
 
   private static final String CLEAR =
       """
       WITH old AS (SELECT * FROM rowship.segment WHERE lane = ? AND position = ? AND encoded <> ?),
-        cleared AS (UPDATE rowship.segment s SET encoded = ?, parcel_id = NULL FROM old WHERE (s.lane, s.position) = (old.lane, old.position)),
+        cleared AS (UPDATE rowship.segment s SET encoded = ?, parcel_id = NULL, checksum = NULL FROM old WHERE (s.lane, s.position) = (old.lane, old.position)),
         deleted_parts AS (DELETE FROM rowship.part WHERE parcel_id = (SELECT parcel_id FROM old))
-      SELECT encoded FROM old
+      SELECT encoded, checksum, position FROM old
       """;
 
   /** A time in the future comes from a wrong clock, and must not keep the later segments. */
@@ -201,18 +202,19 @@ public final class LogRetention {
   /** The entry stays for the channel's totals. Without counters, every reader skips its segment. */
   private void clearLastEntry(Connection connection, Channel channel, long position)
       throws SQLException {
-    Encoder empty = new Encoder();
-    Segment.ofChanges((long) channel.id() << ChangeId.INCARNATION_BITS, CounterSet.EMPTY, List.of())
-        .encode(empty);
     discardSegments(
-        connection,
-        channel,
-        position,
-        CLEAR,
-        channel.id(),
-        position,
-        empty.toByteArray(),
-        empty.toByteArray());
+        connection, channel, position, CLEAR, getClearParameters(channel.id(), position));
+  }
+
+  /** Replaces an entry's segment by an empty one, without raising the log start. */
+  static void clearEntry(Connection connection, int channel, long position) throws SQLException {
+    Sql.call(connection, CLEAR, getClearParameters(channel, position));
+  }
+
+  private static Object[] getClearParameters(int channel, long position) {
+    Encoder empty = new Encoder();
+    Segment.createEmpty(channel).encode(empty);
+    return new Object[] {channel, position, empty.toByteArray(), empty.toByteArray()};
   }
 
   /** Runs a statement that returns the segments that it removed, and adds them to the log start. */
@@ -224,7 +226,20 @@ public final class LogRetention {
     Sql.forEachRow(
         connection,
         sql,
-        row -> Segment.decodeChangeIds(new Decoder(row.getBytes(1)), deleted),
+        row -> {
+          byte[] prefix = row.getBytes(1);
+          if (SegmentChecksum.matchesPrefix(row.getObject(2, Long.class), prefix)) {
+            Segment.decodeChangeIds(new Decoder(prefix), deleted);
+          } else {
+            // The store's connection still sees the entry, and reports its damage.
+            deleted.add(
+                log.getStore()
+                    .readEntries(channel.id(), row.getLong(3) - 1, 1, 1)
+                    .get(0)
+                    .segment()
+                    .getVersionVector());
+          }
+        },
         parameters);
     if (channel.id() == officeId
         && channel.peerPositions().stream().anyMatch(position -> position < endPosition)) {

@@ -16,8 +16,8 @@ public final class PostgresLogAppender implements LogAppender {
   private static final String APPEND =
       """
       WITH captured AS (INSERT INTO rowship.knowledge SELECT 'applied', k FROM (SELECT ?::bytea) v (k) WHERE k IS NOT NULL)
-      INSERT INTO rowship.segment (position, row_total, byte_total, parcel_id, lane, source, encoded)
-      SELECT unnest(?), unnest(?), unnest(?), unnest(?), unnest(?), unnest(?), unnest(?)
+      INSERT INTO rowship.segment (position, row_total, byte_total, parcel_id, lane, source, checksum, encoded)
+      SELECT unnest(?), unnest(?), unnest(?), unnest(?), unnest(?), unnest(?), unnest(?), unnest(?)
       """;
 
   private final Connection connection;
@@ -70,6 +70,7 @@ public final class PostgresLogAppender implements LogAppender {
     BinaryArray payloadIds = new BinaryArray(WireType.INT8, entries.size());
     BinaryArray channels = new BinaryArray(WireType.INT4, entries.size());
     BinaryArray sources = new BinaryArray(WireType.INT4, entries.size());
+    BinaryArray checksums = new BinaryArray(WireType.INT8, entries.size());
     BinaryArray encoded = new BinaryArray(WireType.BYTEA, entries.size());
     for (LogEntry entry : entries) {
       Segment segment = entry.segment();
@@ -85,7 +86,9 @@ public final class PostgresLogAppender implements LogAppender {
       sources.addNumber(entry.sourceId());
       Encoder output = new Encoder(segment.block().length + 64);
       segment.encode(output);
-      encoded.addBytes(output.toByteArray());
+      byte[] bytes = output.toByteArray();
+      checksums.addNumber(SegmentChecksum.computeChecksum(bytes, segment.block().length));
+      encoded.addBytes(bytes);
     }
     Sql.update(
         connection,
@@ -97,6 +100,7 @@ public final class PostgresLogAppender implements LogAppender {
         payloadIds,
         channels,
         sources,
+        checksums,
         encoded);
   }
 }

@@ -3,20 +3,26 @@ package org.rowship.storage.log;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.Decoder;
 import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.Segment;
 import org.rowship.platform.database.Sql;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads segments and chunks from the database. Its threads share one connection. */
 public final class PostgresSegmentStore implements SegmentStore {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresSegmentStore.class);
+
   private static final String ENTRIES =
       """
-      SELECT position, row_total, byte_total, source, encoded FROM (
+      SELECT position, row_total, byte_total, source, encoded, checksum FROM (
         SELECT *, sum(length(encoded)) OVER (ORDER BY position) - length(encoded) AS preceding_bytes
         FROM (SELECT * FROM rowship.segment WHERE lane = ? AND position > ? ORDER BY position LIMIT ?) s) s
       WHERE preceding_bytes < ? ORDER BY position
@@ -40,10 +46,29 @@ public final class PostgresSegmentStore implements SegmentStore {
       DELETE FROM rowship.part WHERE parcel_id = (TABLE payload)
       """;
 
-  private final Connection connection;
+  /**
+   * Is called for each damaged segment that is read, with {@code payloadId} if a chunk is damaged.
+   */
+  @FunctionalInterface
+  public interface DamageListener {
+    void reportDamage(int channel, @Nullable Long payloadId, MalformedDataException cause)
+        throws SQLException;
+  }
 
+  /** {@code segment} is null if it fails its checksum. */
+  record StoredEntry(@Nullable Segment segment, int sourceId, ChannelPosition end) {}
+
+  private final Connection connection;
+  private final DamageListener damageListener;
+
+  /** For commands, which cannot repair the log. A damaged entry is read as an empty segment. */
   public PostgresSegmentStore(Connection connection) {
+    this(connection, (channel, payloadId, cause) -> LOG.warn("{}", cause.getMessage()));
+  }
+
+  public PostgresSegmentStore(Connection connection, DamageListener damageListener) {
     this.connection = connection;
+    this.damageListener = damageListener;
   }
 
   /** The log's tables are queues, whose statistics would mislead the planner. */
@@ -56,12 +81,38 @@ public final class PostgresSegmentStore implements SegmentStore {
   @Override
   public synchronized List<LogEntry> readEntries(
       int channel, long afterPosition, int maxCount, int maxBytes) throws SQLException {
+    List<LogEntry> entries = new ArrayList<>();
+    for (StoredEntry stored : readStoredEntries(channel, afterPosition, maxCount, maxBytes)) {
+      Segment segment = stored.segment();
+      if (segment == null) {
+        damageListener.reportDamage(
+            channel,
+            null,
+            new MalformedDataException(
+                "the segment at position "
+                    + stored.end().position()
+                    + " is damaged in rowship.segment"));
+        segment = Segment.createEmpty(channel);
+      }
+      entries.add(new LogEntry(segment, stored.sourceId(), stored.end()));
+    }
+    return entries;
+  }
+
+  List<StoredEntry> readStoredEntries(int channel, long afterPosition, int maxCount, int maxBytes)
+      throws SQLException {
     return Sql.query(
         connection,
         ENTRIES,
-        row ->
-            new LogEntry(
-                Segment.decode(new Decoder(row.getBytes(5))), row.getInt(4), readPosition(row)),
+        row -> {
+          byte[] encoded = row.getBytes(5);
+          return new StoredEntry(
+              SegmentChecksum.matchesSegment(row.getObject(6, Long.class), encoded)
+                  ? Segment.decode(new Decoder(encoded))
+                  : null,
+              row.getInt(4),
+              readPosition(row));
+        },
         channel,
         afterPosition,
         maxCount,
@@ -85,8 +136,17 @@ public final class PostgresSegmentStore implements SegmentStore {
           Integer checksum = row.getObject(2, Integer.class);
           if (checksum != null && checksum != ChunkChecksum.computeChecksum(bytes)) {
             Sql.update(connection, DELETE_UNLESS_SEGMENT, payloadId);
-            throw new MalformedDataException(
-                "chunk " + index + " of payload " + payloadId + " is damaged in rowship.part");
+            MalformedDataException cause =
+                new MalformedDataException(
+                    "chunk " + index + " of payload " + payloadId + " is damaged in rowship.part");
+            for (int channel :
+                Sql.queryInts(
+                    connection,
+                    "SELECT lane FROM rowship.segment WHERE parcel_id = ?",
+                    payloadId)) {
+              damageListener.reportDamage(channel, payloadId, cause);
+            }
+            throw cause;
           }
           return bytes;
         },
