@@ -15,10 +15,26 @@
 suspension also suspends the rows that the office has written since its start. After a table token's revocation, the head office's edits of that table's
 new keys wait for their bases like transfers. After a second one, the first versions of such rows rank last in a unique collision.
 
-## What remains
+## The same epoch after two retirements
 
-- A retired office that is offline, a resumed memory image and a clone cannot tell themselves from a holder that is merely offline,
-  and that holder must keep writing. Only an expiring token would stop them.
-- `office vouch` overrides the suspension by definition.
-- A key that had its own revocation, became unprotected, and then gets a first token both from a retired table holder and from the
-  next one, can have the same epoch twice. Found by reading; it needs two retirements.
+- **How it showed.** A key was revoked and then became unprotected. A retired table holder and the head office both inserted it, with the same epoch.
+- **Cause.** Both continued from the key's epoch, which already had as many revocations as the table token.
+- **Fix.** The revocation of a table token exceeds the revocations of each key that the head office does not hold.
+- **Rejected, not built.** Adding the table token's revocations at each first token, which overflows the epoch of a reused key.
+- **Test.** `SecondWriterIT.firstTokenOfAOnceRevokedKeyOutranksThatOfARetiredTableHolder`.
+- **Cost.** From the second retirement on, that revocation scans a table with a `token_condition` once; not measured.
+
+## What remains, and why no fix exists
+
+Take a holder that receives no message. In one history it is only cut off, and must keep writing. In a second, the head office has retired it.
+In a third, it is a memory image or a clone of a holder that has since released the token. Its disk, memory and input are the same in all three,
+so it accepts a write in all or in none. The other office cannot refuse either: it cannot tell a retired holder from a destroyed one, whose rows
+must become writable again, and it cannot know that an image exists.
+
+| Option | Why not |
+|---|---|
+| A lease | It ends the offline writes of the first history, and a resumed image has its old clock too |
+| Suspension after a clock jump | A paused machine has the same jump, and an image writes before its clock is corrected |
+| Refusing to retire an unreachable holder | The rows of a destroyed office would stay read-only. An override would only repeat what `office retire` states |
+
+`office vouch` is such a statement too. In each case the higher epoch wins, and the other edits go to the conflict log.

@@ -8,3 +8,9 @@
 - **Fix.** Each path of `acquire_tokens` and `acquire_table_tokens` ends with a plain `COMMIT`. No other routine controls transactions.
 - **Test.** `TokenCallEndIT`.
 - **Cost.** One empty transaction for each call.
+
+## PostgreSQL 18 refuses a second call in a batch
+
+After the first statement of a pipeline, that server starts an implicit transaction block, in which no procedure can commit. A request must commit before the
+agent can see it, so the call is refused as in any block. Its hint now names this cause and the remedy
+(`TokenCallEndIT.callThatPostgresWrapsInABlockNamesThePipeline`).

@@ -14,3 +14,11 @@ setting that a reload can change, and is now `STABLE`. `get_origin` and `refuse_
 **Test.** `CaptureSessionIT.copyThatWaitedForAnIndexLeavesInsertsLockingTheirKeys`.
 
 **Cost.** Each counter of a small transaction reads one more setting; not measured.
+
+## The same mistake in the checks for a table's functions
+
+After a `REPEATABLE READ` transaction that preceded `table add`, an insert failed because its `token_condition` ran without the application's search path.
+`has_condition_code`, `has_table_functions` and `get_planned_path` now wrap `VOLATILE` functions too. Above `READ COMMITTED`, the first raises `40001` for such
+a snapshot, and the second is true, so that session looks up each inserted key's tombstone.
+
+**Tests.** `CaptureSessionIT.oldSnapshotLeavesNoPlanThatIgnoresAConditionsFunction` and `oldSnapshotLeavesNoPlanThatIgnoresATablesFunction`.

@@ -11,9 +11,11 @@
 A secret lock key was rejected, because `pg_locks` shows it. So was reading the call stack in `is_merging()`, because the
 stack contains the text of the caller's statement.
 
-**What remains.** A merge runs with the caller's privileges, so a role that may merge an open conflict can keep `is_merging()`
-true until that transaction ends. The conflict log then names that role. Any role can still hold the advisory locks of token
-calls and table tokens, which need a queue, or a counter lock, which keeps gaps open. PostgreSQL also lets it fill the shared lock table.
+**What remains.** A merge runs with the caller's privileges, so a role that may merge an open conflict can take each of its steps by hand, and keep
+`is_merging()` true until that transaction ends. The conflict log then names that role. PostgreSQL cannot mark an invoker's function in a way that
+the invoker cannot: a definer's function cannot return to the caller's role, and a `SET` clause needs the caller's privilege. Merging as the
+agent would bypass the caller's column privileges and row security. Any role can also hold a counter lock, which keeps gaps open, or fill
+the shared lock table.
 
 **Cost.** `is_merging()` is a PL/pgSQL call for each row, and no longer inlined (not measured). A start beside a held lock
 takes 3 s longer.
@@ -24,3 +26,18 @@ Any role could hold the lock of `next_key()`, or that of the next counter window
 A writer only tries its counter lock, and otherwise takes the first free lock of a class that stands for all counters.
 
 **Test.** `CaptureSessionIT.advisoryLocksOfAnotherSessionDelayNoWriter`. The cost was not measured.
+
+## Advisory locks blocked token calls and protected inserts
+
+| Lock | Fix |
+|---|---|
+| The queue of a table token blocked inserts of new keys | It is the lock of a view for each protected table |
+| That of the next hold ID blocked `acquire_table_tokens` | The call skips an ID whose lock is held |
+| That of a hold's scan did too | The scan takes a table lock, which the agent finds by the session's PID |
+| A session that queued for a hold's lock kept the tokens after the hold had ended | The agent compares the PID in `pg_locks` |
+
+The lock that wakes a caller stays advisory. Holding it only makes the call poll every 250 ms.
+
+**Tests.** `TokenHoldIT.advisoryLocksOfAnotherSessionDelayNoInsertOrCall` and `advisoryLockOfAnotherSessionProlongsNoHold`.
+
+**Cost.** While a hold exists, each token step reads `pg_locks`. The view's lock is a dynamic statement. Neither was measured.

@@ -8,4 +8,12 @@
   it rolls back; otherwise locks would accumulate, and a later statement could be cancelled.
 - **Test.** `ClockStepIT.cancelsAWaitThatTheAgentsRoleCannotSignal`.
 - **Cost.** One read of `pg_locks` every 5 s; not measured.
-- **What remains.** Without a running agent, nothing cancels the call. SQL has no monotonic sleep.
+
+## Without an agent, nothing cancelled the call
+
+- **Cause.** `pg_sleep` and each timeout compare the wall clock with their end, so the call could not notice the step itself.
+- **Fix.** The cost delay of `ANALYZE` is a relative sleep. While no agent runs, a wait analyzes a table of five pages between its polls, and raises
+  `57014` if the clock has stepped back. Waiters take turns on that table's lock, so `pg_sleep` stays while an agent runs.
+- **Tests.** `ClockStepIT.waitWithoutAnAgentEndsItself` and `waitWithoutAnAgentUsesNoWallClockSleep`.
+- **Cost.** One more probe of the agent's lock for each poll, and without an agent a read of `pg_locks`; not measured. A paused agent keeps its lock, and
+  cancels the call when it resumes.

@@ -16,3 +16,11 @@
 
 **Cost.** A receipt's text has two more numbers. At the head office, `has_reached` can be false until the next flush. Receipts of 0.2.0 keep their confirmations, and an unconfirmed one becomes null.
 A transaction whose write to a replicated table matched no row is refused too.
+
+## The head office waited for an open transaction's WAL
+
+- **How it showed.** With the agent stopped and another transaction open, `wait_until_reached('head')` at the head office returned false.
+- **Cause.** The receipt's position includes uncommitted WAL, which nothing flushes soon.
+- **Fix.** Without an agent, the wait flushes the WAL. PostgreSQL 17 has an argument of `pg_logical_emit_message` for that. In earlier versions it truncates a
+  new file of an empty table and rolls back, which a read-only transaction cannot do. `pg_switch_wal` would let any role use 16 MB for each call.
+- **Test.** `ReceiptIT.headOfficeWithoutAnAgentConfirmsBesideAnOpenTransaction`.

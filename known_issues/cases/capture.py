@@ -1,12 +1,8 @@
 """Cases for capture, replica triggers and tokens."""
 
-import concurrent.futures
-import shutil
-import subprocess
 import sys
 
-from harness import (
-    ITEM_SCHEMA, ScenarioNotExercised, assert_equal, assert_exercised, assert_true, register_case, run_cases, wait_until)
+from harness import ITEM_SCHEMA, ScenarioNotExercised, assert_equal, assert_exercised, register_case, run_cases, wait_until
 from operator_tools import SmallCluster
 
 HEAD, HUB, OTHER_HUB, DEPOT = "head", "hub-1", "hub-2", "depot-1"
@@ -27,13 +23,22 @@ def check_migration_computes_inexact_value():
 
 
 @register_case
-def check_advisory_lock_delays_protected_insert():
-    """A session cannot block the inserts of a protected table by taking its advisory lock."""
-    with SmallCluster([HEAD], ITEM_SCHEMA, ["item"], "", ["item"]) as cluster, cluster.open_connection(HEAD) as connection:
-        cluster.run_sql(HEAD, ACQUISITION)
-        table_id = cluster.get_value(HEAD, "SELECT table_id FROM rowship.replicated_table WHERE token", is_admin=True)
-        connection.cursor().execute(f"SELECT pg_advisory_lock('rowship.table_token_lock'::regclass::int, {table_id})")
-        assert_equal(cluster.try_sql(HEAD, "SET lock_timeout = '1s'; INSERT INTO item VALUES (2)"), None, "the insert's error")
+def check_merging_role_skips_trigger():
+    """A role that records a merge by hand cannot skip a guarded trigger for another row."""
+    schema = ITEM_SCHEMA + """
+        CREATE TABLE audit (id bigint);
+        CREATE FUNCTION audit_item() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (NEW.id); RETURN NULL; END';"""
+    with SmallCluster([HEAD, HUB], schema, ["item"], "INSERT INTO item VALUES (1);") as cluster:
+        cluster.apply_migration("CREATE TRIGGER audit AFTER INSERT ON item FOR EACH ROW WHEN (NOT rowship.is_merging()) EXECUTE FUNCTION audit_item()")
+        cluster.cut_link(HUB)
+        for office in (HEAD, HUB):
+            cluster.run_sql(office, f"UPDATE item SET value = '{office}'")
+        cluster.heal_link(HUB)
+        wait_until(lambda: cluster.get_value(HEAD, "SELECT count(*) FROM rowship.conflict"), "the conflict", error_type=ScenarioNotExercised)
+        cluster.try_sql(HEAD, """
+            SELECT rowship.insert_resolutions(ARRAY[conflict_id], 'merged'), set_config('rowship.merged_conflict', conflict_id::text, true)
+            FROM rowship.conflict; INSERT INTO item VALUES (2)""")
+        assert_equal(cluster.run_sql(HEAD, "TABLE audit"), cluster.run_sql(HEAD, "SELECT id FROM item WHERE id = 2"), "the audited rows")
 
 
 @register_case
@@ -72,13 +77,15 @@ def check_trigger_copies_and_cascades():
 
 @register_case
 def check_edit_of_revoked_row_waits():
-    """The head office's edit of a once revoked row does not hold its later changes behind another office's."""
+    """The head office's edit of a once revoked row does not hold its later changes behind another retired office's."""
     schema = ITEM_SCHEMA + "CREATE TABLE note (id int PRIMARY KEY, value text);"
     seed = "INSERT INTO item VALUES (1); INSERT INTO note VALUES (1);"
     with SmallCluster([HEAD, HUB, OTHER_HUB, DEPOT], schema, ["item", "note"], seed, ["item"]) as cluster:
         cluster.run_sql(DEPOT, ACQUISITION)
         cluster.assert_converged()
         cluster.run_command("office", "retire", DEPOT)
+        # Until the agent has read the retirement, a call would get an ordinary release.
+        wait_until(lambda: cluster.get_value(HEAD, "SELECT _token_epoch >= 1000000 FROM item"), "the revocation", error_type=ScenarioNotExercised)
         cluster.run_sql(HUB, ACQUISITION)
         holder_query = "SELECT _token_holder FROM item"
         wait_until(lambda: cluster.get_value(OTHER_HUB, holder_query) == cluster.get_value(HUB, holder_query), "the grant",
@@ -87,37 +94,9 @@ def check_edit_of_revoked_row_waits():
             locker.cursor().execute("BEGIN; SELECT FROM note FOR UPDATE")
             cluster.run_sql(HUB, "UPDATE note SET value = 'blocked'")
             cluster.run_sql(HEAD, ACQUISITION)
+            cluster.run_command("office", "retire", HUB)
             cluster.run_sql(HEAD, "UPDATE item SET value = 'edited'; INSERT INTO note VALUES (2)")
             wait_until(lambda: cluster.get_value(OTHER_HUB, "SELECT count(*) = 2 FROM note"), "the head office's transaction", 20)
-
-
-@register_case
-def check_clock_step_without_agent():
-    """`wait_until_reached` ends after its timeout although the clock steps back while the agent is stopped."""
-    assert_exercised(shutil.which("faketime"), "faketime is not installed")
-    library = subprocess.run(["faketime", "-f", "+0", "printenv", "LD_PRELOAD"], capture_output=True, text=True, check=True).stdout.strip()
-    with SmallCluster([HEAD, HUB], ITEM_SCHEMA, ["item"]) as cluster, concurrent.futures.ThreadPoolExecutor() as executor:
-        cluster.assert_converged()
-        clock_file, data_directory = cluster.write_file("clock-offset", "+0\n"), cluster.get_data_directory(HUB)
-        clock_file.chmod(0o644)
-        cluster.run_command("cluster", "kill", HUB)
-        (data_directory / "postmaster.pid").unlink(missing_ok=True)
-        cluster.added_servers.append((cluster.postgres_bin, data_directory))
-        cluster.run_server_program(
-            "env", f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={clock_file}", "FAKETIME_NO_CACHE=1", "FAKETIME_DONT_FAKE_MONOTONIC=1",
-            "FAKETIME_DISABLE_SHM=1", cluster.postgres_bin / "pg_ctl", "-D", data_directory, "-l", data_directory / "server.log", "-w", "start")
-        cluster.run_sql(HUB, "INSERT INTO item VALUES (1)")
-        with cluster.open_connection(HUB) as connection:
-            call = executor.submit(connection.cursor().execute, "SELECT rowship.wait_until_reached('head', '10s')")
-            wait_until(lambda: cluster.get_value(HUB, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"), "the call",
-                       error_type=ScenarioNotExercised)
-            offset_file = cluster.write_file("next-offset", "-3600\n")
-            offset_file.chmod(0o644)
-            offset_file.replace(clock_file)
-            is_done = bool(concurrent.futures.wait([call], timeout=20).done)
-            connection.cancel()
-            concurrent.futures.wait([call])
-        assert_true(is_done, "a call with a timeout of 10 s still ran after 20 s")
 
 
 if __name__ == "__main__":

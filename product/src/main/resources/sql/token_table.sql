@@ -63,5 +63,12 @@ END $rowship$;
 
 INSERT INTO rowship.table_token_lock VALUES (${suffix}) ON CONFLICT DO NOTHING;
 
+-- Only its lock is used, which unlike an advisory lock needs a privilege.
+DO $rowship$ BEGIN
+  IF pg_catalog.to_regclass('rowship.table_token_queue_${suffix}') IS NULL THEN
+    CREATE VIEW rowship.table_token_queue_${suffix} AS SELECT;
+  END IF;
+END $rowship$;
+
 REVOKE ALL ON FUNCTION rowship.is_protected_${suffix}, rowship.find_token_${suffix}, rowship.list_token_keys_${suffix},
   rowship.record_removal_${suffix}, rowship.lacks_tokens_${suffix} FROM PUBLIC;

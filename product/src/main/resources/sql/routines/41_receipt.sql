@@ -22,6 +22,9 @@ BEGIN
   RETURN concat_ws('/', rowship.get_origin(), nextval('rowship.receipt_counter'), rowship.get_crash_epoch(), insert_position);
 END $$;
 
+CREATE OR REPLACE FUNCTION rowship.is_head_office() RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0);
+
 -- Returns null if the receipt was unconfirmed when the database restarted, since a restore may have lost its transactions.
 CREATE OR REPLACE FUNCTION rowship.has_reached(destination text, receipt text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -37,8 +40,24 @@ BEGIN
       WHERE c.origin = numbers[1]::bigint AND c.destination = has_reached.destination AND c.last_number >= numbers[2]
         AND c.crash_epoch = coalesce(numbers[3], 0))
     OR CASE WHEN numbers[1] = rowship.get_origin() AND numbers[3] = rowship.get_crash_epoch()
-      THEN EXISTS (SELECT FROM rowship.office WHERE id = rowship.get_office_id() AND parent_id = 0)
-        AND pg_current_wal_flush_lsn() - '0/0' >= numbers[4] END;
+      THEN rowship.is_head_office() AND pg_current_wal_flush_lsn() - '0/0' >= numbers[4] END;
+END $$;
+
+-- At the head office, flushes the WAL that open transactions have written, which no commit may do for many seconds.
+CREATE OR REPLACE FUNCTION rowship.flush_wal() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
+BEGIN
+  IF pg_is_in_recovery() OR NOT rowship.is_head_office() THEN
+    RETURN;
+  ELSIF current_setting('server_version_num')::int >= 170000 THEN
+    PERFORM pg_logical_emit_message(false, 'rowship', '', flush => true);
+  ELSE
+    -- The second statement truncates the new file in place, for which PostgreSQL flushes the WAL. The exception releases the lock.
+    TRUNCATE rowship.wal_flush;
+    TRUNCATE rowship.wal_flush;
+    RAISE SQLSTATE 'RS999';
+  END IF;
+EXCEPTION WHEN SQLSTATE 'RS999' OR lock_not_available OR read_only_sql_transaction THEN
 END $$;
 
 -- Returns false after the timeout. Without a receipt, it waits for all transactions that have committed.
@@ -57,6 +76,10 @@ BEGIN
       HINT = 'Call rowship.wait_until_reached at the isolation level READ COMMITTED.';
   END IF;
   receipt := coalesce(receipt, rowship.create_receipt());
+  -- A running agent flushes the WAL when it confirms the receipt.
+  IF NOT rowship.is_agent_running() THEN
+    PERFORM rowship.flush_wal() WHERE NOT rowship.has_reached(destination, receipt);
+  END IF;
   LOOP
     has_reached := rowship.has_reached(destination, receipt);
     EXIT WHEN has_reached IS NOT FALSE OR clock_timestamp() - started_at >= timeout;
@@ -65,4 +88,4 @@ BEGIN
   RETURN has_reached;
 END $$;
 
-GRANT EXECUTE ON FUNCTION rowship.create_receipt, rowship.has_reached, rowship.wait_until_reached TO PUBLIC;
+GRANT EXECUTE ON FUNCTION rowship.create_receipt, rowship.has_reached, rowship.flush_wal, rowship.wait_until_reached TO PUBLIC;

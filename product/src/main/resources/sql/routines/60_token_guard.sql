@@ -68,6 +68,20 @@ BEGIN
     / ${revocation_epoch_step} * ${revocation_epoch_step};
 END $$;
 
+-- Returns the lowest epoch for the revocation of a table token. The retired holder's first token of an unprotected key
+-- continues from that key's epoch, which can include earlier revocations. The next holder's must outrank it.
+CREATE OR REPLACE FUNCTION rowship.get_min_revocation_epoch(table_id int) RETURNS int LANGUAGE plpgsql STABLE SET jit = off AS $$
+DECLARE
+  relation regclass := (SELECT t.relation FROM rowship.replicated_table t WHERE t.table_id = $1 AND t.token_condition IS NOT NULL);
+  max_epoch int;
+BEGIN
+  IF relation IS NOT NULL AND (SELECT count(*) FROM rowship.office WHERE retired) > 1 THEN
+    EXECUTE format('SELECT greatest((SELECT max(_token_epoch) FROM %s WHERE _token_holder <> $1),'
+      ' (SELECT max(token_epoch) FROM rowship.tombstone_%s WHERE token_holder <> $1))', relation, table_id) INTO max_epoch USING ${office_id};
+  END IF;
+  RETURN (coalesce(max_epoch, 0) / ${revocation_epoch_step} + 1) * ${revocation_epoch_step};
+END $$;
+
 -- Returns whether no earlier incarnation can have created the token of a key that has none here.
 CREATE OR REPLACE FUNCTION rowship.is_first_token_usable(home_key bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -77,14 +91,24 @@ BEGIN
     OR rowship.are_tokens_resumed());
 END $$;
 
+-- New share locks of a row in rowship.table_token_lock pass a waiting transfer, but the lock of a view queues them.
+CREATE OR REPLACE FUNCTION rowship.lock_table_token_queue(table_id int, lock_mode text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  queue regclass := to_regclass('rowship.table_token_queue_' || table_id);
+BEGIN
+  -- An upgrade creates the view after this function, and "table remove" drops it.
+  IF queue IS NOT NULL THEN
+    EXECUTE format('LOCK TABLE %s IN %s MODE', queue, lock_mode);
+  END IF;
+END $$;
+
 -- Returns whether this office may create the token of a key, and keeps that so until the transaction ends.
 CREATE OR REPLACE FUNCTION rowship.may_create_token(table_id int, home_key bigint) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   holder int := rowship.find_home_office(home_key);
 BEGIN
   IF holder IS NULL THEN
-    -- New share locks of a row pass a waiting transfer, but the advisory lock queues them.
-    PERFORM pg_advisory_xact_lock_shared('rowship.table_token_lock'::regclass::int, table_id);
+    PERFORM rowship.lock_table_token_queue(table_id, 'ROW EXCLUSIVE');
     PERFORM FROM rowship.table_token_lock WHERE locked_table_id = table_id FOR SHARE;
     IF NOT FOUND THEN
       RAISE serialization_failure USING MESSAGE = 'could not serialize access: the snapshot of this transaction predates the table token',
@@ -159,6 +183,6 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION rowship.record_key_floor, rowship.is_retired, rowship.are_tokens_resumed, rowship.is_token_usable, rowship.find_home_office,
-  rowship.get_first_holder(int, bigint), rowship.may_create_token, rowship.get_min_first_epoch,
-  rowship.may_insert_first_token, rowship.replaces_held_row,
+  rowship.get_first_holder(int, bigint), rowship.may_create_token, rowship.get_min_first_epoch, rowship.get_min_revocation_epoch,
+  rowship.may_insert_first_token, rowship.replaces_held_row, rowship.lock_table_token_queue,
   rowship.is_first_token_usable, rowship.describe_token_suspension, rowship.raise_token_error FROM PUBLIC;

@@ -109,7 +109,7 @@ CREATE OR REPLACE FUNCTION rowship.poll_token_request(id bigint, is_last boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   request rowship.token_request;
-  has_agent boolean := NOT pg_try_advisory_xact_lock_shared('rowship.local_state'::regclass::int, 0);
+  has_agent boolean := rowship.is_agent_running();
   key_index int := 1;
   cause text;
 BEGIN
@@ -127,7 +127,7 @@ BEGIN
       ELSE coalesce(request.waiting_for, 'the request is pending') END;
   ELSIF request.hold_id IS NOT NULL THEN
     -- Keeps the tokens while this transaction looks for more keys, however long that takes.
-    PERFORM pg_advisory_xact_lock('rowship.token_hold_key'::regclass::int, request.hold_id);
+    LOCK TABLE rowship.token_hold_key IN ROW SHARE MODE;
   ELSIF NOT request.is_granted AND (is_last OR NOT has_agent
     OR (request.waiting_for IS NULL AND request.requested_at < clock_timestamp() - interval '1 second')) THEN
     SELECT * INTO key_index, cause FROM rowship.find_missing_token(request, has_agent);
@@ -189,7 +189,8 @@ BEGIN
     IF SQLERRM = rowship.get_atomic_commit_error() THEN
       RAISE invalid_transaction_termination USING
         MESSAGE = procedure_name || ' cannot run inside a transaction block, because it commits its request',
-        HINT = 'Call it in autocommit mode, as a statement of its own, before the transaction that writes.';
+        HINT = 'Call it in autocommit mode, as a statement of its own, before the transaction that writes. '
+          'Since PostgreSQL 18, the later statements of a batch or pipeline are in a transaction block; pass all keys to one call.';
     END IF;
   END;
   COMMIT;
@@ -210,7 +211,8 @@ BEGIN
     latest_time := rowship.mark_timed_wait(latest_time);
     elapsed := latest_time - started_at;
     -- The sleep gives the agent time to take its lock, and paces the loop if there is no agent.
-    PERFORM pg_catalog.pg_sleep_for(least(greatest(elapsed * 2, '3 ms'), '25 ms')) WHERE NOT has_waited;
+    PERFORM rowship.sleep_between_polls(latest_time, least(greatest(pg_catalog.date_part('epoch', elapsed * 2), 0.003), 0.025))
+    WHERE NOT has_waited;
     has_waited := CASE WHEN timeout - elapsed > '275 ms' THEN rowship.await_token_answer(request_id) ELSE false END;
     cause := rowship.poll_token_request(request_id, elapsed >= timeout);
     EXIT WHEN cause IS NULL;

@@ -45,9 +45,13 @@ BEGIN
       HINT = 'The condition ''true'' acquires the tokens of all existing rows, also from an older release.';
   END IF;
   PERFORM rowship.end_token_holds(NULL);
-  INSERT INTO rowship.token_hold (role_name, held_table_id, is_whole_table)
-  VALUES (caller, replicated.table_id, is_whole_table) RETURNING hold_id INTO id;
-  PERFORM pg_advisory_lock('rowship.token_hold'::regclass::int, id);
+  -- Any role can hold the lock of an ID, so such an ID is skipped.
+  LOOP
+    id := nextval('rowship.token_hold_hold_id_seq');
+    EXIT WHEN pg_try_advisory_lock('rowship.token_hold'::regclass::int, id);
+  END LOOP;
+  INSERT INTO rowship.token_hold (hold_id, role_name, held_table_id, is_whole_table) OVERRIDING SYSTEM VALUE
+  VALUES (id, caller, replicated.table_id, is_whole_table);
   RETURN id;
 END $$;
 

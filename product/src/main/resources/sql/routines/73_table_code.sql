@@ -51,12 +51,16 @@ BEGIN
     FROM expression e, LATERAL (SELECT * FROM pg_depend WHERE (classid, objid) = (e.classid, e.objid) OFFSET 0) d));
 END $$;
 
--- A trigger's plan evaluates it once, like rowship.has_replica_triggers.
-CREATE OR REPLACE FUNCTION rowship.has_table_functions(VARIADIC relations regclass[]) RETURNS boolean
-LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION rowship.query_table_functions(relations regclass[]) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM rowship.list_table_functions(relations, false));
 END $$;
+
+-- A trigger's plan evaluates it once, like rowship.has_replica_triggers. The plan outlasts a transaction's snapshot,
+-- which can precede a function, so only READ COMMITTED can give false.
+CREATE OR REPLACE FUNCTION rowship.has_table_functions(VARIADIC relations regclass[]) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN current_setting('transaction_isolation') <> 'read committed' OR rowship.query_table_functions(relations);
 
 -- Returns whether reading a key from JSON can evaluate a domain's constraint.
 CREATE OR REPLACE FUNCTION rowship.has_domain_key(relation regclass) RETURNS boolean
@@ -67,16 +71,21 @@ BEGIN
 END $$;
 
 -- Returns whether the table's token_condition can call a user's function. Set-up accepts only qualified names in it.
-CREATE OR REPLACE FUNCTION rowship.has_condition_code(table_name regclass) RETURNS boolean
-LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION rowship.query_condition_code(table_name regclass) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  -- This fails under a snapshot that precedes the table's replication, and so its condition.
+  PERFORM rowship.query_stamp_final(ARRAY[table_name]);
   RETURN EXISTS (SELECT FROM rowship.replicated_table t, regexp_replace(t.token_condition, '["[:space:]]', '', 'g') condition
     WHERE t.relation = table_name AND (
       EXISTS (SELECT FROM pg_namespace WHERE nspname NOT IN ('pg_catalog', 'rowship')
         AND strpos(lower(condition), lower(regexp_replace(nspname, '["[:space:]]', '', 'g')) || '.') > 0)
       OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_name AND attgenerated <> '' AND strpos(lower(condition), lower(attname)) > 0)
-        AND rowship.has_table_functions(table_name)));
+        AND rowship.query_table_functions(ARRAY[table_name])));
 END $$;
+
+CREATE OR REPLACE FUNCTION rowship.has_condition_code(table_name regclass) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN rowship.query_condition_code(table_name);
 
 -- Describes an object through which the session's role could run its own code inside another role's function, or returns null.
 -- PL/pgSQL keeps a variable's type from the session's first call, whose search path that role chooses, and a type
@@ -127,4 +136,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION rowship.has_table_functions, rowship.has_domain_key, rowship.has_condition_code,
-  rowship.find_session_object, rowship.check_session_objects FROM PUBLIC;
+  rowship.query_table_functions, rowship.query_condition_code, rowship.find_session_object, rowship.check_session_objects FROM PUBLIC;

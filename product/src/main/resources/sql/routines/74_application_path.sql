@@ -123,11 +123,14 @@ BEGIN
       THEN (SELECT rowship.uses_shared_schemas()) AND s.schema_id NOT IN (SELECT c.schema_id FROM rowship.list_name_collisions() c) END), 'pg_temp');
 END $$;
 
--- A trigger's plan evaluates it once.
-CREATE OR REPLACE FUNCTION rowship.get_planned_path() RETURNS text
-LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION rowship.query_application_path() RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN rowship.get_application_path();
 END $$;
 
-REVOKE ALL ON FUNCTION rowship.get_planned_path FROM PUBLIC;
+-- A trigger's plan evaluates it once, like rowship.has_replica_triggers.
+CREATE OR REPLACE FUNCTION rowship.get_planned_path() RETURNS text LANGUAGE sql IMMUTABLE
+RETURN rowship.query_application_path();
+
+REVOKE ALL ON FUNCTION rowship.query_application_path, rowship.get_planned_path FROM PUBLIC;

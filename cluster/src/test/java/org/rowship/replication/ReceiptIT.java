@@ -112,6 +112,18 @@ class ReceiptIT {
   }
 
   @Test
+  void headOfficeWithoutAnAgentConfirmsBesideAnOpenTransaction() throws Exception {
+    cluster.kill("head", ProcessKind.AGENT);
+    try (Connection writer = cluster.connect("head")) {
+      Sql.execute(writer, "BEGIN");
+      for (int id = 600; id < 605; id++) {
+        Sql.update(writer, "INSERT INTO item VALUES (?)", id);
+        assertThat(cluster.queryString("head", WAIT, "head", "0 s", null)).isEqualTo("t");
+      }
+    }
+  }
+
+  @Test
   void newReceiptIgnoresWhatTheHeadOfficeHadBeforeItsRestore() throws Exception {
     cluster.execute("head", "INSERT INTO item VALUES (40, 1)");
     cluster.waitUntilConverged();

@@ -11,12 +11,20 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
 import org.rowship.operations.conflict.UnreportedConflicts;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
 /** A backward step of the clock leaves stored timestamps in the future, which these tests write. */
 class ClockStepIT {
+  /** The call began before the step, so its start is in the future. */
+  private static final String CALL_BEFORE_STEP =
+      """
+      DO $$ DECLARE id bigint := rowship.create_token_request('{rate}', ARRAY['{"id": 3}'::jsonb]);
+      BEGIN CALL rowship.await_token_request(id, now() + '1 hour', '2 min'); END $$
+      """;
+
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
@@ -46,18 +54,36 @@ class ClockStepIT {
   void cancelsAWaitThatTheAgentsRoleCannotSignal() throws Exception {
     try (Connection admin = cluster.connectAsAdmin("hub-1")) {
       cluster.cutLink("hub-1");
-      // The call began before the step, so its start is in the future.
-      String call =
-          """
-          DO $$ DECLARE id bigint := rowship.create_token_request('{rate}', ARRAY['{"id": 3}'::jsonb]);
-          BEGIN CALL rowship.await_token_request(id, now() + '1 hour', '2 min'); END $$
-          """;
       admin.setNetworkTimeout(Runnable::run, (int) TestCluster.TIMEOUT.toMillis());
-      assertThatThrownBy(() -> Sql.execute(admin, call))
-          .hasMessageContaining("canceling statement");
+      assertThatThrownBy(() -> Sql.execute(admin, CALL_BEFORE_STEP))
+          .hasMessageContaining("canceling statement due to user request");
     } finally {
       cluster.healLink("hub-1");
     }
+  }
+
+  @Test
+  void waitWithoutAnAgentEndsItself() throws Exception {
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    try (Connection session = cluster.connect("hub-1")) {
+      session.setNetworkTimeout(Runnable::run, (int) TestCluster.TIMEOUT.toMillis());
+      assertThatThrownBy(() -> Sql.execute(session, CALL_BEFORE_STEP))
+          .hasMessageContaining("the clock stepped back");
+    }
+  }
+
+  @Test
+  void waitWithoutAnAgentUsesNoWallClockSleep() throws Exception {
+    cluster.kill("hub-1", ProcessKind.AGENT);
+    CompletableFuture<Void> call =
+        new TokenClient(cluster, "hub-1")
+            .executeAsync("SELECT rowship.wait_until_reached('head', '5 min')");
+    cluster.waitUntilValue(
+        "hub-1",
+        "SELECT wait_event FROM pg_stat_activity WHERE query LIKE '%SELECT rowship.wait%' AND pid <> pg_backend_pid()",
+        "VacuumDelay");
+    cluster.start("hub-1", ProcessKind.AGENT);
+    call.get();
   }
 
   @Test

@@ -23,9 +23,10 @@ class SecondWriterIT {
   static final TestCluster cluster =
       new TestCluster(
               TestCluster.CHAIN,
-              "rate: {token: true}\nzone: {token: true, token_condition: price > 0}",
+              "rate: {token: true}\nzone: {token: true, token_condition: price > 0}\narea: {token: true, token_condition: price > 0}",
               """
               CREATE TABLE rate (id int PRIMARY KEY, price int NOT NULL);
+              CREATE TABLE area (id int PRIMARY KEY, price int NOT NULL);
               CREATE TABLE zone (id int PRIMARY KEY, price int NOT NULL)
               """)
           .withSeed("INSERT INTO rate VALUES (1, 1), (2, 2)");
@@ -90,6 +91,7 @@ class SecondWriterIT {
   @Order(3)
   void firstTokensOutrankThoseOfARetiredTableHolder() throws Exception {
     head.execute("INSERT INTO zone VALUES (3, 0); DELETE FROM zone");
+    depot.acquire("area", formatKeys(1));
     try (Connection session = cluster.connect("depot-1")) {
       Sql.execute(session, "CALL rowship.acquire_table_tokens('zone', NULL, '2 min')");
       cluster.waitUntilConverged();
@@ -115,5 +117,23 @@ class SecondWriterIT {
     cluster.execute("hub-1", "INSERT INTO zone VALUES (5, 1)");
     assertThat(cluster.queryLong("hub-1", "SELECT _token_epoch FROM zone WHERE id = 5"))
         .isEqualTo(Stamp.REVOCATION_EPOCH_STEP);
+  }
+
+  @Test
+  @Order(4)
+  void firstTokenOfAOnceRevokedKeyOutranksThatOfARetiredTableHolder() throws Exception {
+    head.acquire("area", formatKeys(1));
+    head.execute("INSERT INTO area VALUES (1, 0); DELETE FROM area");
+    String epochQuery = "SELECT _token_epoch FROM area";
+    try (Connection session = cluster.connect("hub-1")) {
+      Sql.execute(session, "CALL rowship.acquire_table_tokens('area', NULL, '2 min')");
+      cluster.kill("hub-1", ProcessKind.AGENT);
+      Sql.execute(session, "INSERT INTO area VALUES (1, 1)");
+    }
+    cluster.runCommand("office", "retire", "hub-1").assertSuccess();
+    Waits.waitUntilAsserted(() -> head.execute("INSERT INTO area VALUES (1, 500)"));
+    assertThat(cluster.queryLong("hub-1", epochQuery))
+        .isGreaterThan(Stamp.REVOCATION_EPOCH_STEP)
+        .isLessThan(cluster.queryLong("head", epochQuery));
   }
 }

@@ -1,6 +1,7 @@
 package org.rowship.coordination.token;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.sql.Connection;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,8 @@ class TokenCallEndIT {
               "head: {id: 1}\ndepot: {id: 2, parent: head}",
               "rate: {token: true}\nnote: {}",
               "CREATE TABLE rate (id int PRIMARY KEY); CREATE TABLE note (id int PRIMARY KEY)")
-          .withSeed("INSERT INTO rate VALUES (1)");
+          .withSeed("INSERT INTO rate VALUES (1)")
+          .withOtherPostgres("head");
 
   @ParameterizedTest
   @ValueSource(
@@ -54,5 +56,17 @@ class TokenCallEndIT {
               new TokenClient(cluster, "head")
                   .assertTimesOut("rate", "{\"id\": 1}", "a session at depot holds it"));
     }
+  }
+
+  @Test
+  void callThatPostgresWrapsInABlockNamesThePipeline() throws Exception {
+    assumeTrue(
+        cluster.queryLong("head", "SHOW server_version_num") >= 180_000,
+        "ROWSHIP_OTHER_POSTGRES_BIN does not name PostgreSQL 18 or later");
+    new TokenClient(cluster, "head")
+        .assertFailure(
+            (TokenClient.createCall("note", "{\"id\": 1}", "90 s") + ";").repeat(2),
+            "2D000",
+            "batch or pipeline");
   }
 }

@@ -126,9 +126,60 @@ class TokenHoldIT {
               .repeat(5);
       Waits.waitUntilAsserted(
           () -> assertThatCode(() -> cluster.execute("head", inserts)).doesNotThrowAnyException());
+      // During that delay, the transfer waits for the commit of the open insert itself.
+      cluster.waitUntilValue(
+          "head",
+          "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND transactionid = '%s'"
+              .formatted(Sql.queryString(first, "SELECT pg_current_xact_id()::xid")),
+          "t");
       Sql.execute(first, "COMMIT");
       call.get();
       head.assertRefused("INSERT INTO fee VALUES (1)", "depot holds");
+    }
+  }
+
+  @Test
+  void advisoryLocksOfAnotherSessionDelayNoInsertOrCall() throws Exception {
+    try (Connection locker = cluster.connectAsAdmin("head");
+        Connection session = cluster.connect("head")) {
+      Sql.execute(
+          locker,
+          """
+          SELECT pg_advisory_lock('rowship.table_token_lock'::regclass::int, table_id) FROM rowship.replicated_table;
+          SELECT pg_advisory_lock(class::int, id)
+          FROM unnest('{rowship.token_hold, rowship.token_hold_key, rowship.token_request}'::regclass[]) class, generate_series(1, 100) id
+          """);
+      Sql.execute(session, "SET statement_timeout = '1 min'");
+      Sql.execute(session, "CALL rowship.acquire_table_tokens('rate')");
+      assertThat(Sql.update(session, "INSERT INTO rate VALUES (400)")).isOne();
+      Sql.execute(session, "SELECT rowship.release_table_tokens('rate')");
+      depot.execute("CALL rowship.acquire_table_tokens('rate', NULL, '1 min')");
+    }
+  }
+
+  @Test
+  void advisoryLockOfAnotherSessionProlongsNoHold() throws Exception {
+    try (Connection locker = cluster.connect("depot")) {
+      Future<?> lock;
+      try (Connection session = cluster.connect("depot")) {
+        Sql.execute(session, "CALL rowship.acquire_table_tokens('rate', 'id = 9', '2 min')");
+        long holdId =
+            Sql.queryLong(
+                session,
+                "SELECT objid::int8 FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory'");
+        lock =
+            executeAsync(
+                locker,
+                "SELECT pg_advisory_lock('rowship.token_hold'::regclass::int, " + holdId + ")");
+        cluster.waitUntilValue(
+            "depot",
+            "SELECT count(*) FROM pg_locks WHERE classid = 'rowship.token_hold'::regclass AND NOT granted",
+            1);
+      }
+      lock.get();
+      head.acquire("rate", formatKeys(9));
+      head.execute("UPDATE rate SET price = 9 WHERE id = 9");
+      cluster.waitUntilValue("depot", "SELECT price FROM rate WHERE id = 9", 9);
     }
   }
 

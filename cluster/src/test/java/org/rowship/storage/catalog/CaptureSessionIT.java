@@ -69,6 +69,46 @@ class CaptureSessionIT {
   }
 
   @Test
+  void oldSnapshotLeavesNoPlanThatIgnoresAConditionsFunction() throws Exception {
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(
+          office,
+          """
+          CREATE TABLE toll (id int PRIMARY KEY);
+          CREATE FUNCTION get_limit() RETURNS int LANGUAGE sql IMMUTABLE RETURN 10;
+          CREATE FUNCTION is_large(id int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN id > get_limit(); END'
+          """);
+    }
+    try (Connection writer = cluster.connect("head")) {
+      Sql.execute(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      cluster
+          .runCommand("table", "add", "toll", "--token", "--token-condition", "public.is_large(id)")
+          .assertSuccess();
+      assertThatThrownBy(() -> Sql.execute(writer, "INSERT INTO toll VALUES (11)"))
+          .hasMessageContaining("became replicated after this transaction began");
+      Sql.execute(writer, "ROLLBACK");
+      assertThat(Sql.queryLong(writer, "INSERT INTO toll VALUES (11) RETURNING _token_holder"))
+          .isOne();
+    }
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void oldSnapshotLeavesNoPlanThatIgnoresATablesFunction() throws Exception {
+    cluster.execute("head", "CREATE TABLE local_row (id int)");
+    try (Connection admin = cluster.connectAsAdmin("head")) {
+      Sql.execute(admin, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      cluster.execute(
+          "head",
+          "CREATE FUNCTION is_valid(id int) RETURNS boolean LANGUAGE sql RETURN id > 0; ALTER TABLE local_row ADD CHECK (is_valid(id))");
+      Sql.execute(
+          admin,
+          "PREPARE planned AS SELECT rowship.has_table_functions('local_row'); EXECUTE planned; COMMIT");
+      assertThat(Sql.queryBoolean(admin, "EXECUTE planned")).isTrue();
+    }
+  }
+
+  @Test
   void triggerCannotWriteInTheReplicaRoleOfASubscription() throws Exception {
     cluster.execute(
         "head",

@@ -12,6 +12,7 @@ import java.util.List;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.token.Transfer;
 import org.rowship.platform.task.Signal;
+import org.rowship.storage.catalog.TokenSql;
 
 /**
  * Waits in the lock queues of the rows that a batch skipped, one row at a time and in a thread of
@@ -85,13 +86,16 @@ final class BlockedTransfers {
       store.setLockTimeout(
           Duration.ofMillis(Math.max(MIN_LOCK_TIMEOUT_MILLIS, ROUND_MILLIS / round.size())));
       for (Transfer transfer : round) {
-        if (isListed(transfers, transfer) && delays.isDue(transfer)) {
+        // During its delay, a table token still waits for an instant without an open insert.
+        boolean isDue = delays.isDue(transfer);
+        if (isListed(transfers, transfer)
+            && (isDue || transfer.key().tableId() == TokenSql.TABLE_TOKEN_ID)) {
           Stopwatch attemptTime = Stopwatch.createStarted();
-          if (store.transferTokens(List.of(transfer), true).isEmpty()) {
-            delays.recordFailure(transfer, attemptTime.elapsed());
-          } else {
+          if (!store.transferTokens(List.of(transfer), isDue).isEmpty()) {
             delays.recordSuccess(transfer);
             onTransfer.run();
+          } else if (isDue) {
+            delays.recordFailure(transfer, attemptTime.elapsed());
           }
         }
       }

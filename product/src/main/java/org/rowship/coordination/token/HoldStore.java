@@ -14,9 +14,15 @@ import org.rowship.platform.database.Sql;
 
 /** The agent's side of {@code rowship.token_hold}. */
 final class HoldStore {
-  /** The condition that the session of the hold {@code h} is still connected. */
+  /**
+   * The condition that the session of the hold {@code h} is still connected. Any other session can
+   * take its lock afterwards, so the lock's holder is compared. With IS TRUE, the subquery is no
+   * join, and runs only if there is a hold.
+   */
   static final String IS_CONNECTED =
-      "NOT pg_try_advisory_xact_lock_shared('rowship.token_hold'::regclass::int, h.hold_id)";
+      """
+      ((h.pid, h.hold_id) IN (SELECT l.pid, l.objid::int FROM pg_locks l WHERE l.locktype = 'advisory'
+        AND l.classid = 'rowship.token_hold'::regclass AND l.objsubid = 2 AND l.granted)) IS TRUE""";
 
   /** Each window takes a round trip, and lengthens the steps that serve single requests. */
   private static final int WINDOW_KEY_COUNT = 4000;
@@ -33,7 +39,7 @@ final class HoldStore {
     Map<Integer, Boolean> isScanningById = new LinkedHashMap<>();
     Sql.forEachRow(
         connection,
-        "SELECT hold_id, NOT pg_try_advisory_xact_lock_shared('rowship.token_hold_key'::regclass::int, hold_id)"
+        "SELECT hold_id, pid = ANY (ARRAY(SELECT l.pid FROM pg_locks l WHERE l.relation = 'rowship.token_hold_key'::regclass AND l.mode = 'RowShareLock'))"
             + " FROM rowship.token_hold h WHERE "
             + IS_CONNECTED
             + " ORDER BY hold_id",
@@ -113,7 +119,8 @@ final class HoldStore {
     Sql.execute(
         connection,
         """
-        DELETE FROM rowship.token_hold h WHERE hold_id > 0 AND NOT (%s);
+        DELETE FROM rowship.token_hold WHERE hold_id = ANY (ARRAY(
+          SELECT hold_id FROM rowship.token_hold h WHERE hold_id > 0 AND NOT (%s) FOR UPDATE SKIP LOCKED));
         WITH RECURSIVE stored (id) AS (
           SELECT min(hold_id) FROM rowship.token_hold_key UNION ALL
           SELECT (SELECT min(hold_id) FROM rowship.token_hold_key WHERE hold_id > id) FROM stored WHERE id IS NOT NULL)

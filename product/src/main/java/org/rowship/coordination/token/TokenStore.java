@@ -124,7 +124,8 @@ final class TokenStore implements AutoCloseable {
             commitWork(catalog, table, rows -> rows.transferRows(live, waitsForRowLocks)));
       }
       if (!absent.isEmpty()) {
-        committed.addAll(commitWork(catalog, table, rows -> rows.transferTombstones(absent)));
+        committed.addAll(
+            commitWork(catalog, table, rows -> rows.transferTombstones(absent, waitsForRowLocks)));
       }
     }
     return committed;

@@ -59,7 +59,8 @@ final class TokenTable {
       WITH written AS MATERIALIZED (
         SELECT rowship.get_origin() AS origin, rowship.draw_ordered_counter() AS counter, s.version + 1 AS version,
           coalesce(d.edited_at, 'epoch') AS edited_at, greatest(u.new_epoch, CASE WHEN coalesce(d.token_holder, 0) = 0
-            THEN %10$s + (u.new_epoch - u.epoch) / %11$s * %11$s END) AS token_epoch, u.new_holder AS token_holder, %3$s AS table_id,
+            THEN %10$s + (u.new_epoch - u.epoch) / %11$s * %11$s END,
+            CASE WHEN u.new_epoch - u.epoch >= %11$s THEN %12$s END) AS token_epoch, u.new_holder AS token_holder, %3$s AS table_id,
           u.n, u.key, coalesce(d.origin, 0) AS base_origin, coalesce(d.counter, 0) AS base_counter
         FROM %1$s, LATERAL (%2$s) s LEFT JOIN LATERAL (SELECT * FROM %7$s d WHERE d.compact_key = %8$s OFFSET 0) d ON true
         WHERE NOT s.is_live AND s.holder = u.holder AND s.epoch = u.epoch),
@@ -151,13 +152,17 @@ final class TokenTable {
         connection, sql, row -> transfers.get(row.getInt(1)), relation.getParameters());
   }
 
-  /** Like {@link #transferRows}, for keys without a row. It waits for any open insert of them. */
-  List<Transfer> transferTombstones(List<Transfer> transfers) throws SQLException {
+  /**
+   * Like {@link #transferRows}, for keys without a row. It waits for any open insert of them. With
+   * {@code queuesWriters}, later inserts wait behind the transfer of a table token.
+   */
+  List<Transfer> transferTombstones(List<Transfer> transfers, boolean queuesWriters)
+      throws SQLException {
     if (transfers.stream().anyMatch(Transfer::revokesUnwrittenKey)) {
       // The applier may be inserting the retired office's row, which locks no tombstone entry.
       Sql.execute(connection, "LOCK TABLE " + schemaVersion.tableName() + " IN SHARE MODE");
     }
-    lockTableTokens(transfers);
+    lockTableTokens(transfers, queuesWriters);
     new TombstoneStore(connection, schemaVersion)
         .lockKeys(toChanges(transfers.stream().map(Transfer::key).toList()));
     ChangeRelation relation =
@@ -175,22 +180,26 @@ final class TokenTable {
             tombstones.compactImage("u.key"),
             tombstones.getUpsert("written u"),
             TokenSql.getMinFirstEpoch(schemaVersion, "k"),
-            Stamp.REVOCATION_EPOCH_STEP);
+            Stamp.REVOCATION_EPOCH_STEP,
+            schemaVersion.tableId() == TokenSql.TABLE_TOKEN_ID
+                ? "rowship.get_min_revocation_epoch(k.table_id::int)"
+                : "0");
     return Sql.query(
         connection, sql, row -> transfers.get(row.getInt(1)), relation.getParameters());
   }
 
   /** Orders the creation of a first token and the transfer of its table token. */
-  private void lockTableTokens(List<Transfer> transfers) throws SQLException {
+  private void lockTableTokens(List<Transfer> transfers, boolean queuesWriters)
+      throws SQLException {
     int[] tableIds =
         transfers.stream()
             .mapToInt(transfer -> TableTokens.getProtectedTableId(transfer.key()))
             .distinct()
             .toArray();
-    if (schemaVersion.tableId() == TokenSql.TABLE_TOKEN_ID) {
+    if (queuesWriters && schemaVersion.tableId() == TokenSql.TABLE_TOKEN_ID) {
       Sql.call(
           connection,
-          "SELECT pg_advisory_xact_lock('rowship.table_token_lock'::regclass::int, id) FROM unnest(?::int4[]) id",
+          "SELECT rowship.lock_table_token_queue(id, 'SHARE') FROM unnest(?::int4[]) id",
           (Object) tableIds);
     }
     Sql.call(

@@ -33,8 +33,8 @@ final class DeferredTransfers {
     return transfersById.isEmpty();
   }
 
-  boolean contains(Change change) {
-    return transfersById.containsKey(change.id());
+  boolean contains(ChangeId id) {
+    return transfersById.containsKey(id);
   }
 
   boolean containsAll(VersionVector changes) {

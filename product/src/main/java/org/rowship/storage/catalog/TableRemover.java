@@ -20,6 +20,8 @@ public final class TableRemover {
       UNION ALL
       SELECT format('DROP TABLE rowship.tombstone_%s', table_id), 3 FROM target
       UNION ALL
+      SELECT format('DROP VIEW IF EXISTS rowship.table_token_queue_%s', table_id), 3 FROM target
+      UNION ALL
       SELECT format('DELETE FROM %s WHERE table_id = %s', c.oid::regclass, table_id), 3
       FROM target, pg_class c JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = 'table_id'
       WHERE c.relnamespace = 'rowship'::regnamespace AND c.relkind = 'r' AND NOT starts_with(c.relname, 'outbox')
