@@ -58,7 +58,7 @@ BEGIN
   -- OLD is null in an insert.
   IF ${is_same_key} THEN
     IF ${has_same_values} THEN
-      IF pg_catalog.texteq(pg_catalog.current_setting('rowship.force_edit', true), 'on') IS NOT TRUE THEN
+      IF rowship.get_boolean_setting('rowship.force_edit') IS NOT TRUE THEN
         IF rowship.captures_rows(${is_partitioned}) AND OLD._counter OPERATOR(pg_catalog.=) OLD._origin_counter THEN
           OLD._counter := OLD._counter OPERATOR(pg_catalog.+) 1;
         END IF;
@@ -71,7 +71,7 @@ BEGIN
     ${draw_counter}
     NEW._counter := CASE WHEN rowship.captures_rows(${is_partitioned}) THEN drawn_counter OPERATOR(pg_catalog.+) 1 ELSE drawn_counter END;
     -- A backfill keeps the edit time, so that any concurrent edit outranks it.
-    NEW._edited_at := CASE WHEN pg_catalog.texteq(pg_catalog.current_setting('rowship.backfill', true), 'on')
+    NEW._edited_at := CASE WHEN rowship.get_boolean_setting('rowship.backfill')
       THEN OLD._edited_at ELSE pg_catalog.clock_timestamp() END;
   ELSE
     IF NOT rowship.has_rows() THEN

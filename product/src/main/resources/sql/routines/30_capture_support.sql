@@ -125,6 +125,10 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.is_stamp_final(VARIADIC relations regclass[]) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN rowship.query_stamp_final(relations);
 
+-- PostgreSQL stores a custom setting as it was spelled, and as an empty string after its reset.
+CREATE OR REPLACE FUNCTION rowship.get_boolean_setting(setting_name text) RETURNS boolean LANGUAGE sql STABLE
+RETURN nullif(current_setting(setting_name, true), '')::boolean;
+
 -- Returns whether the client's statement may have RETURNING, which would show a version before its restamp.
 -- Its text is searched only once: false is kept for the statement, and true for the transaction.
 CREATE OR REPLACE FUNCTION rowship.may_return_stamp() RETURNS boolean LANGUAGE sql

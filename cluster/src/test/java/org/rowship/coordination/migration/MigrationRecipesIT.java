@@ -1,5 +1,9 @@
 package org.rowship.coordination.migration;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.rowship.platform.database.Sql;
+import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -30,6 +34,25 @@ final class MigrationRecipesIT {
           .withSeed("INSERT INTO shipment SELECT generate_series(1, 300), 1");
 
   @TempDir Path project;
+
+  @ParameterizedTest
+  @CsvSource({"on, true", "true, true", "1, true", "YES, true", "false, false", "'', false"})
+  void settingsAcceptEachFormOfABoolean(String value, boolean isEnabled) throws Exception {
+    try (Connection connection = cluster.connect("head")) {
+      Sql.execute(
+          connection,
+          """
+          BEGIN; SET rowship.backfill = '%1$s'; SET rowship.force_edit = '%1$s';
+          INSERT INTO shipment (id) VALUES (-1); CREATE TEMP TABLE inserted AS SELECT _edited_at FROM shipment WHERE id = -1;
+          UPDATE shipment SET kilograms = 1 WHERE id = -1; UPDATE shipment SET kilograms = 1 WHERE id = -1"""
+              .formatted(value));
+      String query = "SELECT %s FROM shipment WHERE id = -1";
+      assertThat(Sql.queryBoolean(connection, query.formatted("_edited_at = (TABLE inserted)")))
+          .isEqualTo(isEnabled);
+      assertThat(Sql.queryLong(connection, query.formatted("_version")))
+          .isEqualTo(isEnabled ? 3 : 2);
+    }
+  }
 
   @Test
   void backfillHidesNoOfflineEdit() throws Exception {
