@@ -202,8 +202,10 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W35](bug-W35-reference-after-restore.md): after a restore, a reference to an existing key was refused.
 - [W37](bug-W37-conflicts-after-first-copy.md): applications saw no conflicts after a first copy.
 - [W38](bug-W38-delete-order-in-one-statement.md): a statement's delete shipped after the write that reused its value.
+- [W39](bug-W39-scans-taken-for-reads.md): a migration was refused for an index build or a foreign key check.
+- [W40](bug-W40-copied-check.md): `LIKE` copied a planner check.
+- [W41](bug-W41-deallocate-all.md): a migration with `DEALLOCATE ALL` failed.
 - [W110](bug-W110-boolean-settings.md): `SET rowship.backfill = true` was ignored.
-- [W38 to W41](bug-W38-W41-open-finds.md): open finds in replica triggers and migrations.
 - [W36](bug-W36-adopted-resolution.md): an adopted resolution claimed a write that had lost.
 - [W50](bug-W50-date-default-beside-comment.md): a constant date was refused as a default.
 - [W51](bug-W51-temporary-table-name.md): a temporary table's name made valid writes fail.

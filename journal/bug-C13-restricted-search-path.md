@@ -17,3 +17,6 @@ networks without version 17.
 **Cost.** Such a function keeps the setting at that office, so it is no longer inlined.
 
 **Open.** One `DO` block that creates both the function and the index, and a function that the script's role does not own.
+
+**At the head office.** A run of that test with PostgreSQL 18 at every office failed, because only the other offices gave a function the
+search path. The head office now does too.

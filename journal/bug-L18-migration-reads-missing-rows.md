@@ -24,4 +24,22 @@ partitions and the materialized views that it filled as replicated rows. A branc
 lacks rows fails a statement that scans them and updates or deletes local rows, also one that 0.2.0 issued; its owner must move
 those rows aside. Such a hidden insert still runs, as does a write to a table that the script created: neither destroys
 a row, and failing them would leave no remedy.
-Tests: `MigrationReplayIT.refusesScript` and `keepsLocalRowsWhoseParentsAreBeingMoved`.
+Tests: `MigrationReplayIT.refusesScript` and `failsALocalWriteThatReadsRowsWhichAreBeingMoved`.
+
+## Branches that the head office does not reach
+
+**Fix.** `StatementAccesses` reads the tokens of the statement, of the literals that it executes, and of the functions, views and triggers
+that it can reach. The head office refuses it if any branch reads replicated rows and any writes a local table. An office that lacks rows
+applies the same rule to a statement that has scanned them, so an insert now fails there too. The earlier argument that this leaves no remedy
+was wrong: the office keeps shipping its changes, and can be rebuilt.
+
+**Not built.** Putting the moved rows back after each statement would not help before a first copy, nor inside one `DO` block.
+
+**Open.** SQL whose text comes from another office's table is invisible to the tokens. If it writes no row, and an earlier statement has
+locked its target, the counts miss it too. Taking each computed statement for a write would refuse the common loop over generated DDL.
+
+**Tests.** `CodeAccessesTest`, `MigrationReplayIT.refusesScript` and `failsALocalWriteThatReadsRowsWhichAreBeingMoved`. The latter's branch
+is now dynamic SQL, because the head office refuses its earlier text.
+
+**Cost.** A branch that no office would reach is refused too. Such a statement from 0.2.0 stops an office that lacks rows, instead of
+copying none. One catalog query for each relation in a statement; not measured.

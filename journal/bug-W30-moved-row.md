@@ -13,5 +13,13 @@ snapshot would have the row in both partitions.
 **Test.** `MigrationReplayIT.refusesASnapshotThatLacksTheMovedRows`.
 
 **Cost.** Such a transaction must be retried, also if it would have scanned all partitions. `READ COMMITTED` is exempt, because its
-statement gets a new snapshot after the lock wait; a `STABLE` function that first reads the table in a statement that preceded the
-migration can still miss the row.
+statement gets a new snapshot after the lock wait.
+
+## `STABLE` functions under `READ COMMITTED`
+
+Such a function keeps its statement's snapshot, so it still missed the row. The check now also raises `40001` if the innermost
+function in the call stack is not `VOLATILE`. Raising in each nested query would also have failed triggers and foreign key checks that
+had waited for the migration's lock, although those take a new snapshot.
+
+The stack names a function without its schema, so a `VOLATILE` one with a `STABLE` namesake gets the error too.
+Test: `MigrationReplayIT.refusesAStableFunctionWhoseStatementLacksTheMovedRows`.

@@ -28,10 +28,11 @@ BEGIN
     EXECUTE format('ALTER SEQUENCE %s NO MINVALUE NO MAXVALUE START 1', sequence);
   END LOOP;
 
-  -- The address of a trigger, rule, default or policy starts with the schema of its table.
+  -- The address of a trigger, rule, default or policy starts with the schema of its table. LIKE can copy a planner check.
   SELECT string_agg(DISTINCT pg_describe_object(classid, objid, objsubid), ', ') INTO dependents FROM pg_depend
   WHERE deptype = 'n' AND refobjid >= 16384 AND (pg_identify_object(refclassid, refobjid, 0)).schema = 'rowship'
-    AND (pg_identify_object_as_address(classid, objid, 0)).object_names[1] !~ '^rowship(_shadow)?($|\.)';
+    AND (pg_identify_object_as_address(classid, objid, 0)).object_names[1] !~ '^rowship(_shadow)?($|\.)'
+    AND NOT (classid = 'pg_statistic_ext'::regclass AND starts_with(refobjid::regproc::text, 'rowship.refuse_'));
   IF dependents IS NOT NULL THEN
     RAISE dependent_objects_still_exist USING MESSAGE = 'these objects use the schema rowship; drop or change them first: ' || dependents;
   END IF;

@@ -58,18 +58,36 @@ RETURN relation.relkind IN ('r', 'p') AND coalesce(pg_partition_root(relation.oi
   AND (relation.relpersistence = 't' OR rowship.is_application_object('pg_class', relation.oid, relation.relnamespace));
 
 -- Counts this transaction's accesses. scan_count has the scans of row sources and their indexes. write_count has the rows written
--- to local tables, and the tables' write locks, which a statement takes even if no row matches. overwrite_count has the rows updated
--- or deleted in the local tables that preceded the transaction; a system column's catalog row has the xmin of CREATE TABLE.
-CREATE OR REPLACE FUNCTION rowship.count_row_accesses(table_oids oid[], OUT scan_count numeric, OUT write_count numeric, OUT overwrite_count numeric)
+-- to local tables, and the tables' write locks, which a statement takes even if no row matches.
+CREATE OR REPLACE FUNCTION rowship.count_row_accesses(table_oids oid[], OUT scan_count numeric, OUT write_count numeric)
 LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   SELECT sum(pg_stat_get_xact_numscans(relation)) FILTER (WHERE rowship.is_row_source(c, c.xmin, table_oids)),
-    sum(pg_stat_get_xact_tuples_inserted(relation) + overwritten_count + has_write_lock::int) FILTER (WHERE is_local),
-    sum(overwritten_count) FILTER (WHERE is_local AND NOT (SELECT rowship.is_own_xmin(xmin) FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1))
-  FROM (SELECT relation, bool_or(mode = 'RowExclusiveLock') AS has_write_lock,
-        pg_stat_get_xact_tuples_updated(relation) + pg_stat_get_xact_tuples_deleted(relation) AS overwritten_count
-      FROM pg_locks WHERE pid = pg_backend_pid() GROUP BY relation) l
-    LEFT JOIN pg_index ON indexrelid = relation JOIN pg_class c ON c.oid = coalesce(indrelid, relation),
-    LATERAL (SELECT indrelid IS NULL AND rowship.is_local_target(c, table_oids)) t (is_local);
+    sum(pg_stat_get_xact_tuples_inserted(relation) + pg_stat_get_xact_tuples_updated(relation) + pg_stat_get_xact_tuples_deleted(relation)
+      + has_write_lock::int) FILTER (WHERE indrelid IS NULL AND rowship.is_local_target(c, table_oids))
+  FROM (SELECT relation, bool_or(mode = 'RowExclusiveLock') AS has_write_lock FROM pg_locks WHERE pid = pg_backend_pid() GROUP BY relation) l
+    LEFT JOIN pg_index ON indexrelid = relation JOIN pg_class c ON c.oid = coalesce(indrelid, relation);
+$$;
+
+-- Returns the bodies of the application's functions that have one of function_names.
+CREATE OR REPLACE FUNCTION rowship.list_function_sources(function_names name[]) RETURNS TABLE (source text, is_sql boolean)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SELECT coalesce(pg_get_function_sqlbody(p.oid), prosrc), lanname IN ('sql', 'plpgsql') FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+  WHERE proname = ANY (function_names) AND rowship.is_application_object('pg_proc', p.oid, pronamespace);
+$$;
+
+-- Describes the relations that a name in code can mean: the first in path_names, or else those of any schema, since a function can have
+-- its own search path. event_mask has a write's bits of pg_trigger.tgtype. is_referenced means by a foreign key of table_oids.
+CREATE OR REPLACE FUNCTION rowship.resolve_relation(schema_name name, relation_name name, path_names name[], event_mask int, table_oids oid[])
+RETURNS TABLE (is_row_source boolean, is_local boolean, is_referenced boolean, view_query text, trigger_functions text[])
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SELECT rowship.is_row_source(c, c.xmin, table_oids), relkind = 'v' OR rowship.is_local_target(c, table_oids),
+    EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid AND conrelid = ANY (table_oids)),
+    CASE WHEN relkind = 'v' AND c.oid >= 16384 THEN pg_get_viewdef(c.oid) ELSE '' END,
+    ARRAY(SELECT proname::text FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+      WHERE tgrelid = c.oid AND tgtype & event_mask <> 0 AND tgenabled IN ('O', 'A'))
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE relname = relation_name AND nspname = coalesce(schema_name, nspname) AND NOT pg_is_other_temp_schema(n.oid)
+  ORDER BY array_position(path_names, nspname) FETCH FIRST ROW WITH TIES;
 $$;
 
 -- Plans statement with the caller's role and search path.
@@ -90,12 +108,22 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 $$;
 
 -- The planner check of MovedRowGuard. pg_partition_root reads the current catalog, and the query reads the MVCC snapshot.
--- A READ COMMITTED statement runs with a later snapshot than its planner.
+-- A READ COMMITTED statement runs with a later snapshot than its planner, except in a function that is not VOLATILE.
 CREATE OR REPLACE FUNCTION rowship.refuse_snapshot_before_partition(partition_oid oid) RETURNS boolean
-LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+DECLARE
+  call_stack text;
 BEGIN
-  IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') AND pg_partition_root(partition_oid) <> partition_oid
-    AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = partition_oid) THEN
+  IF (pg_partition_root(partition_oid) <> partition_oid) IS NOT TRUE OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = partition_oid) THEN
+    RETURN true;
+  END IF;
+  GET DIAGNOSTICS call_stack = PG_CONTEXT;
+  -- The first line is this function's. A frame has a signature after "PL/pgSQL", or a name in the quotes of lc_messages.
+  IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') OR (
+      SELECT provolatile <> 'v' FROM string_to_table(call_stack, E'\n') WITH ORDINALITY frame (line, depth) JOIN pg_proc
+        ON proname = coalesce(btrim(substring(line FROM 'PL/pgSQL[^(]*[ .]("[^"]+"|[^ .(]+)\('), '"'),
+          substring(line FROM 'SQL[^"\u00ab\u00bb]*["\u00ab\u00bb]\s?([^"\u00ab\u00bb]*[^"\u00ab\u00bb\s])'))
+      WHERE depth > 1 ORDER BY depth, provolatile LIMIT 1) THEN
     RAISE serialization_failure USING HINT = 'Retry the transaction.',
       MESSAGE = format('a migration has moved rows to the partition %s since this transaction took its snapshot', partition_oid::regclass);
   END IF;

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
@@ -31,7 +32,8 @@ final class MigrationReplayIT {
               CREATE SEQUENCE item_seq;
               CREATE TABLE item (id bigint PRIMARY KEY, weight int);
               CREATE DOMAIN amount AS int;
-              CREATE TABLE claim (id int PRIMARY KEY, total amount);
+              CREATE TABLE reason (code text PRIMARY KEY);
+              CREATE TABLE claim (id int PRIMARY KEY, total amount, reason text REFERENCES reason);
               CREATE TABLE archive (id bigint, weight int);
               CREATE TABLE scan_note (scan_id int);
               CREATE TABLE truck (id int PRIMARY KEY, plate varchar(10));
@@ -77,6 +79,14 @@ final class MigrationReplayIT {
           CREATE TABLE scan_50 PARTITION OF scan FOR VALUES FROM (50) TO (60); DELETE FROM scan_note WHERE scan_id NOT IN (SELECT id FROM scan WHERE id = 50) | reads replicated rows
           DO 'BEGIN INSERT INTO archive SELECT id FROM item WHERE weight < 0; END' | reads replicated rows
           CREATE MATERIALIZED VIEW ids AS SELECT id FROM item; DELETE FROM archive WHERE id NOT IN (TABLE ids) | reads replicated rows
+          DO 'BEGIN IF false THEN INSERT INTO archive SELECT id FROM public."item"; END IF; END' | reads replicated rows
+          DO 'BEGIN IF NOT EXISTS (TABLE item) THEN TRUNCATE archive; END IF; END' | reads replicated rows
+          CREATE VIEW ids AS SELECT id FROM item; CREATE PROCEDURE copy_ids() BEGIN ATOMIC INSERT INTO archive TABLE ids; END; DO 'BEGIN IF false THEN CALL copy_ids(); END IF; END' | reads replicated rows
+          CREATE FUNCTION copy_item() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO archive SELECT id FROM item; RETURN OLD; END'; CREATE TRIGGER copy AFTER DELETE ON scan_note FOR EACH ROW EXECUTE FUNCTION copy_item(); DELETE FROM scan_note | reads replicated rows
+          DO 'BEGIN CREATE INDEX ON item (weight); INSERT INTO archive SELECT id FROM item; END' | reads replicated rows
+          DO $$ BEGIN CREATE INDEX ON item (weight); EXECUTE format('INSERT INTO archive SELECT id FROM %I', 'item'); END $$ | reads replicated rows
+          DO 'BEGIN INSERT INTO archive SELECT id FROM item; ALTER TABLE item RENAME TO article; END' | reads replicated rows
+          DO 'BEGIN DELETE FROM reason WHERE code NOT IN (SELECT reason FROM claim); END' | reads replicated rows
           SELECT id INTO copy FROM claim; SELECT 1 | reads replicated rows
           SELECT id INTO copy FROM archive; -- The end | not implemented
           CREATE TABLE copy AS TABLE claim | reads replicated rows
@@ -135,6 +145,29 @@ final class MigrationReplayIT {
     waitUntilEqual("item");
     assertThat(cluster.queryStrings("head", "SELECT DISTINCT id >> 51 FROM item WHERE id > 1"))
         .containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PREPARE probe AS SELECT 1; DEALLOCATE ALL; INSERT INTO archive VALUES (77)",
+        "DO 'BEGIN CREATE INDEX ON item (weight); INSERT INTO archive VALUES (77); END'",
+        """
+        DO $$ BEGIN
+          IF NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = 'claim'::regclass AND conname = 'own') THEN
+            EXECUTE format('ALTER TABLE %I ADD CONSTRAINT own FOREIGN KEY (id) REFERENCES claim', 'claim');
+            INSERT INTO archive VALUES (77, length('SELECT * FROM item'));
+          END IF;
+        END $$""",
+        "INSERT INTO reason VALUES ('a'); UPDATE reason SET code = 'b'; DELETE FROM reason; INSERT INTO archive VALUES (77)"
+      })
+  void runsALocalWriteAtEachOffice(String script) throws Exception {
+    issueScript(script);
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryStrings(office, "DELETE FROM archive WHERE id = 77 RETURNING id"))
+          .containsExactly("77");
+    }
   }
 
   @Test
@@ -212,23 +245,81 @@ final class MigrationReplayIT {
     }
   }
 
-  @Test
-  void keepsLocalRowsWhoseParentsAreBeingMoved() throws Exception {
+  /** The head office does not reach the branch, whose text does not name the table. */
+  @ParameterizedTest
+  @CsvSource({
+    "35, DELETE FROM scan_note WHERE scan_id NOT IN (SELECT id FROM %I)",
+    "36, INSERT INTO scan_note SELECT id FROM %I"
+  })
+  void failsALocalWriteThatReadsRowsWhichAreBeingMoved(int id, String write) throws Exception {
     cluster.kill("depot-1", ProcessKind.AGENT);
     cluster.execute(
-        "depot-1", "INSERT INTO scan VALUES (35, 1); INSERT INTO scan_note VALUES (35)");
+        "depot-1",
+        "INSERT INTO scan VALUES (%1$s, 1); INSERT INTO scan_note VALUES (%1$s)".formatted(id));
     issueScript(
         """
-        CREATE TABLE scan_30 PARTITION OF scan FOR VALUES FROM (30) TO (40);
-        DO 'BEGIN IF EXISTS (TABLE scan_note) THEN
-          DELETE FROM scan_note WHERE scan_id NOT IN (SELECT id FROM scan);
-        END IF; END'""");
+        CREATE TABLE scan_%1$s PARTITION OF scan FOR VALUES FROM (%1$s) TO (%1$s + 1);
+        DO $$ BEGIN IF EXISTS (TABLE scan_note) THEN EXECUTE format('%2$s', 'scan'); END IF; END $$"""
+            .formatted(id, write));
     cluster.start("depot-1", ProcessKind.AGENT);
     waitUntilFailure("depot-1", "move those local rows");
     assertThat(cluster.queryStrings("depot-1", "DELETE FROM scan_note RETURNING scan_id"))
-        .containsExactly("35");
+        .containsExactly(String.valueOf(id));
     waitUntilEqual("scan");
-    cluster.execute("depot-1", "DELETE FROM scan WHERE id = 35");
+    cluster.execute("depot-1", "DELETE FROM scan WHERE id = " + id);
+    waitUntilEqual("scan");
+  }
+
+  /** A cursor keeps the MVCC snapshot of its statement. */
+  @Test
+  void refusesAStableFunctionWhoseStatementLacksTheMovedRows() throws Exception {
+    waitUntilEqual("scan");
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.execute(
+        "depot-1",
+        """
+        INSERT INTO scan VALUES (75, 1);
+        CREATE FUNCTION count_stable() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (%1$s); END';
+        CREATE FUNCTION count_sql() RETURNS bigint STABLE RETURN (%1$s);
+        CREATE FUNCTION count_volatile() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (%1$s); END';
+        """
+            .formatted("SELECT count(*) FROM scan WHERE id = 75"));
+    issueScript("CREATE TABLE scan_70 PARTITION OF scan FOR VALUES FROM (70) TO (80)");
+    try (Connection reader = cluster.connect("depot-1")) {
+      Sql.execute(reader, "BEGIN");
+      for (String name : List.of("count_stable", "count_sql", "count_volatile")) {
+        Sql.execute(reader, "DECLARE %1$s CURSOR FOR SELECT %1$s()".formatted(name));
+      }
+      cluster.start("depot-1", ProcessKind.AGENT);
+      waitUntilEqual("scan");
+      assertThat(Sql.queryLong(reader, "FETCH count_volatile")).isEqualTo(1);
+      for (String name : List.of("count_stable", "count_sql")) {
+        Sql.execute(reader, "SAVEPOINT attempt");
+        assertThatThrownBy(() -> Sql.queryLong(reader, "FETCH " + name))
+            .hasFieldOrPropertyWithValue("SQLState", "40001");
+        Sql.execute(reader, "ROLLBACK TO attempt");
+        assertThat(Sql.queryLong(reader, "SELECT " + name + "()")).isEqualTo(1);
+      }
+    }
+    cluster.execute("depot-1", "DELETE FROM scan WHERE id = 75");
+    waitUntilEqual("scan");
+  }
+
+  @Test
+  void leavesNoCheckOnATableThatIsCreatedLikeAPartitionWithMovedRows() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.execute("depot-1", "INSERT INTO scan VALUES (85, 1)");
+    issueScript("CREATE TABLE scan_80 PARTITION OF scan FOR VALUES FROM (80) TO (90)");
+    issueScript("CREATE TABLE scan_copy (LIKE scan_80 INCLUDING ALL)");
+    try (Connection reader = cluster.connect("depot-1")) {
+      Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      cluster.start("depot-1", ProcessKind.AGENT);
+      waitUntilEqual("scan");
+      assertThat(cluster.queryStrings("depot-1", "SELECT stxrelid::regclass FROM pg_statistic_ext"))
+          .contains("scan_80")
+          .doesNotContain("scan_copy");
+    }
+    cluster.execute("depot-1", "DELETE FROM scan WHERE id = 85");
     waitUntilEqual("scan");
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 import org.rowship.coordination.adoption.DroppedValues;
 import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.core.change.Change;
@@ -54,6 +55,8 @@ final class MigrationTransaction {
     this.connection = connection;
     this.officeId = officeId;
     this.backoff = backoff;
+    // The driver would not notice that a script has run DEALLOCATE ALL.
+    connection.unwrap(PGConnection.class).setPrepareThreshold(0);
     connection.setAutoCommit(false);
     backoff.limitLockWaits(connection);
     // The lock excludes other migrations, and MVCC snapshots to which a rewritten table would look
@@ -210,6 +213,7 @@ final class MigrationTransaction {
   /** Puts the altered and added tables under the guards again, and returns them. */
   List<Table> finishChange() throws SQLException {
     CascadeTriggers.replaceOutdatedTriggers(connection);
+    MovedRowGuard.removeNewCopies(connection);
     List<Table> tables = new ArrayList<>();
     for (int tableId : AlteredTables.findAlteredIds(connection)) {
       Table table = TableReader.readTable(connection, tableId);

@@ -2,6 +2,7 @@ package org.rowship.coordination.migration;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
@@ -26,7 +27,25 @@ final class MovedRowGuard {
       WHERE stxnamespace = 'rowship'::regnamespace AND starts_with(stxname, 'moved_row_check_')
       """;
 
+  /**
+   * {@code LIKE ... INCLUDING STATISTICS} copies a check, also another guard's, into the new
+   * table's schema. The parameter limits the result to this transaction's copies.
+   */
+  private static final String DROP_COPIES =
+      """
+      SELECT format('DROP STATISTICS IF EXISTS %s.%I', stxnamespace::regnamespace, stxname) FROM pg_statistic_ext
+      WHERE stxnamespace::regnamespace::text NOT IN ('rowship', 'rowship_shadow') AND oid IN (
+          SELECT objid FROM pg_depend WHERE classid = 'pg_statistic_ext'::regclass AND starts_with(refobjid::regproc::text, 'rowship.refuse_'))
+        AND pg_has_role(stxowner, 'USAGE') AND has_schema_privilege(stxnamespace, 'USAGE')
+        AND NOT pg_is_other_temp_schema(stxnamespace) AND (NOT ? OR rowship.is_own_xmin(xmin))
+      """;
+
   private MovedRowGuard() {}
+
+  /** Runs in the migration's transaction, after its script. */
+  static void removeNewCopies(Connection connection) throws SQLException {
+    Sql.executeGenerated(connection, DROP_COPIES, true);
+  }
 
   /** Runs in the migration's transaction, after the rows were moved. */
   static void installChecks(Connection connection) throws SQLException {
@@ -40,14 +59,15 @@ final class MovedRowGuard {
   }
 
   /**
-   * Removes the checks if each MVCC snapshot includes the migrations and no lock is in the way.
-   * Takes an auto-commit connection.
+   * Removes the checks' copies, and the checks if each MVCC snapshot includes the migrations,
+   * unless a lock conflicts. Takes an auto-commit connection.
    */
   static void tryRemoveChecks(Connection connection) throws SQLException {
-    List<String> statements = Sql.queryStrings(connection, DROP_CHECKS);
-    if (statements.isEmpty() || !SnapshotHorizon.isAllVisible(connection, "rowship.migration")) {
-      return;
+    List<String> statements = new ArrayList<>(Sql.queryStrings(connection, DROP_CHECKS));
+    if (!statements.isEmpty() && !SnapshotHorizon.isAllVisible(connection, "rowship.migration")) {
+      statements.clear();
     }
+    statements.addAll(Sql.queryStrings(connection, DROP_COPIES, false));
     try {
       for (String statement : statements) {
         Sql.execute(

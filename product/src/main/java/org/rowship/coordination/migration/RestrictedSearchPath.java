@@ -35,7 +35,7 @@ final class RestrictedSearchPath {
       ScriptRunner.deallocateStatements(connection);
       // An earlier statement may create the function.
       for (ScriptText.Statement statement : new ScriptText(script).getStatements()) {
-        runStatement(connection, statement.text());
+        runStatement(connection, ScriptRunner.toInnerStatement(statement.text()));
       }
     }
     connection.releaseSavepoint(start);
@@ -44,13 +44,13 @@ final class RestrictedSearchPath {
   /** Each retry gives the script's search path to the functions in the error's context. */
   static void runStatement(Connection connection, String statement) throws SQLException {
     if (!isRestricted(connection)) {
-      ScriptRunner.executeInnerStatement(connection, statement);
+      ScriptRunner.executeSql(connection, statement);
       return;
     }
     for (boolean isDone = false; !isDone; ) {
       Savepoint start = connection.setSavepoint();
       try {
-        ScriptRunner.executeInnerStatement(connection, statement);
+        ScriptRunner.executeSql(connection, statement);
         isDone = true;
       } catch (SQLException e) {
         ServerErrorMessage error = SqlStates.getServerError(Throwables.getRootCause(e));

@@ -27,7 +27,10 @@ final class ScriptChecks {
   /** The replicated tables, as an SQL array. */
   private final String tableOids;
 
-  private record AccessCounts(long scanCount, long writeCount, long overwriteCount) {}
+  private record AccessCounts(long scanCount, long writeCount) {}
+
+  /** {@code derivesLocalRows} also covers the branches that did not run. */
+  private record Execution(boolean hasScanned, boolean derivesLocalRows) {}
 
   ScriptChecks(Connection connection) throws SQLException {
     this.connection = connection;
@@ -49,23 +52,10 @@ final class ScriptChecks {
       boolean isInnerSelectInto =
           SELECT_INTO.matcher(statement.code()).matches()
               && statements.stream().skip(index + 1L).anyMatch(later -> !later.code().isEmpty());
-      boolean createsTable =
-          isInnerSelectInto || CREATE_TABLE_AS.matcher(statement.code()).matches();
-      if (!createsTable && !QUERY.matcher(statement.code()).matches()) {
-        ScriptRunner.executeSql(connection, statement.text());
-        continue;
-      }
+      String sql =
+          isInnerSelectInto ? ScriptRunner.toInnerStatement(statement.text()) : statement.text();
       boolean derivesLocalRows = derivesLocalRows(statement);
-      AccessCounts before = readAccessCounts();
-      if (isInnerSelectInto) {
-        ScriptRunner.executeInnerStatement(connection, statement.text());
-      } else {
-        ScriptRunner.executeSql(connection, statement.text());
-      }
-      AccessCounts after = readAccessCounts();
-      if (derivesLocalRows
-          || (after.scanCount() > before.scanCount()
-              && (createsTable || after.writeCount() > before.writeCount()))) {
+      if (runStatement(statement, sql).derivesLocalRows() || derivesLocalRows) {
         throw new IllegalArgumentException(
             "a statement reads replicated rows and writes a local table, but an office can run a migration while it lacks those rows; run it as ordinary SQL where the table is needed: "
                 + statement.code().replaceAll("\\s+", " "));
@@ -75,23 +65,38 @@ final class ScriptChecks {
 
   /**
    * Runs an accepted script while replicated rows are absent. The head office cannot see the
-   * accesses of a function or branch that its own rows did not reach.
+   * accesses of dynamic SQL that its own rows did not reach.
    */
   void replayWithoutRows(String script) throws SQLException {
     for (ScriptText.Statement statement : new ScriptText(script).getStatements()) {
-      AccessCounts before = QUERY.matcher(statement.code()).matches() ? readAccessCounts() : null;
-      RestrictedSearchPath.runStatement(connection, statement.text());
-      if (before == null) {
-        continue;
-      }
-      AccessCounts after = readAccessCounts();
-      if (after.scanCount() > before.scanCount()
-          && after.overwriteCount() > before.overwriteCount()) {
+      Execution execution =
+          runStatement(statement, ScriptRunner.toInnerStatement(statement.text()));
+      if (execution.hasScanned() && execution.derivesLocalRows()) {
         throw new IllegalArgumentException(
-            "a statement would update or delete local rows while this office lacks replicated rows that it reads; move those local rows to another table until the migration has run: "
+            "a statement would write a local table while this office lacks replicated rows that it reads; if local rows cause that read, move those local rows to another table until the migration has run, or else rebuild this office: "
                 + statement.code().replaceAll("\\s+", " "));
       }
     }
+  }
+
+  /** {@code sql} is the text with which {@code statement} runs. */
+  private Execution runStatement(ScriptText.Statement statement, String sql) throws SQLException {
+    boolean createsTable =
+        SELECT_INTO.matcher(statement.code()).matches()
+            || CREATE_TABLE_AS.matcher(statement.code()).matches();
+    if (!createsTable && !QUERY.matcher(statement.code()).matches()) {
+      RestrictedSearchPath.runStatement(connection, sql);
+      return new Execution(false, false);
+    }
+    AccessCounts before = readAccessCounts();
+    RestrictedSearchPath.runStatement(connection, sql);
+    AccessCounts after = readAccessCounts();
+    StatementAccesses accesses = new StatementAccesses(connection, tableOids, statement.text());
+    boolean hasScanned = after.scanCount() > before.scanCount();
+    boolean hasWritten = createsTable || after.writeCount() > before.writeCount();
+    return new Execution(
+        hasScanned,
+        accesses.readsReplicatedRows(hasScanned) && (hasWritten || accesses.writesLocalTable()));
   }
 
   /** Unlike the counts, the plan also shows the accesses that no row causes at this office. */
@@ -114,7 +119,7 @@ final class ScriptChecks {
     return Sql.queryOne(
         connection,
         "SELECT * FROM rowship.count_row_accesses(?::pg_catalog.oid[])",
-        row -> new AccessCounts(row.getLong(1), row.getLong(2), row.getLong(3)),
+        row -> new AccessCounts(row.getLong(1), row.getLong(2)),
         tableOids);
   }
 }

@@ -74,8 +74,8 @@ final class ScriptRunner {
   }
 
   /** PL/pgSQL refuses {@code SELECT INTO} only as the last statement of a script. */
-  static void executeInnerStatement(Connection connection, String statement) throws SQLException {
-    executeSql(connection, statement + "\n;SELECT");
+  static String toInnerStatement(String statement) {
+    return statement + "\n;SELECT";
   }
 
   /** A rollback keeps the statements that an earlier attempt at the script has prepared. */

@@ -98,15 +98,22 @@ final class ScriptText {
   }
 
   /** Returns the last index of the comment or quoted token at {@code index}, or else that index. */
-  private static int findTokenEnd(char[] characters, int index) {
+  static int findTokenEnd(char[] characters, int index) {
     return switch (characters[index]) {
       case '\'' -> findStringEnd(characters, index);
-      case '"' -> Parser.parseDoubleQuotes(characters, index);
+      case '"' -> findNameEnd(characters, index);
       case '$' -> Parser.parseDollarQuotes(characters, index);
       case '-' -> Parser.parseLineComment(characters, index);
       case '/' -> findCommentEnd(characters, index);
       default -> index;
     };
+  }
+
+  /** The driver's function ends at a doubled quote. */
+  private static int findNameEnd(char[] characters, int index) {
+    int last = Parser.parseDoubleQuotes(characters, index);
+    boolean isDoubled = last + 1 < characters.length && characters[last + 1] == '"';
+    return isDoubled ? findNameEnd(characters, last + 1) : last;
   }
 
   /** The driver's function takes the asterisk that opens a comment for one that closes it. */
@@ -149,11 +156,16 @@ final class ScriptText {
     } else if (first == '"') {
       return "\"\"";
     }
-    int quoteLength = first == '$' ? token.indexOf('$', 1) + 1 : 1;
-    String content =
-        token.substring(quoteLength, Math.max(quoteLength, token.length() - quoteLength));
-    literals.add(first == '$' ? content : content.replace("''", "'"));
+    literals.add(removeQuotes(token));
     return "''";
+  }
+
+  /** Returns the content of a literal or a quoted name. */
+  static String removeQuotes(String token) {
+    String quote = token.substring(0, token.charAt(0) == '$' ? token.indexOf('$', 1) + 1 : 1);
+    String content =
+        token.substring(quote.length(), Math.max(quote.length(), token.length() - quote.length()));
+    return quote.length() == 1 ? content.replace(quote + quote, quote) : content;
   }
 
   private static boolean isInFunctionBody(CharSequence code) {

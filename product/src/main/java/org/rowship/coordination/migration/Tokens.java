@@ -1,0 +1,126 @@
+package org.rowship.coordination.migration;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.List;
+import org.postgresql.core.Parser;
+
+/** The tokens of SQL or PL/pgSQL code, without comments. An index out of range matches nothing. */
+final class Tokens {
+  private static final Splitter ALTERNATIVES = Splitter.on('|');
+
+  private final List<Token> tokens;
+
+  private enum Kind {
+    WORD,
+    NAME,
+    LITERAL,
+    SYMBOL
+  }
+
+  /** {@code value} has no quotes, and is in lower case for a word. */
+  private record Token(Kind kind, String value) {}
+
+  Tokens(String code) {
+    tokens = new ArrayList<>();
+    char[] characters = code.toCharArray();
+    for (int start = 0, end; start < characters.length; start = end) {
+      char first = characters[start];
+      end = Math.min(ScriptText.findTokenEnd(characters, start) + 1, characters.length);
+      if (end > start + 1) {
+        if (first != '-' && first != '/') {
+          Kind kind = first == '"' ? Kind.NAME : Kind.LITERAL;
+          tokens.add(new Token(kind, ScriptText.removeQuotes(code.substring(start, end))));
+        }
+      } else if (Parser.isIdentifierStartChar(first)) {
+        while (end < characters.length && Parser.isIdentifierContChar(characters[end])) {
+          end++;
+        }
+        String word = Ascii.toLowerCase(code.substring(start, end));
+        if (!(word.equals("e") && code.startsWith("'", end))) {
+          // After a period, a keyword is an ordinary name.
+          tokens.add(
+              new Token(
+                  matches(size() - 1, ".") && isName(size() - 2) ? Kind.NAME : Kind.WORD, word));
+        }
+      } else if (!Character.isWhitespace(first)) {
+        tokens.add(new Token(Kind.SYMBOL, String.valueOf(first)));
+      }
+    }
+  }
+
+  private Tokens(List<Token> tokens) {
+    this.tokens = tokens;
+  }
+
+  int size() {
+    return tokens.size();
+  }
+
+  String getValue(int index) {
+    return tokens.get(index).value();
+  }
+
+  /** Returns true for a keyword too. */
+  boolean isName(int index) {
+    return hasKind(index, Kind.WORD) || hasKind(index, Kind.NAME);
+  }
+
+  boolean isLiteral(int index) {
+    return hasKind(index, Kind.LITERAL);
+  }
+
+  /**
+   * Returns whether the tokens from {@code start} match {@code patterns}, each of which lists
+   * keywords or symbols, separated by {@code |}.
+   */
+  boolean matches(int start, String... patterns) {
+    for (int index = start; index < start + patterns.length; index++) {
+      if (!(hasKind(index, Kind.WORD) || hasKind(index, Kind.SYMBOL))
+          || !Iterables.contains(ALTERNATIVES.split(patterns[index - start]), getValue(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the first match from {@code start} outside parentheses, or else {@link #size}. */
+  int findUnnested(int start, String pattern) {
+    int depth = 0;
+    for (int index = start; index < size(); index++) {
+      if (depth == 0 && matches(index, pattern)) {
+        return index;
+      }
+      depth += matches(index, "(") ? 1 : matches(index, ")") ? -1 : 0;
+    }
+    return size();
+  }
+
+  /** Returns the index after the parentheses that open at {@code index}, or else that index. */
+  int skipParentheses(int index) {
+    return matches(index, "(") ? findUnnested(index + 1, ")") + 1 : index;
+  }
+
+  Tokens slice(int start, int end) {
+    return new Tokens(tokens.subList(start, end));
+  }
+
+  List<Tokens> splitStatements() {
+    List<Tokens> statements = new ArrayList<>();
+    for (int start = 0, end; start < size(); start = end + 1) {
+      end = findUnnested(start, ";");
+      statements.add(slice(start, end));
+    }
+    return statements;
+  }
+
+  List<String> listLiterals() {
+    return tokens.stream().filter(token -> token.kind() == Kind.LITERAL).map(Token::value).toList();
+  }
+
+  private boolean hasKind(int index, Kind kind) {
+    return index >= 0 && index < size() && tokens.get(index).kind() == kind;
+  }
+}
