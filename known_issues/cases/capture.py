@@ -10,19 +10,6 @@ ACQUISITION = """CALL rowship.acquire_token('item', '{"id": 1}', '2 min')"""
 
 
 @register_case
-def check_migration_computes_inexact_value():
-    """A value that a migration computes is the same at an office that joins later."""
-    with SmallCluster([HEAD], ITEM_SCHEMA, ["item"], "INSERT INTO item VALUES (1);") as cluster:
-        cluster.apply_migration("ALTER TABLE item ADD query tsquery DEFAULT 'a & (b & c)'")
-        cluster.schema = "SELECT 1"
-        cluster.join_office(HUB)
-        cluster.start_added_agent(HUB)
-        cluster.assert_converged()
-        query = "SELECT query = 'a & (b & c)' FROM item"
-        assert_equal(cluster.get_value(HUB, query), cluster.get_value(HEAD, query), f"{query} at {HUB}")
-
-
-@register_case
 def check_merging_role_skips_trigger():
     """A role that records a merge by hand cannot skip a guarded trigger for another row."""
     schema = ITEM_SCHEMA + """

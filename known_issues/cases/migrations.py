@@ -40,7 +40,10 @@ def check_migration_branch_copies_no_rows_control():
 def run_column_rename(seeded_kind):
     schema = """CREATE TABLE item (id bigint PRIMARY KEY); CREATE TABLE rate (id bigint PRIMARY KEY, kind text); CREATE TABLE contract (name text);
         CREATE FUNCTION is_contended(kind text) RETURNS boolean LANGUAGE plpgsql
-        AS $$ BEGIN IF kind = 'spot' THEN RETURN false; END IF; RETURN EXISTS (SELECT FROM public.contract WHERE name = kind); END $$;"""
+        AS $$ DECLARE is_listed boolean := false; BEGIN
+          IF kind <> 'spot' THEN EXECUTE 'SELECT count(*) > 0 FROM public.contract WHERE name = ' || quote_literal(kind) INTO is_listed; END IF;
+          RETURN is_listed;
+        END $$;"""
     with SmallCluster(BRANCH[:2], schema, ["item"]) as cluster:
         cluster.run_sql("head", f"INSERT INTO rate VALUES (1, '{seeded_kind}')")
         cluster.run_command("table", "add", "rate", "--token", "--token-condition", "public.is_contended(kind)")
@@ -53,7 +56,7 @@ def run_column_rename(seeded_kind):
 
 @register_case
 def check_condition_branch_reads_renamed_column():
-    """A migration is refused if it renames a column that a token_condition reads in a branch which the first row does not take."""
+    """A migration is refused if it renames a column that a token_condition reads by dynamic SQL in a branch which the first row does not take."""
     run_column_rename("spot")
 
 
