@@ -149,6 +149,8 @@ public final class TestCluster
   /** Creates the cluster with {@code version}. See {@link #upgradeOffice}. */
   public TestCluster startReleased(ReleasedVersion version) throws IOException {
     releasedVersion = version;
+    // The first command builds the release, which must not count toward START_TIMEOUT.
+    ReleasedBuild.runRowship(version, List.of("--version")).assertSuccess();
     return start(
         () -> {
           ClusterOptions options = writeOptions();

@@ -97,7 +97,7 @@ final class SetupIT {
       head.executeAsAdmin(Files.readString(script));
       head.runSetup("init", "--config", network, "--dry-run").assertSuccess();
       head.runSetup("init", "--config", network).assertSuccess();
-      head.startAgent();
+      head.startAgentAndWait();
       joinDepot(head, depot);
       for (TestDatabase office : List.of(head, depot)) {
         office.execute(
@@ -148,7 +148,7 @@ final class SetupIT {
                   head.queryStrings(
                           "SELECT format('Cascade_%s_parent', left(md5('noteparent'), 6))")
                       .get(0)));
-      head.startAgent();
+      head.startAgentAndWait();
       joinDepot(head, depot);
 
       depot.execute(
@@ -166,7 +166,7 @@ final class SetupIT {
           ITEM
               + "CREATE TABLE tag (id serial PRIMARY KEY); CREATE VIEW tag_id AS SELECT id FROM tag");
       head.runSetup("init", "--config", writeNetwork("item")).assertSuccess();
-      head.startAgent();
+      head.startAgentAndWait();
       Path script = directory.resolve("fix.sql");
       head.runCommand("table", "add", "tag", "--fix-script", script)
           .assertFailure(
@@ -202,7 +202,7 @@ final class SetupIT {
       head.executeAsAdmin(
           ITEM + "CREATE TABLE tag (id serial PRIMARY KEY); INSERT INTO item (name) VALUES ('a')");
       head.runSetup("init", "--config", writeNetwork("item")).assertSuccess();
-      head.startAgent();
+      head.startAgentAndWait();
       Path script = directory.resolve("fix.sql");
       head.runCommand("table", "add", "tag", "--fix-script", script).assertFailure("TYPE bigint");
       applyMigration(head, Files.readString(script));

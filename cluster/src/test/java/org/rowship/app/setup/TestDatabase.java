@@ -1,5 +1,8 @@
 package org.rowship.app.setup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.rowship.testing.Waits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -74,6 +77,12 @@ final class TestDatabase implements AutoCloseable {
 
   void startAgent() throws IOException {
     agent = CommandResult.startAgent(directory, directory.resolve("agent.log"));
+  }
+
+  /** Starts the agent, and waits until it serves commands. */
+  void startAgentAndWait() throws IOException {
+    startAgent();
+    Waits.waitUntilAsserted(() -> assertThat(runCommand("status", "--json").stdout()).contains("\"offices\""));
   }
 
   @Override
