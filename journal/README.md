@@ -171,6 +171,8 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [C31](bug-C31-expired-tree-row.md): a saved row of `tree.json` outlived its change.
 - [C50](bug-C50-script-parts.md): the head office accepted a script that no other office could parse.
 - [C32](bug-C32-upgrade-under-load.md): the upgrade never ended beside overlapping transactions.
+- [C150](bug-C150-agent-exit-beside-upgrade.md): an agent exited if it started during `rowship upgrade`.
+- [X150](bug-X150-conflict-column.md): the changelog omitted a new column of `rowship.conflict`.
 - [C33](bug-C33-upgrade-of-restored-dump.md): a restored dump of 0.2.0 could not be upgraded.
 - [W1](bug-W1-trigger-reads-stale-row.md): a replica trigger read stale rows.
 - [W2](bug-W2-merge-hides-row.md): a merge in place hid an existing row from writers.

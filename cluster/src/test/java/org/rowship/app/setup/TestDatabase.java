@@ -2,7 +2,6 @@ package org.rowship.app.setup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.rowship.testing.Waits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -13,6 +12,7 @@ import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** A further database on an office's server, with an office directory and an agent. */
 final class TestDatabase implements AutoCloseable {
@@ -82,7 +82,8 @@ final class TestDatabase implements AutoCloseable {
   /** Starts the agent, and waits until it serves commands. */
   void startAgentAndWait() throws IOException {
     startAgent();
-    Waits.waitUntilAsserted(() -> assertThat(runCommand("status", "--json").stdout()).contains("\"offices\""));
+    Waits.waitUntilAsserted(
+        () -> assertThat(runCommand("status", "--json").stdout()).contains("\"offices\""));
   }
 
   @Override

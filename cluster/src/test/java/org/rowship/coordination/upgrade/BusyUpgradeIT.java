@@ -1,17 +1,21 @@
 package org.rowship.coordination.upgrade;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** The upgrade from 0.2.0 ends although applications never leave its objects unlocked. */
 class BusyUpgradeIT {
@@ -22,6 +26,31 @@ class BusyUpgradeIT {
       BEGIN; INSERT INTO item VALUES (nextval('item_id_seq'), gen_random_uuid());
       SELECT count(*) FROM rowship.conflict; SELECT pg_sleep(%s); COMMIT
       """;
+
+  @Test
+  void agentWaitsWhileTheUpgradeCommandHasTheDatabase() throws Exception {
+    try (TestCluster cluster =
+        new TestCluster("head: {id: 1}", "item: {}", SCHEMA)
+            .startReleased(ReleasedVersion.FORMAT_2)) {
+      cluster.kill("head", ProcessKind.AGENT);
+      FutureTask<Void> agentStart =
+          new FutureTask<>(
+              () -> {
+                cluster.start("head", ProcessKind.AGENT);
+                return null;
+              });
+      try (Connection upgradeConnection = cluster.connectAsAdmin("head")) {
+        Sql.execute(
+            upgradeConnection, "SELECT pg_advisory_lock('rowship.local_state'::regclass::int, 0)");
+        new Thread(agentStart).start();
+        Waits.waitUntilAsserted(
+            () -> assertThat(cluster.readAgentLog("head")).contains("running on this database"));
+      }
+
+      agentStart.get();
+      cluster.runCommand("wait", "--timeout", "2m").assertSuccess();
+    }
+  }
 
   @Test
   void upgradesBesideOverlappingTransactionsAndReceiptCalls() throws Exception {

@@ -23,6 +23,9 @@ public final class Agent {
   private final ContinuityProof continuity = new ContinuityProof();
   private @Nullable String lastFailure;
 
+  /** Until it is set, the holder of the database's claim can be {@code rowship upgrade}. */
+  private boolean isUpgraded;
+
   public Agent(OfficeDirectory directory) {
     this.directory = directory;
   }
@@ -43,7 +46,7 @@ public final class Agent {
       Throwable failure = runSession(operations);
       if (failure instanceof FatalAgentException fatal) {
         throw fatal;
-      } else if (isFirstSession && DatabaseClaim.isRefusal(failure)) {
+      } else if (isFirstSession && isUpgraded && DatabaseClaim.isRefusal(failure)) {
         throw new FatalAgentException(String.valueOf(failure.getMessage()));
       }
       // A database that is down is polled often. Any other cause that repeats is unlikely to pass.
@@ -68,6 +71,7 @@ public final class Agent {
             LOG.info(state);
             operations.getAdmin().setUnavailableCause(state);
           });
+      isUpgraded = true;
       Session session = new Session(directory, operations.getAdmin(), continuity, tasks);
       operations.attachSession(session);
       return tasks.awaitFailure();

@@ -20,10 +20,8 @@ final class DatabaseClaim {
   private static final class RefusalException extends SQLException {
     private static final long serialVersionUID = 1;
 
-    RefusalException() {
-      super(
-          "another agent is already running on this database; stop it first",
-          SqlStates.LOCK_NOT_AVAILABLE);
+    RefusalException(String message) {
+      super(message, SqlStates.LOCK_NOT_AVAILABLE);
     }
   }
 
@@ -41,7 +39,10 @@ final class DatabaseClaim {
     requireSafeSettings(connection);
     checkOfficeId(connection, officeId);
     if (!AgentLock.tryAcquire(connection)) {
-      throw new RefusalException();
+      throw new RefusalException(
+          StoredFormat.needsUpgrade(connection)
+              ? "an upgrade or an agent of an earlier release is running on this database; wait for the upgrade, or stop that agent"
+              : "another agent is already running on this database; stop it first");
     }
     // A backend of a killed agent could otherwise commit after this agent has read its progress.
     while (!Sql.query(
