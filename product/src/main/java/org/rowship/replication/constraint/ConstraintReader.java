@@ -29,12 +29,13 @@ final class ConstraintReader {
 
   /**
    * A unique index compares with the equality of its B-tree operator class, which is strategy 3. A
-   * domain does not match {@code anyenum}; CASE has its base type, and the planner removes it.
+   * domain does not match {@code anyenum}; CASE has its base type, and the planner removes it. An operator class also accepts binary-coercible types, whose own equality can differ.
    */
   private static final String INDEXES =
       """
-      SELECT ARRAY(SELECT format(CASE o.opcintype WHEN 'anyenum'::regtype THEN '(CASE WHEN true THEN %%s END)' ELSE '(%%s)' END,
-            pg_get_indexdef(i.indexrelid, n, false)) || %s
+      SELECT ARRAY(SELECT format(CASE WHEN o.opcintype = 'anyenum'::regtype THEN '(CASE WHEN true THEN %%s END)'
+              WHEN EXISTS (SELECT FROM pg_cast WHERE casttarget = o.opcintype AND castmethod = 'b' AND castcontext = 'i') THEN '((%%s)::%%s)' ELSE '(%%s)' END,
+            pg_get_indexdef(i.indexrelid, n, false), format_type(o.opcintype, -1)) || %s
           FROM generate_series(1, i.indnkeyatts) n JOIN pg_opclass o ON o.oid = i.indclass[n - 1] ORDER BY n),
         ARRAY(SELECT %s FROM generate_series(1, i.indnkeyatts) n JOIN pg_opclass o ON o.oid = i.indclass[n - 1]
           LEFT JOIN pg_amop a ON (a.amopfamily, a.amoplefttype, a.amoprighttype, a.amopstrategy) = (o.opcfamily, o.opcintype, o.opcintype, 3)
