@@ -86,6 +86,7 @@ DECLARE
   names text;
   literals text;
   assignments text;
+  row_count bigint;
 BEGIN
   SELECT string_agg(quote_ident(v.key), ', '), string_agg(quote_nullable(v.value), ', '),
     string_agg(format('%I = %L', v.key, v.value), ', ') FILTER (WHERE NOT write_row.key ? v.key)
@@ -96,6 +97,14 @@ BEGIN
     EXECUTE format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)', relation, names, literals);
   ELSIF assignments IS NOT NULL THEN
     EXECUTE format('UPDATE %s t SET %s WHERE %s', relation, assignments, rowship.get_key_condition(relation, key));
+  ELSE
+    RETURN;
+  END IF;
+  GET DIAGNOSTICS row_count = ROW_COUNT;
+  -- A trigger may skip a write that changes nothing, or perform it itself.
+  IF row_count = 0 AND (rowship.get_differing_columns(relation, key, exact_values)
+      OPERATOR(pg_catalog.&&) ARRAY(SELECT pg_catalog.jsonb_object_keys(exact_values))) IS NOT FALSE THEN
+    RAISE triggered_action_exception USING MESSAGE = format('a trigger on %s skipped the write of the loser with the key %s', relation, key);
   END IF;
 END $$;
 

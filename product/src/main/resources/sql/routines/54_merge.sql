@@ -137,8 +137,8 @@ BEGIN
   END IF;
   PERFORM rowship.check_merge_columns(conflict.relation, ARRAY(SELECT jsonb_object_keys("values")));
   FOR target IN SELECT *, ("values" -> name)::text AS value FROM rowship.get_columns(conflict.relation) WHERE "values" ? name LOOP
-    -- A value that is one side's JSON stands for that side's exact value.
-    IF target.value = (winner -> target.name)::text AND target.value <> 'null' THEN
+    -- A value that is one side's JSON stands for that side's exact value. A null of both is the loser's.
+    IF target.value = (winner -> target.name)::text AND (target.value <> 'null' OR (conflict.losing_row -> target.name)::text <> 'null') THEN
       kept_columns := kept_columns || target.name;
       CONTINUE;
     ELSIF target.value = (conflict.losing_row -> target.name)::text THEN

@@ -25,9 +25,12 @@ class ResolutionIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "item: {}\naccount: {}\ninvoice: {}\ndrawing: {}\nlabel: {}",
+              "item: {}\naccount: {}\ninvoice: {}\ndrawing: {}\nlabel: {}\nparcel: {}",
               """
       CREATE TABLE item (id int PRIMARY KEY, note text);
+      CREATE TABLE parcel (id int PRIMARY KEY, stage int, layout jsonb);
+      CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+      CREATE TRIGGER skip_row BEFORE UPDATE ON parcel FOR EACH ROW WHEN (NEW.stage <= OLD.stage) EXECUTE FUNCTION skip_row();
       CREATE TABLE account (id int PRIMARY KEY, email text UNIQUE, phone text UNIQUE);
       CREATE TABLE invoice (id int PRIMARY KEY, account_id int REFERENCES account ON DELETE CASCADE,
         corrected_id int REFERENCES invoice ON DELETE CASCADE);
@@ -56,6 +59,26 @@ class ResolutionIT {
         cluster,
         "UPDATE item SET note = 'loser' WHERE " + condition,
         "UPDATE item SET note = 'winner' WHERE " + condition);
+  }
+
+  @Test
+  void loserThatATriggerSkipsIsNotRecordedAsKept() throws Exception {
+    editConcurrently(cluster, "INSERT INTO parcel VALUES (1, 1), (2, 3)", "INSERT INTO parcel VALUES (1, 2), (2, 2)");
+    cluster.execute("head", "UPDATE parcel SET stage = 3 WHERE id = 2");
+
+    assertRefused(cluster, "head", resolveConflict("parcel", 1, "loser"), "09000", "skipped the write");
+    cluster.execute("head", resolveConflict("parcel", 2, "loser"));
+
+    assertThat(cluster.queryString("head", selectConflict("parcel", 2, "kept"))).isEqualTo("loser");
+  }
+
+  @Test
+  void mergeKeepsTheJsonNullOfTheWinner() throws Exception {
+    editConcurrently(cluster, "INSERT INTO parcel VALUES (3, NULL, '1')", "INSERT INTO parcel VALUES (3, NULL, 'null')");
+
+    cluster.execute("head", selectConflict("parcel", 3, "rowship.merge_conflict(conflict_id, winning_change, winning_row - 'id')"));
+
+    assertThat(cluster.queryString("head", "SELECT layout FROM parcel WHERE id = 3")).isEqualTo("null");
   }
 
   @Test
