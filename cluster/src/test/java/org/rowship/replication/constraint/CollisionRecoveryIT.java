@@ -1,5 +1,9 @@
 package org.rowship.replication.constraint;
 
+import org.rowship.platform.database.Sql;
+import java.sql.Connection;
+import java.util.List;
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertRefused;
@@ -18,9 +22,15 @@ class CollisionRecoveryIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "parcel: {}\nroster: {}\nstop: {}\nlabel: {}\nrate: {}\nbooking: {}\nslot: {}\nline: {}\nscan: {}\nstock: {}",
+              "parcel: {}\nroster: {}\nstop: {}\nlabel: {}\nrate: {}\nbooking: {}\nslot: {}\nline: {}\nscan: {}\nstock: {}\ntag: {}\nvisit: {}",
               """
           CREATE TABLE parcel (id int PRIMARY KEY, code text UNIQUE, weight int);
+          CREATE TABLE tag (id int PRIMARY KEY, code varchar); CREATE UNIQUE INDEX ON tag (code bpchar_ops);
+          CREATE TABLE visit (id int PRIMARY KEY, position int UNIQUE);
+          CREATE FUNCTION await_release() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN WHILE NOT pg_try_advisory_xact_lock(130) LOOP PERFORM pg_sleep(0.05); END LOOP; RETURN NULL; END';
+          CREATE TRIGGER await_release AFTER DELETE ON visit FOR EACH ROW WHEN (rowship.is_internal_write()) EXECUTE FUNCTION await_release();
+          ALTER TABLE visit ENABLE REPLICA TRIGGER await_release;
           CREATE TYPE shift AS ENUM ('early', 'late');
           CREATE DOMAIN required_shift AS shift NOT NULL;
           CREATE TABLE roster (id int PRIMARY KEY, shift required_shift UNIQUE);
@@ -58,6 +68,38 @@ class CollisionRecoveryIT {
         cluster,
         "SELECT id FROM parcel WHERE id - " + minId + " BETWEEN 0 AND 9 ORDER BY id",
         expectedIds);
+  }
+
+  @Test
+  void rowsCollideByTheOperatorClassOfTheirIndex() throws Exception {
+    editConcurrently(cluster, "INSERT INTO tag VALUES (1, 'a')", "INSERT INTO tag VALUES (2, 'a ')");
+
+    assertEverywhere(cluster, "SELECT id FROM tag", "2");
+  }
+
+  /** A temporary value of row 1 evicts row 2, which returns in the same transaction. */
+  @Test
+  void writerFindsARowThatOneTransactionEvictsAndReturns() throws Exception {
+    String hasSession = "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = '%s'";
+    cluster.execute("depot", "INSERT INTO visit VALUES (1, 1)");
+    cluster.waitUntilConverged();
+    cluster.cutLink("depot");
+    cluster.execute("head", "INSERT INTO visit VALUES (2, 2)");
+    cluster.execute("depot", "BEGIN; UPDATE visit SET position = 2; UPDATE visit SET position = 3; COMMIT");
+    FutureTask<List<String>> writer =
+        new FutureTask<>(() -> cluster.queryStrings("head", "SELECT id FROM visit WHERE id = 2 FOR UPDATE"));
+
+    try (Connection gate = cluster.connect("head")) {
+      Sql.execute(gate, "SELECT pg_advisory_lock(130)");
+      cluster.healLink("depot");
+      cluster.waitUntilValue("head", hasSession.formatted("PgSleep"), "t");
+      new Thread(writer).start();
+      cluster.waitUntilValue("head", hasSession.formatted("transactionid"), "t");
+    }
+
+    assertThat(writer.get()).containsExactly("2");
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT position FROM visit ORDER BY id", "3", "2");
   }
 
   @Test

@@ -22,6 +22,7 @@ public final class Constraints {
   private final int officeId;
   private final AppliedVersionVector applied;
   private final Set<Integer> collidingChannels = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Set<Integer>> lockedTableIdsByChannel = new ConcurrentHashMap<>();
   private final DependencyVectorWaits waits = new DependencyVectorWaits();
   private volatile Definitions definitions;
 
@@ -81,8 +82,10 @@ public final class Constraints {
       AwaitedDependencies.addMissing(
           connection, dependencyVector, applied.get().union(versionVector));
     }
-    return new TransactionChecks(
+    TransactionChecks checks = new TransactionChecks(
         this, connection, getDefinitions(connection, catalog), versionVector, dependencyVector);
+    checks.repeatTableLocks();
+    return checks;
   }
 
   /** After a collision, the next batches of the same channels are applied in order. */
@@ -129,6 +132,11 @@ public final class Constraints {
   /** Returns the channels whose next batch is applied in order. */
   Set<Integer> getCollidingChannels() {
     return collidingChannels;
+  }
+
+  /** Returns the tables that each channel's next batch locks before it writes. */
+  Map<Integer, Set<Integer>> getLockedTableIdsByChannel() {
+    return lockedTableIdsByChannel;
   }
 
   /** See {@link DependencyVectorWaits#setBlockingChannels}. */

@@ -44,6 +44,8 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
 
   private static final String TRIGGERED_DATA_CHANGE = "27000";
 
+  private static final int MAX_TRACKED_REMOVAL_COUNT = 10_000;
+
   private final Connection connection;
   private final TableConstraints table;
   private final DependencyVector dependencyVector;
@@ -53,6 +55,7 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
   private final ViolationStore violations;
   private final PendingChecks checks;
   private final Set<RowKey> evictedDuplicates = new HashSet<>();
+  private final List<RowKey> removedKeys = new ArrayList<>();
   private @Nullable Comparator<Change> rank;
 
   /**
@@ -123,8 +126,15 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
     checks.addRemovedReferences(table, deletes, dependencyVector);
     InternalWrite.REMOVAL.runMarked(
         connection, () -> checkUnchanged(rows.deleteRows(deletes).isEmpty()));
+    deletes.stream().limit(MAX_TRACKED_REMOVAL_COUNT - removedKeys.size()).forEach(delete -> removedKeys.add(delete.key()));
     tombstones.writeTombstones(winners);
     violations.insertEntries(winners, dependencyVector);
+  }
+
+  /** Returns false only if no row that it has removed is in the table again. */
+  boolean mayHaveReinserted() throws SQLException {
+    List<Change> keys = removedKeys.stream().map(key -> Change.ofKey(key, table.schemaVersion().id())).toList();
+    return keys.size() == MAX_TRACKED_REMOVAL_COUNT || !rows.readStamps(keys, false).isEmpty();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.rowship.replication.constraint;
 
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -242,11 +243,46 @@ public final class TransactionChecks {
       evictor.settleEvictions(
           ViolationStore.Scope.NEW, constraints.getApplied().union(versionVector));
     }
+    lockReinsertedTables();
+  }
+
+  /**
+   * A writer that waits for a row that this transaction evicts and inserts again would find it
+   * deleted. It holds a lock on the table, so this fails, and the next attempt locks the table first.
+   */
+  private void lockReinsertedTables() throws SQLException {
+    Set<Integer> tableIds = new TreeSet<>();
+    for (Map.Entry<Integer, Evictor> evictor : evictors.entrySet()) {
+      if (evictor.getValue().mayHaveReinserted()) {
+        tableIds.add(evictor.getKey());
+      }
+    }
+    if (!tableIds.isEmpty()) {
+      channels.forEach(channel -> constraints.getLockedTableIdsByChannel().put(channel, tableIds));
+      lockTables(tableIds);
+    }
+  }
+
+  /** Takes the table locks that the last attempt of the transaction's channels has needed. */
+  void repeatTableLocks() throws SQLException {
+    for (int channel : channels) {
+      lockTables(constraints.getLockedTableIdsByChannel().getOrDefault(channel, Set.of()));
+    }
+  }
+
+  private void lockTables(Set<Integer> tableIds) throws SQLException {
+    for (int tableId : tableIds) {
+      TableConstraints table = definitions.tables().get(tableId);
+      if (table != null) {
+        Sql.execute(connection, "LOCK TABLE " + table.schemaVersion().tableName() + " IN EXCLUSIVE MODE");
+      }
+    }
   }
 
   public void recordCommit() {
     if (!channels.isEmpty()) {
       constraints.recordCommit(channels);
+      constraints.getLockedTableIdsByChannel().keySet().removeAll(channels);
       if (expectsCollision && !hasCollided) {
         constraints.getCollidingChannels().removeAll(channels);
       }
