@@ -174,6 +174,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [C150](bug-C150-agent-exit-beside-upgrade.md): an agent exited if it started during `rowship upgrade`.
 - [X150](bug-X150-conflict-column.md): the changelog omitted a new column of `rowship.conflict`.
 - [C33](bug-C33-upgrade-of-restored-dump.md): a restored dump of 0.2.0 could not be upgraded.
+- [C130](bug-C130-operator-class-collision.md): a collision under another type's operator class blocked both channels.
 - [W1](bug-W1-trigger-reads-stale-row.md): a replica trigger read stale rows.
 - [W2](bug-W2-merge-hides-row.md): a merge in place hid an existing row from writers.
 - [W3](bug-W3-false-receipts.md): receipts confirmed what the destination lacked, and denied what it had.
@@ -213,6 +214,8 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W51](bug-W51-temporary-table-name.md): a temporary table's name made valid writes fail.
 - [W52](bug-W52-sequence-increment.md): a migration's sequence increment took effect one call late.
 - [W71](bug-W71-moved-replaced-row.md): a conflict whose token had moved showed no replaced row.
+- [W130](bug-W130-replay-hides-row.md): a replayed transaction hid an existing row from a writer.
+- [W131](bug-W131-skipped-resolution.md): a resolution or merge did not store what it said.
 - [W100](bug-W100-uninstall-dry-run.md): `uninstall --dry-run` passed where the real run failed.
 - [W101](bug-W101-nested-xml-comparison.md): `verify` reported equal XML values as different from those of a 0.2.0 office.
 - [W140](bug-W140-damaged-segment.md): a damaged segment gave other offices a wrong value, or stopped its channel (C12).

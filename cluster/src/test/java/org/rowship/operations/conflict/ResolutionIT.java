@@ -63,10 +63,14 @@ class ResolutionIT {
 
   @Test
   void loserThatATriggerSkipsIsNotRecordedAsKept() throws Exception {
-    editConcurrently(cluster, "INSERT INTO parcel VALUES (1, 1), (2, 3)", "INSERT INTO parcel VALUES (1, 2), (2, 2)");
+    editConcurrently(
+        cluster,
+        "INSERT INTO parcel VALUES (1, 1), (2, 3)",
+        "INSERT INTO parcel VALUES (1, 2), (2, 2)");
     cluster.execute("head", "UPDATE parcel SET stage = 3 WHERE id = 2");
 
-    assertRefused(cluster, "head", resolveConflict("parcel", 1, "loser"), "09000", "skipped the write");
+    assertRefused(
+        cluster, "head", resolveConflict("parcel", 1, "loser"), "09000", "skipped the write");
     cluster.execute("head", resolveConflict("parcel", 2, "loser"));
 
     assertThat(cluster.queryString("head", selectConflict("parcel", 2, "kept"))).isEqualTo("loser");
@@ -74,11 +78,20 @@ class ResolutionIT {
 
   @Test
   void mergeKeepsTheJsonNullOfTheWinner() throws Exception {
-    editConcurrently(cluster, "INSERT INTO parcel VALUES (3, NULL, '1')", "INSERT INTO parcel VALUES (3, NULL, 'null')");
+    editConcurrently(
+        cluster,
+        "INSERT INTO parcel VALUES (3, NULL, '1')",
+        "INSERT INTO parcel VALUES (3, NULL, 'null')");
 
-    cluster.execute("head", selectConflict("parcel", 3, "rowship.merge_conflict(conflict_id, winning_change, winning_row - 'id')"));
+    cluster.execute(
+        "head",
+        selectConflict(
+            "parcel",
+            3,
+            "rowship.merge_conflict(conflict_id, winning_change, winning_row - 'id')"));
 
-    assertThat(cluster.queryString("head", "SELECT layout FROM parcel WHERE id = 3")).isEqualTo("null");
+    assertThat(cluster.queryString("head", "SELECT layout FROM parcel WHERE id = 3"))
+        .isEqualTo("null");
   }
 
   @Test

@@ -1,19 +1,19 @@
 package org.rowship.replication.constraint;
 
-import org.rowship.platform.database.Sql;
-import java.sql.Connection;
-import java.util.List;
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertRefused;
 import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
 
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.operations.conflict.ConcurrentEdits;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
 /** Unusual rows and constraints block no channel, and many collisions cost linear work. */
@@ -72,7 +72,8 @@ class CollisionRecoveryIT {
 
   @Test
   void rowsCollideByTheOperatorClassOfTheirIndex() throws Exception {
-    editConcurrently(cluster, "INSERT INTO tag VALUES (1, 'a')", "INSERT INTO tag VALUES (2, 'a ')");
+    editConcurrently(
+        cluster, "INSERT INTO tag VALUES (1, 'a')", "INSERT INTO tag VALUES (2, 'a ')");
 
     assertEverywhere(cluster, "SELECT id FROM tag", "2");
   }
@@ -85,9 +86,11 @@ class CollisionRecoveryIT {
     cluster.waitUntilConverged();
     cluster.cutLink("depot");
     cluster.execute("head", "INSERT INTO visit VALUES (2, 2)");
-    cluster.execute("depot", "BEGIN; UPDATE visit SET position = 2; UPDATE visit SET position = 3; COMMIT");
+    cluster.execute(
+        "depot", "BEGIN; UPDATE visit SET position = 2; UPDATE visit SET position = 3; COMMIT");
     FutureTask<List<String>> writer =
-        new FutureTask<>(() -> cluster.queryStrings("head", "SELECT id FROM visit WHERE id = 2 FOR UPDATE"));
+        new FutureTask<>(
+            () -> cluster.queryStrings("head", "SELECT id FROM visit WHERE id = 2 FOR UPDATE"));
 
     try (Connection gate = cluster.connect("head")) {
       Sql.execute(gate, "SELECT pg_advisory_lock(130)");

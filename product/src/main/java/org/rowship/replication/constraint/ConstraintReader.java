@@ -29,7 +29,8 @@ final class ConstraintReader {
 
   /**
    * A unique index compares with the equality of its B-tree operator class, which is strategy 3. A
-   * domain does not match {@code anyenum}; CASE has its base type, and the planner removes it. An operator class also accepts binary-coercible types, whose own equality can differ.
+   * domain does not match {@code anyenum}; CASE has its base type, and the planner removes it. An
+   * operator class also accepts binary-coercible types, whose own equality can differ.
    */
   private static final String INDEXES =
       """

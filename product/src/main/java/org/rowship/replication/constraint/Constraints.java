@@ -82,8 +82,9 @@ public final class Constraints {
       AwaitedDependencies.addMissing(
           connection, dependencyVector, applied.get().union(versionVector));
     }
-    TransactionChecks checks = new TransactionChecks(
-        this, connection, getDefinitions(connection, catalog), versionVector, dependencyVector);
+    TransactionChecks checks =
+        new TransactionChecks(
+            this, connection, getDefinitions(connection, catalog), versionVector, dependencyVector);
     checks.repeatTableLocks();
     return checks;
   }

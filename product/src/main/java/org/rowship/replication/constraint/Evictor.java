@@ -126,14 +126,17 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
     checks.addRemovedReferences(table, deletes, dependencyVector);
     InternalWrite.REMOVAL.runMarked(
         connection, () -> checkUnchanged(rows.deleteRows(deletes).isEmpty()));
-    deletes.stream().limit(MAX_TRACKED_REMOVAL_COUNT - removedKeys.size()).forEach(delete -> removedKeys.add(delete.key()));
+    deletes.stream()
+        .limit(MAX_TRACKED_REMOVAL_COUNT - removedKeys.size())
+        .forEach(delete -> removedKeys.add(delete.key()));
     tombstones.writeTombstones(winners);
     violations.insertEntries(winners, dependencyVector);
   }
 
   /** Returns false only if no row that it has removed is in the table again. */
   boolean mayHaveReinserted() throws SQLException {
-    List<Change> keys = removedKeys.stream().map(key -> Change.ofKey(key, table.schemaVersion().id())).toList();
+    List<Change> keys =
+        removedKeys.stream().map(key -> Change.ofKey(key, table.schemaVersion().id())).toList();
     return keys.size() == MAX_TRACKED_REMOVAL_COUNT || !rows.readStamps(keys, false).isEmpty();
   }
 

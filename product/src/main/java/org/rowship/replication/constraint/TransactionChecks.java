@@ -1,6 +1,5 @@
 package org.rowship.replication.constraint;
 
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -248,7 +248,8 @@ public final class TransactionChecks {
 
   /**
    * A writer that waits for a row that this transaction evicts and inserts again would find it
-   * deleted. It holds a lock on the table, so this fails, and the next attempt locks the table first.
+   * deleted. It holds a lock on the table, so this fails, and the next attempt locks the table
+   * first.
    */
   private void lockReinsertedTables() throws SQLException {
     Set<Integer> tableIds = new TreeSet<>();
@@ -274,7 +275,8 @@ public final class TransactionChecks {
     for (int tableId : tableIds) {
       TableConstraints table = definitions.tables().get(tableId);
       if (table != null) {
-        Sql.execute(connection, "LOCK TABLE " + table.schemaVersion().tableName() + " IN EXCLUSIVE MODE");
+        Sql.execute(
+            connection, "LOCK TABLE " + table.schemaVersion().tableName() + " IN EXCLUSIVE MODE");
       }
     }
   }
