@@ -12,3 +12,6 @@
 The hub cannot tell a reboot from a restore, after which only that depot may have its later release or edits. A new epoch from the
 head office would outrank those saved edits, and the holder would continue from a stale row. That trades a second history of the row
 for availability, so it was not built. `office vouch` remains the override.
+
+No local evidence helps. A copy of a cleanly stopped disk has the same bytes as that disk, and between the copy and its restore the hub can have run
+with only that depot connected. Its parent then has the same state in both histories.

@@ -30,5 +30,20 @@ had written over 1,024 rows.
 | One row | 265, 250, 209 | 199, 260, 253 | 281, 207, 288 |
 | One row with `RETURNING` | 259, 230, 232 | 280, 288, 251 | 266, 234, 262 |
 
-**Open.** A delete by the same statement has no tombstone yet, and a concurrent one can commit between the lookup and the index insert.
-`RETURNING` is computed before any trigger that could know. A function that a plain `INSERT` calls is not searched.
+## Deletes without a visible tombstone, and functions
+
+**Cause.** A delete by the same statement has no tombstone yet, and a concurrent one can commit between the lookup and the index insert. The text
+of a function that a plain `INSERT` calls was not searched.
+
+**Fix.** While a delete of the table awaits its capture, or if the statement names `_version`, an insert also looks for its key's row in the statement's
+snapshot. The trigger's call stack shows a nested statement, which then always looks up the tombstone.
+
+**Rejected, not built.** Reading the table for each insert with `RETURNING`, which could lock all partitions for each insert of an ORM.
+
+**Tests.** The other `CaptureSessionIT.returningGivesTheStoredVersion` tests.
+
+**Cost.** Each row of a plain insert reads its call stack, which took 0.6, 0.8 and 1.3 microseconds in three runs of a separate function on a loaded host.
+The other checks were not measured.
+
+**Open.** The stamp is computed before the insert has waited for a concurrent transaction, whose own inserts and updates of the key are invisible until then.
+A function's statement no longer sees a row that the calling statement has deleted. A protected row over an unprotected one must keep version 1 for the token guard.

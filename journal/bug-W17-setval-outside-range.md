@@ -1,13 +1,16 @@
 # W17: Django's `loaddata` fails on a key's sequence (open)
 
 **Found by** the tester of clients. `loaddata` ends with `setval(sequence, max(id))`, which fails with `22003` and rolls back. Release
-0.2.0 did so for `bigserial`, and the fix of [L7](bug-L7-sequence-ranges.md) extends it to identity keys.
+0.2.0 did so for `bigserial`, and the fix of [L7](bug-L7-sequence-ranges.md) extends it to identity keys. For those it is a regression: the case passes on 0.2.0,
+whose identity sequences gave each office the same values.
 
 **Cause.** The range is the sequence's bounds. Without them, that call would move the sequence into another office's keys.
 
 | Not built | Why |
 |---|---|
 | A second, unbounded sequence for `pg_get_serial_sequence` | Programs also call `nextval` on that name, and would get another office's keys |
+| A sequence that the column does not own, so that `pg_get_serial_sequence` is null | `nextval` of that name would return null |
+| No bounds, and a trigger that refuses the keys drawn after such a `setval` | A sequence does not show which values it gave. A pool's reserved keys and keys for other tables would pass, and replace unrelated rows |
 
 The manual shows how to remove the range where nothing calls `nextval`, and `SequenceRangeIT.sequenceThatIsDeclaredLocalAcceptsAnyKey` runs that.
 

@@ -30,10 +30,10 @@ def check_merging_role_skips_trigger():
 
 @register_case
 def check_returning_version_of_replaced_row():
-    """`RETURNING _version` is the stored version if the statement also deletes the key."""
+    """A function's `RETURNING _version` is the stored version if the calling statement deletes the key."""
     with SmallCluster([HEAD], ITEM_SCHEMA, ["item"], "INSERT INTO item VALUES (1);") as cluster:
-        returned_version = cluster.get_value(
-            HEAD, "WITH removed AS (DELETE FROM item RETURNING id) INSERT INTO item SELECT id FROM removed RETURNING _version")
+        cluster.run_sql(HEAD, "CREATE FUNCTION insert_item(bigint) RETURNS bigint LANGUAGE sql AS 'INSERT INTO item VALUES ($1) RETURNING _version'")
+        returned_version = cluster.get_value(HEAD, "DELETE FROM item RETURNING insert_item(id)")
         assert_equal(returned_version, cluster.get_value(HEAD, "SELECT _version FROM item"), "the returned version")
 
 

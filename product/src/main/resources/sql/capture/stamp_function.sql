@@ -30,8 +30,8 @@ BEGIN
   END IF;
 END $rowship$;
 
--- Stamps a row whose key is updated as the successor of the row that its statement has taken from that key, which has no
--- tombstone yet. IMMUTABLE makes PL/pgSQL call it without a new snapshot, so it sees the table as that statement does.
+-- Stamps a row with a new key as the successor of the row that its statement or a concurrent one has taken from that key, which has no
+-- visible tombstone yet. IMMUTABLE makes PL/pgSQL call it without a new snapshot, so it sees the table as that statement does.
 CREATE OR REPLACE FUNCTION rowship.look_up_freed_key_${table_id}(INOUT NEW record)
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $rowship$
 DECLARE
@@ -53,6 +53,8 @@ LANGUAGE plpgsql SECURITY DEFINER ${stamp_settings} AS $rowship$
 DECLARE
   drawn_counter bigint;
   unused_result bigint;
+  needs_lookup boolean;
+  call_stack pg_catalog.text;
 BEGIN
   ${record_delete}
   -- OLD is null in an insert.
@@ -94,12 +96,17 @@ BEGIN
     -- The lookup only saves a restamp, which resets the session's plans, takes predicate locks and runs the table's functions.
     -- After a key change it would also check unchanged foreign keys, and a row trigger would restamp each row separately.
     -- The token guard takes version 1 for a key that had no tombstone.
-    IF ${has_tokens} OR NEW._counter OPERATOR(pg_catalog.<>) drawn_counter OR rowship.has_replica_triggers(${relations})
-      OR rowship.has_table_functions(${relations}) OR rowship.is_lookup_useful(drawn_counter) THEN
-      NEW := rowship.look_up_base_${table_id}(NEW);
+    needs_lookup := ${has_tokens} OR NEW._counter OPERATOR(pg_catalog.<>) drawn_counter OR rowship.has_replica_triggers(${relations})
+      OR rowship.has_table_functions(${relations}) OR rowship.is_lookup_useful(drawn_counter);
+    IF needs_lookup IS NOT TRUE THEN
+      GET DIAGNOSTICS call_stack = PG_CONTEXT;
+      needs_lookup := rowship.is_nested_statement(call_stack);
     END IF;
-    IF OLD._version IS NOT NULL THEN
-      NEW := rowship.look_up_freed_key_${table_id}(NEW);
+    IF needs_lookup THEN
+      NEW := rowship.look_up_base_${table_id}(NEW);
+      IF OLD._version IS NOT NULL OR rowship.may_insert_freed_key('rowship.delete_marks_${table_id}') THEN
+        NEW := rowship.look_up_freed_key_${table_id}(NEW);
+      END IF;
     END IF;
   END IF;
   ${value_guard}

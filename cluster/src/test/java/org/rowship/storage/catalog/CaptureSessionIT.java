@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.StringReader;
 import java.sql.Connection;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.rowship.core.version.CounterBlocks;
 import org.rowship.platform.database.Sql;
@@ -196,6 +199,64 @@ class CaptureSessionIT {
           .contains(3L)
           .isEqualTo(Sql.queryLongs(admin, "SELECT _version FROM item ORDER BY id"));
       Sql.execute(admin, "DELETE FROM item");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH removed AS (DELETE FROM item WHERE id > 5000 RETURNING id) INSERT INTO item SELECT id FROM removed RETURNING _version",
+        "UPDATE item SET id = id - 1 WHERE id > 5000 RETURNING _version"
+      })
+  void returningGivesTheStoredVersionOfAKeyThatItsStatementFrees(String statement)
+      throws Exception {
+    try (Connection writer = cluster.connect("head")) {
+      for (String isolation : List.of("READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE")) {
+        Sql.execute(writer, "DELETE FROM item; INSERT INTO item VALUES (5001), (5002), (5003)");
+        Sql.execute(writer, "BEGIN ISOLATION LEVEL " + isolation);
+        Sql.execute(writer, "SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off");
+        assertThat(Sql.queryLongs(writer, statement))
+            .hasSize(3)
+            .isEqualTo(
+                Sql.queryLongs(writer, "SELECT _version FROM item WHERE id >= 5000 ORDER BY id"));
+        Sql.execute(writer, "COMMIT; DELETE FROM item");
+      }
+    }
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void returningGivesTheStoredVersionOfAConcurrentlyDeletedKey() throws Exception {
+    try (Connection writer = cluster.connect("head");
+        Connection deleter = cluster.connect("head")) {
+      Sql.execute(deleter, "INSERT INTO scan VALUES (6000)");
+      Sql.execute(deleter, "BEGIN; DELETE FROM scan WHERE id = 6000");
+      int writerPid = Sql.queryInt(writer, "SELECT pg_backend_pid()");
+      FutureTask<Long> insert =
+          new FutureTask<>(
+              () -> Sql.queryLong(writer, "INSERT INTO scan VALUES (6000) RETURNING _version"));
+      new Thread(insert).start();
+      cluster.waitUntilValue("head", "SELECT cardinality(pg_blocking_pids(" + writerPid + "))", 1);
+      Sql.execute(deleter, "COMMIT");
+
+      assertThat(insert.get()).isEqualTo(3);
+      cluster.waitUntilValue("depot", "SELECT max(_version) FROM scan WHERE id = 6000", 3);
+    }
+  }
+
+  @Test
+  void returningGivesTheStoredVersionInAFunctionOfAPlainInsert() throws Exception {
+    try (Connection admin = cluster.connectAsAdmin("head")) {
+      Sql.execute(
+          admin,
+          """
+          CREATE TEMP TABLE result (version bigint);
+          CREATE FUNCTION pg_temp.insert_scan() RETURNS bigint LANGUAGE sql AS 'INSERT INTO scan VALUES (7000) RETURNING _version';
+          INSERT INTO scan VALUES (7000); DELETE FROM scan WHERE id = 7000; SELECT setval('rowship.lookup_limit', 1)
+          """);
+      Sql.execute(admin, "INSERT INTO result SELECT pg_temp.insert_scan()");
+
+      assertThat(Sql.queryLong(admin, "TABLE result")).isEqualTo(3);
     }
   }
 

@@ -1,0 +1,22 @@
+-- Tells the stamp trigger whether a statement may return a row's version before capture has corrected it.
+
+-- call_stack is the trigger's PG_CONTEXT. For the client's own statement, it has only the trigger's frame and that of a COPY.
+-- True is kept for the transaction, because the stack of a nested statement contains its whole text.
+CREATE OR REPLACE FUNCTION rowship.is_nested_statement(call_stack text) RETURNS boolean LANGUAGE sql
+RETURN CASE WHEN left(split_part(call_stack, E'\n', 2), 5) NOT IN ('', 'COPY ')
+  THEN set_config('rowship.lookup_mode', 'always', true) IS NOT NULL ELSE false END;
+
+-- Returns whether the client's statement names _version. Its text is searched only once.
+CREATE OR REPLACE FUNCTION rowship.names_version_column() RETURNS boolean LANGUAGE sql
+RETURN CASE WHEN starts_with(current_setting('rowship.version_statement', true), timestamptz_send(statement_timestamp())::text)
+  THEN current_setting('rowship.version_statement')
+  ELSE set_config('rowship.version_statement',
+    timestamptz_send(statement_timestamp())::text || ((current_query() COLLATE "C" ~* '[[:<:]]_version') IS TRUE)::text, true) END LIKE '%true';
+
+-- Returns whether an insert should look for a row of its key whose delete has no visible tombstone yet. marks_name is
+-- the table's setting of 32_delete_order.sql. Above READ COMMITTED, an insert fails after a concurrent delete.
+CREATE OR REPLACE FUNCTION rowship.may_insert_freed_key(marks_name text) RETURNS boolean LANGUAGE sql
+RETURN current_setting(marks_name, true) <> ''
+  OR current_setting('transaction_isolation') = 'read committed' AND rowship.names_version_column();
+
+REVOKE ALL ON FUNCTION rowship.is_nested_statement, rowship.names_version_column, rowship.may_insert_freed_key FROM PUBLIC;
