@@ -157,6 +157,8 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [C8](bug-C8-locked-table-at-start.md): an agent that started during a table lock opened no link.
 - [C9](bug-C9-set-aside.md): `conflict set-aside` failed or removed valid rows.
 - [C10](bug-C10-long-history.md): no office could join after 4 MB of migrations.
+- [C80](bug-C80-offline-row-violates-migration.md): an offline office's row violates a new constraint.
+- [C110](bug-C110-version-dependent-schema-text.md): equal schemas differed across PostgreSQL versions.
 - [C11](bug-C11-broken-token-condition.md): a migration could break a token_condition.
 - [C12](bug-C12-control-queue.md): control messages accumulated during a handshake.
 - [C12](bug-C12-damaged-chunk.md): a damaged chunk stopped its channel at each office.
@@ -208,6 +210,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W39](bug-W39-scans-taken-for-reads.md): a migration was refused for an index build or a foreign key check.
 - [W40](bug-W40-copied-check.md): `LIKE` copied a planner check.
 - [W41](bug-W41-deallocate-all.md): a migration with `DEALLOCATE ALL` failed.
+- [W111](bug-W111-published-conflicts.md): migrations did not convert replicated conflict entries.
 - [W110](bug-W110-boolean-settings.md): `SET rowship.backfill = true` was ignored.
 - [W36](bug-W36-adopted-resolution.md): an adopted resolution claimed a write that had lost.
 - [W50](bug-W50-date-default-beside-comment.md): a constant date was refused as a default.
@@ -233,6 +236,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [T8](bug-T8-recent-log-limit.md): a delivered large transaction stayed in the log.
 - [T8](bug-T8-retired-office-log.md): a retired office deleted none of its log.
 - [T9](bug-T9-inserts-behind-table-token.md): a waiting table token slowed its holder's inserts to two a second.
+- [T110](bug-T110-sequence-checks.md): a migration's sequence checks locked or examined other tables.
 - [T70](bug-T70-dropped-trigger.md): a dropped replica trigger kept its table on the slow path.
 - [X1](bug-X1-port-reservation.md): a local cluster failed with "Address already in use".
 - [X2](bug-X2-fault-test-blind-spots.md): the fault test passed while L1 lost rows.

@@ -17,5 +17,15 @@ The tester of clients renamed a helper that only such a branch calls. The head o
 reach for the functions and relations whose names the script has removed (`MigrationReplayIT.refusesScript`). It costs two catalog scans
 if a table has a condition.
 
-**Still open.** A column, a signature, a quoted name or dynamic SQL in such a branch is not checked. PostgreSQL resolves those only when
-the branch runs, and a search for a column's name would also match variables, and refuse valid scripts.
+## Columns, signatures and quoted names
+
+A search for a column's name would also match variables. Instead, `FunctionProbes` turns each expression and query of a reachable function
+into a `DO` block that plans it with `LIMIT 0`, in a read-only subtransaction. A probe that passes before the script and cannot resolve a name
+after it refuses the migration. A construct that the parser misreads fails both times, so it refuses nothing.
+
+**Test.** `TokenConditionIT`.
+
+**Cost.** Two short subtransactions for each expression, in each migration of a network with such a function; not measured.
+
+**Still open.** Probes have null arguments, so SQL that is concatenated from the row is null. A function that the script rewrites has no
+earlier result. A probe can run code, so it skips a function whose owner could not otherwise run code as the agent.

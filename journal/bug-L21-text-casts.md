@@ -31,11 +31,20 @@ Set-up refuses existing values of that kind, and prints the `UPDATE` that rounds
 | Binary values on the wire | SQL cannot call a receive function, and resolutions and merges run in SQL. Older releases could not read them |
 | Refusing each such write | Most `tdigest` values would be unwritable after the upgrade |
 
-**Open.** Values that no trigger saw, from a migration or from before the upgrade, stay exact only where they were computed. Rounding them
-would rewrite tables in the upgrade.
-
 **Tests.** `TextFormIT`.
 
 **Cost.** Not measured. Each write of such a column prints and parses it once more, except for seven common types that are known to be
 exact. Nested `xml` costs catalog queries for each value. By reading, `verify` reports rows whose nested `xml` has a declaration while an
 office runs 0.2.0.
+
+## Values that no trigger saw
+
+**Fix.** Each office, the head office included, replaces an added column's inexact default in its stored rows. `verify` and anti-entropy
+add to a row's hash that it has an inexact value, so they name the rows that 0.2.0 left different. Other rows keep their hash.
+
+**Not built.** Rounding those rows in the upgrade would destroy the only exact copy without asking.
+
+**Tests.** `TextFormIT.migrationStoresWhatTheTextFormReadsAs` and `verifyFindsAValueThatOnlyPrintsLikeTheOthers`.
+
+**Cost.** Not measured. Such a default updates all rows, and a comparison parses each value of such a column. By reading, a value that is
+inexact at every office is reported while one of them runs 0.2.0.

@@ -38,7 +38,8 @@ UNION ALL
 SELECT conflict_id, table_id, decode(row_values ->> 'key', 'hex'), origin, edited_at, resolved_at, row_values ->> 'kind', false, true,
   (SELECT jsonb_object_agg(k.name, p.row_values -> 'key_values' -> (k.position::int - 1))
     FROM rowship.replicated_table t, unnest(rowship.get_key_columns(t.relation)) WITH ORDINALITY k (name, position) WHERE t.table_id = p.table_id),
-  nullif(row_values -> 'losing_row', 'null'), nullif(row_values -> 'exact_values', 'null'),
+  nullif(rowship.convert_published_conflict(row_values) -> 'losing_row', 'null'),
+  nullif(rowship.convert_published_conflict(row_values) -> 'exact_values', 'null'),
   CASE WHEN row_values ->> 'kind' IN ('unique_violation', 'exclusion_violation') THEN '[]'::jsonb END
 FROM rowship.replaced_row p
 WHERE row_index = -1 AND NOT EXISTS (
@@ -55,6 +56,8 @@ SELECT e.conflict_id, rowship.get_origin() AS resolver_origin, -1 AS row_index, 
   0 AS result_epoch, 0 AS result_version, now() AS result_edited_at, now() AS resolved_at, 'rowship' AS resolved_by, 'winner' AS keep, p.row_values
 FROM rowship.conflict_log e JOIN rowship.replicated_table t USING (table_id),
   jsonb_build_object('kind', e.kind, 'key', encode(e.key, 'hex'), 'losing_row', e.losing_row, 'exact_values', e.exact_values,
+    'shape_id', (SELECT shape_id FROM rowship.conflict_entry WHERE conflict_id = e.conflict_id
+      UNION ALL SELECT shape_id FROM rowship.violation WHERE conflict_id = e.conflict_id LIMIT 1),
     'key_values', ARRAY(SELECT e.row_key -> name FROM unnest(rowship.get_key_columns(t.relation)) name)) p (row_values)
 WHERE e.kind <> 'foreign_key_violation' AND octet_length(p.row_values::text) < ${max_image_bytes} - 2000
   AND NOT EXISTS (SELECT FROM rowship.replaced_row_log r WHERE r.conflict_id = e.conflict_id AND r.row_index = -1 OFFSET 0);

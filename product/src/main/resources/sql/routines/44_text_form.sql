@@ -83,5 +83,11 @@ BEGIN
   RETURN parsed.f1;
 END $$;
 
+CREATE OR REPLACE FUNCTION rowship.is_inexact_value(value anyelement, relation regclass, column_name text, runs_code boolean) RETURNS boolean
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
+BEGIN
+  RETURN NOT record_image_eq(ROW(value), ROW(rowship.reparse_value(value, relation, column_name, runs_code)));
+END $$;
+
 GRANT EXECUTE ON FUNCTION rowship.list_contained_types, rowship.contains_xml, rowship.has_nested_xml, rowship.format_nested_xml TO PUBLIC;
 REVOKE ALL ON FUNCTION rowship.reparse_value FROM PUBLIC;

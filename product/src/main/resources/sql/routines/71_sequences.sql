@@ -22,10 +22,15 @@ RETURN (SELECT bool_and(EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid
     WHERE attrelid = relation AND attnum = ANY (indkey[:indnkeyatts - 1]) AND attnum <> column_number AND typcategory <> 'D'))
   FROM pg_index WHERE indrelid = relation AND indisunique AND column_number = ANY (indkey));
 
+-- Returns the text of a default that calls nextval, or else null. With a relation, pg_get_expr would wait for its lock.
+CREATE OR REPLACE FUNCTION rowship.format_nextval_default(expression pg_node_tree) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp
+RETURN CASE WHEN expression::text ~ (':funcid ' || 'nextval'::regproc::oid || ' ') THEN pg_get_expr(expression, 0) END;
+
 -- Returns the sequences that may feed a unique column of the tables. A sequence that no column names is matched
 -- with the columns that have no default. is_assignable means that it gets this office's range. is_bound means that
--- a dependency, a trigger or a conventional name shows its use.
-CREATE OR REPLACE FUNCTION rowship.get_key_sequences(tables regclass[])
+-- a dependency, a trigger or a conventional name shows its use. omits_ranged skips the sequences that have a range.
+CREATE OR REPLACE FUNCTION rowship.get_key_sequences(tables regclass[], omits_ranged boolean DEFAULT false)
 RETURNS TABLE (sequence regclass, relation regclass, column_name name, is_assignable boolean, is_bound boolean)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
   WITH unique_column AS MATERIALIZED (
@@ -47,7 +52,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
     SELECT c.oid, relname, seqincrement > 0 AND NOT seqcycle AND pg_has_role(relowner, 'USAGE')
       AND (seqmax IN (32767, 2147483647, 9223372036854775807) OR rowship.has_office_range(s)) AS is_unbounded
     FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE rowship.is_application_object('pg_class', c.oid, relnamespace)
-      AND (obj_description(c.oid, 'pg_class') ~ 'rowship: local') IS NOT TRUE),
+      AND (obj_description(c.oid, 'pg_class') ~ 'rowship: local') IS NOT TRUE AND NOT (omits_ranged AND rowship.has_office_range(s))),
   link (oid, attrelid, attnum) AS MATERIALIZED (
     SELECT objid, refobjid, refobjsubid FROM candidate JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = oid AND deptype = 'a'
     UNION
@@ -66,8 +71,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
     UNION
     -- A default that names its sequence as text has no dependency.
     SELECT s.oid, adrelid, adnum FROM pg_attrdef JOIN candidate s
-      ON relname = substring(pg_get_expr(adbin, adrelid) FROM '([^''".]+)"?''::text\)::regclass')
-    WHERE adbin::text ~ (':funcid ' || 'nextval'::regproc::oid || ' ')),
+      ON relname = substring(rowship.format_nextval_default(adbin) FROM '([^''".]+)"?''::text\)::regclass')),
   unlinked AS (
     SELECT s.oid, attrelid, attname, type, is_unbounded, is_bound, is_bound OR starts_with(s.relname, u.relname || '_') AS is_named,
       NOT is_identifier AND lower(s.relname) = lower(u.relname || '_seq') AND rowship.is_qualified_number(attrelid, attnum) AS is_local_number
@@ -84,7 +88,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
   SELECT oid, attrelid, attname, is_unbounded AND (type = ANY ('{int2,int4,int8}'::regtype[]) OR type = 'text'::regtype AND EXISTS (
     -- A cast or a prefix keeps all digits, unlike lpad or to_char.
     SELECT FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
-      AND pg_get_expr(adbin, adrelid) ~ '^\((''[^'']*''::text \|\| \(?)?nextval\([^()]*\)\)(::text\)?)?$')), true
+      AND rowship.format_nextval_default(adbin) ~ '^\((''[^'']*''::text \|\| \(?)?nextval\([^()]*\)\)(::text\)?)?$')), true
   FROM candidate JOIN link USING (oid) JOIN unique_column USING (attrelid, attnum)
   UNION ALL
   SELECT oid, attrelid, attname, is_unbounded AND CASE WHEN is_named THEN type = ANY ('{int2,int4,int8}'::regtype[])
@@ -129,7 +133,7 @@ RETURNS TABLE (relation regclass, column_name name, source text) LANGUAGE sql ST
         WHERE refobjid IN (SELECT sequence FROM assigned) OR refobjid = 'rowship.next_key'::regproc AND adrelid = ANY (tables)
       UNION SELECT attrelid, attname FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
         JOIN pg_index ON indrelid = adrelid AND indisunique AND adnum = ANY (indkey)
-        WHERE adrelid = ANY (tables) AND pg_get_expr(adbin, adrelid) ~ '^nextval\(') generated
+        WHERE adrelid = ANY (tables) AND rowship.format_nextval_default(adbin) ~ '^nextval\(') generated
     UNION
     SELECT child, child_column, format('%s.%I', parent, parent_column)
     FROM key_column JOIN reference ON parent = relation AND parent_column = column_name)

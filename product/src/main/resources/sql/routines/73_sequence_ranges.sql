@@ -66,8 +66,8 @@ CREATE OR REPLACE FUNCTION rowship.find_missing_bound_ranges(tables regclass[]) 
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN QUERY SELECT missing.sequence FROM (
-    SELECT sequence, array_agg(relation) AS relations FROM rowship.get_key_sequences(tables) JOIN pg_sequence s ON seqrelid = sequence
-    WHERE is_bound AND NOT rowship.has_office_range(s) GROUP BY sequence HAVING bool_and(is_assignable)) missing
+    SELECT sequence, array_agg(relation) AS relations FROM rowship.get_key_sequences(tables, omits_ranged => true)
+    WHERE is_bound GROUP BY sequence HAVING bool_and(is_assignable)) missing
   WHERE NOT EXISTS (SELECT FROM rowship.get_global_key_columns(missing.relations) JOIN pg_attribute ON attrelid = relation AND attname = column_name
     WHERE (rowship.get_base_type(atttypid, atttypmod)).base_oid IN ('int2'::regtype, 'int4'::regtype));
 END $$;

@@ -373,11 +373,11 @@ final class MigrationReplayIT {
 
   @Test
   void addsATableOnceItsIndexHasThePredicateOfTheHeadOffice() throws Exception {
-    String index = "CREATE UNIQUE INDEX invoice_code ON invoice (code) WHERE ";
+    String index = "CREATE UNIQUE INDEX invoice_code ON invoice (code, (json ->> 'a')) WHERE ";
     for (String office : cluster.getOfficeNames()) {
       cluster.execute(
           office,
-          "CREATE TABLE invoice (id int PRIMARY KEY DEFAULT 0, code text DEFAULT '', state varchar)");
+          "CREATE TABLE invoice (id int PRIMARY KEY DEFAULT 0, code text DEFAULT '', state varchar, json jsonb)");
       cluster.execute(
           office, index + (office.equals("depot-1") ? "state <> 'c'" : "state IN ('a', 'b')"));
     }

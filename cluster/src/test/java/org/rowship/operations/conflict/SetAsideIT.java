@@ -54,6 +54,21 @@ class SetAsideIT {
   }
 
   @Test
+  void needsNoCommandForRowsThatTheirOriginCorrects() throws Exception {
+    cluster.execute("depot-1", "INSERT INTO item VALUES (101, -1), (102, -1)");
+    waitUntilBlocked("amount_check");
+    cluster.execute("depot-1", "INSERT INTO item SELECT generate_series(1001, 4000), 1");
+    cluster.execute("depot-1", "UPDATE item SET amount = 7 WHERE id = 101");
+    cluster.execute("depot-1", "DELETE FROM item WHERE id = 102");
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT sum(amount) FROM item WHERE id > 100", "3007");
+    assertEverywhere(
+        cluster, "SELECT count(*) FROM rowship.conflict WHERE row_key -> 'id' > '100'", "0");
+    cluster.execute("depot-1", "DELETE FROM item WHERE id > 100");
+    cluster.waitUntilConverged();
+  }
+
+  @Test
   void setsAsideTheRowsThatBlockAMigration() throws Exception {
     cluster.cutLink("depot-1");
     cluster.execute("depot-1", "INSERT INTO parcel VALUES (2, 0), (3, 3), (4, 1)");

@@ -152,8 +152,11 @@ final class DdlGuardIT {
 
   @Test
   void migrationDoesNotLockOtherTables() throws Exception {
+    cluster.execute("head", "CREATE TABLE local_log (id serial)");
+    // With statistics, a condition on pg_attrdef can run before the one that selects the table.
+    cluster.executeAsAdmin("head", "ANALYZE pg_attrdef");
     try (Connection connection = cluster.connect("head")) {
-      Sql.execute(connection, "BEGIN; LOCK TABLE item");
+      Sql.execute(connection, "BEGIN; LOCK TABLE item, local_log");
       cluster.applyMigration("ALTER TABLE other ADD note text").assertSuccess();
     }
   }

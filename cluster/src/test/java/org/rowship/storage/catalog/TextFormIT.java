@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 
 /** All offices store the same value, also if its type's output function alters it. */
@@ -91,6 +92,35 @@ class TextFormIT {
     assertThat(cluster.queryString("depot", query))
         .startsWith("t|")
         .isEqualTo(cluster.queryString("head", query));
+  }
+
+  @Test
+  void migrationStoresWhatTheTextFormReadsAs() throws Exception {
+    cluster.execute("depot", "INSERT INTO sample (id) VALUES (3)");
+    cluster.waitUntilConverged();
+    cluster
+        .applyMigration("ALTER TABLE sample ADD width seg DEFAULT '1.2345678'", "--assume-current")
+        .assertSuccess();
+    cluster.waitUntilConverged();
+    String query = "SELECT width = width::text::seg FROM sample WHERE id = 3";
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryString(office, query)).as(office).isEqualTo("t");
+    }
+  }
+
+  /** Release 0.2.0 left the exact value at its origin. */
+  @Test
+  void verifyFindsAValueThatOnlyPrintsLikeTheOthers() throws Exception {
+    cluster.execute("depot", "INSERT INTO sample (id, query) VALUES (4, 'a & (b & c)')");
+    cluster.waitUntilConverged();
+    cluster.executeAsAdmin(
+        "depot",
+        "SET session_replication_role = replica; SET search_path = public; UPDATE sample SET query = 'a & (b & c)' WHERE id = 4");
+    CommandResult result = cluster.runCommand("verify");
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.stdout()).contains("{\"id\":4}");
+    cluster.execute("depot", "UPDATE sample SET query = query::text::tsquery WHERE id = 4");
+    cluster.runCommand("verify").assertSuccess();
   }
 
   @Test

@@ -68,6 +68,9 @@ public final class DumpRestorer {
     createRoles(connection, roles, dump.roles(), notices);
     String script =
         DumpScript.replaceNames(dump.script(), connection.getCatalog(), roles::toLocalName);
+    if (connection.getMetaData().getDatabaseMajorVersion() < 17) {
+      script = DumpScript.removeMaintainPrivilege(script);
+    }
     Sql.execute(connection, DISABLE_EVENT_TRIGGERS);
     try {
       Sql.call(connection, "SELECT rowship.run_script(?)", script);

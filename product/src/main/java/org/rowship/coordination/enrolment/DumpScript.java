@@ -64,6 +64,27 @@ public final class DumpScript {
     return editor.finishScript();
   }
 
+  /**
+   * Removes a privilege that servers before version 17 lack, and the commands that have no other.
+   */
+  public static String removeMaintainPrivilege(String script) {
+    DumpScript editor = new DumpScript(script);
+    for (List<Token> statement : splitStatements(script)) {
+      List<String> words = statement.stream().map(Token::toLowerCase).toList();
+      int start = words.contains("revoke") ? words.indexOf("revoke") : words.indexOf("grant");
+      int end = words.indexOf("on");
+      int index = start < 0 || end < start ? -1 : words.subList(0, end).lastIndexOf("maintain");
+      // pg_dump grants a column's privileges in commands of their own.
+      if (index <= start || words.contains("(")) {
+        continue;
+      }
+      int first = index == start + 1 ? index : index - 1;
+      (end == start + 2 ? statement : statement.subList(first, first + 2))
+          .forEach(token -> editor.replaceToken(token, ""));
+    }
+    return editor.finishScript();
+  }
+
   /** Inserts {@code statements} after the last {@code CREATE EXTENSION}, if there is one. */
   static String insertAfterExtensions(String script, String statements) {
     int offset = -1;

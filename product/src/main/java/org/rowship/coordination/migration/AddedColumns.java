@@ -16,6 +16,7 @@ import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableReader;
+import org.rowship.storage.catalog.TextFormGuard;
 
 /**
  * The value that earlier rows have in an added column. The head office determines it, and every
@@ -111,7 +112,8 @@ final class AddedColumns {
       }
       Table table = TableReader.readTable(connection, step.tableId());
       Column column = table.schemaVersion().valueColumns().get(index);
-      if (hasOtherValue(connection, column, table.name(), source.constant())) {
+      if (hasOtherValue(connection, column, table.name(), source.constant())
+          || hasInexactValue(connection, column, table.name())) {
         BinaryArray value = new BinaryArray(column.wireType(), 1);
         value.addBytes(source.constant());
         String update =
@@ -175,6 +177,16 @@ final class AddedColumns {
       throws SQLException {
     return readFirstImage(connection, column, tableName).stream()
         .anyMatch(image -> !Arrays.equals(readValue(image), value));
+  }
+
+  /** Images are text forms, so they do not show this difference. */
+  private static boolean hasInexactValue(Connection connection, Column column, String tableName)
+      throws SQLException {
+    String condition = TextFormGuard.getInexactConditions(connection, tableName).get(column.name());
+    return condition != null
+        && Sql.queryBoolean(
+            connection,
+            "SELECT (SELECT %s FROM %s t LIMIT 1) IS TRUE".formatted(condition, tableName));
   }
 
   private static byte @Nullable [] readValue(byte[] image) {

@@ -92,10 +92,10 @@ final class CodeAccesses {
         addQuery(statement.slice(0, index));
         return false;
       } else if (isStart && statement.matches(index, "do")) {
-        statement.slice(index, statement.size()).listLiterals().forEach(this::addLiteral);
+        statement.skip(index).listLiterals().forEach(this::addLiteral);
       } else if (statement.matches(index, "execute")) {
         addQuery(statement);
-        return addDynamicSql(statement.slice(index + 1, statement.size()));
+        return addDynamicSql(statement.skip(index + 1));
       }
     }
     addQuery(statement);
@@ -115,7 +115,7 @@ final class CodeAccesses {
         && statement.matches(kindIndex, "table")
         && statement.findUnnested(kindIndex, "as") < statement.size()) {
       writes.add(new Write(readRelation(statement, kindIndex + 1), INSERT));
-      addQuery(statement.slice(statement.findUnnested(kindIndex, "as"), statement.size()));
+      addQuery(statement.skip(statement.findUnnested(kindIndex, "as")));
     } else if (statement.matches(start, "reindex|cluster")
         || (statement.matches(start, "create|alter|refresh")
             && statement.matches(kindIndex, "index|table|domain|materialized"))) {

@@ -125,6 +125,9 @@ final class MigrationTransaction {
     VersionVector seen = VisibleVersionVector.readVersionVector(connection);
     List<SchemaVersionStep> steps =
         adaptTables(definitions, change, version, migrationId, allowsConstraints, null);
+    for (SchemaVersionStep step : steps) {
+      AddedColumns.correctValues(connection, step);
+    }
     changeTableSet(change, version, migrationId);
     return new Effect(steps, seen);
   }

@@ -17,7 +17,7 @@ final class ScriptText {
   private static final Pattern ATOMIC_END = Pattern.compile("(?i)(;|\\bATOMIC)\\s*END\\s*\\z");
 
   /** PostgreSQL records no dependencies for a body that is a string, so calls are found by name. */
-  private static final String CALLED_FUNCTIONS =
+  static final String CALLED_NAMES =
       """
       WITH RECURSIVE called (name) AS (
         SELECT unnest(?::name[])
@@ -26,6 +26,11 @@ final class ScriptText {
           regexp_matches(coalesce(pg_get_function_sqlbody(p.oid), prosrc), '(\\w+)"{0,1}\\s*\\(', 'g') call,
           unnest(ARRAY[call[1], lower(call[1])]::name[]) callee
         WHERE rowship.is_application_object('pg_proc', p.oid, pronamespace))
+      """;
+
+  private static final String CALLED_FUNCTIONS =
+      CALLED_NAMES
+          + """
       SELECT coalesce(pg_get_function_sqlbody(p.oid), prosrc) FROM called JOIN pg_proc p ON proname = name
       WHERE rowship.is_application_object('pg_proc', p.oid, pronamespace)
       """;

@@ -6,7 +6,9 @@ import java.sql.SQLException;
 import java.util.List;
 import org.rowship.core.change.Change;
 import org.rowship.platform.config.Json;
+import org.rowship.platform.database.BinaryArray;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.store.ChangeRelation;
@@ -26,6 +28,17 @@ final class StoredSchemaVersions {
       UPDATE rowship.violation SET colliders = '[]' FROM target WHERE table_id = id
       """;
 
+  private static final String RECORD_VALUE =
+      """
+      WITH added AS (SELECT ?::text AS name, v, to_jsonb(%s) AS json_value FROM unnest(?) v)
+      UPDATE rowship.earlier_shape SET step = (
+        SELECT convert_to((stored || jsonb_build_object(
+          'added_losing_row', coalesce(stored -> 'added_losing_row', '{}') || jsonb_build_object(name, json_value),
+          'added_exact_values', coalesce(stored -> 'added_exact_values', '{}') || jsonb_build_object(name, %s)))::text, 'UTF8')
+        FROM added, CAST(convert_from(step, 'UTF8') AS jsonb) stored)
+      WHERE shape_id = ?
+      """;
+
   private StoredSchemaVersions() {}
 
   static void convertStoredState(
@@ -42,6 +55,29 @@ final class StoredSchemaVersions {
     }
     for (String logName : List.of("rowship.conflict_entry", "rowship.violation")) {
       convertLosers(connection, logName, step, schemaVersion);
+    }
+    recordAddedValues(connection, step, schemaVersion);
+  }
+
+  /** Adds to the stored step what {@code rowship.convert_published_conflict} cannot decode. */
+  private static void recordAddedValues(
+      Connection connection, SchemaVersionStep step, SchemaVersion schemaVersion)
+      throws SQLException {
+    for (int index = 0; index < step.sources().size(); index++) {
+      SchemaVersionStep.Source source = step.sources().get(index);
+      if (source.index() < 0) {
+        Column column = schemaVersion.valueColumns().get(index);
+        BinaryArray value = new BinaryArray(column.wireType(), 1);
+        value.addBytes(source.constant());
+        Sql.update(
+            connection,
+            RECORD_VALUE.formatted(
+                column.wireToJsonInput("v"),
+                column.isExactInJson() ? "json_value" : column.toText("v")),
+            column.name(),
+            value,
+            step.fromSchemaVersionId());
+      }
     }
   }
 

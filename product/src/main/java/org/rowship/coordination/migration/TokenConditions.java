@@ -1,10 +1,15 @@
 package org.rowship.coordination.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,22 +38,32 @@ final class TokenConditions {
       Pattern.compile("(?U)[\\w.]+\\(|(?<=\\b(?:from|join) )[\\w.]++(?!\\()");
 
   private final Set<String> earlierNames;
+  private final Map<String, CalledFunctions> functionsByExpression = new HashMap<>();
 
   private record Condition(String tableName, String expression) {}
 
   /** Must precede the script. */
   TokenConditions(Connection connection) throws SQLException {
     earlierNames = Set.copyOf(Sql.queryStrings(connection, NAMES));
+    for (Condition condition : readConditions(connection)) {
+      if (!functionsByExpression.containsKey(condition.expression())) {
+        functionsByExpression.put(
+            condition.expression(), new CalledFunctions(connection, condition.expression()));
+      }
+    }
+  }
+
+  private static List<Condition> readConditions(Connection connection) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT relation::text, token_condition FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation WHERE token_condition IS NOT NULL",
+        row -> new Condition(row.getString(1), row.getString(2)));
   }
 
   void checkConditions(Connection connection) throws SQLException {
     Set<String> removedNames =
         Sets.difference(earlierNames, Set.copyOf(Sql.queryStrings(connection, NAMES)));
-    for (Condition condition :
-        Sql.query(
-            connection,
-            "SELECT relation::text, token_condition FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation WHERE token_condition IS NOT NULL",
-            row -> new Condition(row.getString(1), row.getString(2)))) {
+    for (Condition condition : readConditions(connection)) {
       try {
         Sql.execute(
             connection,
@@ -56,6 +71,7 @@ final class TokenConditions {
                 .formatted(condition.tableName(), condition.expression()));
         evaluateCondition(connection, condition);
         checkReferences(connection, condition, removedNames);
+        requireNonNull(functionsByExpression.get(condition.expression())).checkNames();
       } catch (SQLException e) {
         if (SqlStates.isLockFailure(e)) {
           throw e;

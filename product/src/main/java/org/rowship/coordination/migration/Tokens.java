@@ -11,6 +11,7 @@ import org.postgresql.core.Parser;
 final class Tokens {
   private static final Splitter ALTERNATIVES = Splitter.on('|');
 
+  private final String code;
   private final List<Token> tokens;
 
   private enum Kind {
@@ -21,37 +22,39 @@ final class Tokens {
   }
 
   /** {@code value} has no quotes, and is in lower case for a word. */
-  private record Token(Kind kind, String value) {}
+  private record Token(Kind kind, String value, int start, int end) {}
 
   Tokens(String code) {
+    this.code = code;
     tokens = new ArrayList<>();
     char[] characters = code.toCharArray();
     for (int start = 0, end; start < characters.length; start = end) {
-      char first = characters[start];
-      end = Math.min(ScriptText.findTokenEnd(characters, start) + 1, characters.length);
+      int firstIndex = code.regionMatches(true, start, "e'", 0, 2) ? start + 1 : start;
+      char first = characters[firstIndex];
+      end = Math.min(ScriptText.findTokenEnd(characters, firstIndex) + 1, characters.length);
       if (end > start + 1) {
         if (first != '-' && first != '/') {
           Kind kind = first == '"' ? Kind.NAME : Kind.LITERAL;
-          tokens.add(new Token(kind, ScriptText.removeQuotes(code.substring(start, end))));
+          tokens.add(
+              new Token(
+                  kind, ScriptText.removeQuotes(code.substring(firstIndex, end)), start, end));
         }
       } else if (Parser.isIdentifierStartChar(first)) {
         while (end < characters.length && Parser.isIdentifierContChar(characters[end])) {
           end++;
         }
         String word = Ascii.toLowerCase(code.substring(start, end));
-        if (!(word.equals("e") && code.startsWith("'", end))) {
-          // After a period, a keyword is an ordinary name.
-          tokens.add(
-              new Token(
-                  matches(size() - 1, ".") && isName(size() - 2) ? Kind.NAME : Kind.WORD, word));
-        }
+        // After a period, a keyword is an ordinary name.
+        Kind kind = matches(size() - 1, ".") && isName(size() - 2) ? Kind.NAME : Kind.WORD;
+        tokens.add(new Token(kind, word, start, end));
       } else if (!Character.isWhitespace(first)) {
-        tokens.add(new Token(Kind.SYMBOL, String.valueOf(first)));
+        tokens.add(new Token(Kind.SYMBOL, String.valueOf(first), start, end));
       }
     }
   }
 
-  private Tokens(List<Token> tokens) {
+  private Tokens(String code, List<Token> tokens) {
+    this.code = code;
     this.tokens = tokens;
   }
 
@@ -103,8 +106,21 @@ final class Tokens {
     return matches(index, "(") ? findUnnested(index + 1, ")") + 1 : index;
   }
 
+  /** Omits the part of the range that lies beyond the last token. */
   Tokens slice(int start, int end) {
-    return new Tokens(tokens.subList(start, end));
+    int limit = Math.min(end, size());
+    return new Tokens(code, tokens.subList(Math.min(start, limit), limit));
+  }
+
+  Tokens skip(int count) {
+    return slice(count, size());
+  }
+
+  /** Returns the code from the first token to the last. */
+  String getText() {
+    return tokens.isEmpty()
+        ? ""
+        : code.substring(tokens.get(0).start(), tokens.get(size() - 1).end());
   }
 
   List<Tokens> splitStatements() {

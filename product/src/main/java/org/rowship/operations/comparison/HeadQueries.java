@@ -19,6 +19,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.StampColumns;
+import org.rowship.storage.catalog.TextFormGuard;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.StoredChanges;
@@ -79,6 +80,11 @@ final class HeadQueries {
       visibleHash =
           "hashint4extended(1, hash_record_extended(ROW(%s%s), 0)) | 1"
               .formatted(new TombstoneTable(table).getCompactKey("t"), columns);
+      // An image is a text form. Other rows keep the hash that an office of format 2 computes.
+      var conditions = TextFormGuard.getInexactConditions(connection, table.tableName()).values();
+      if (!conditions.isEmpty()) {
+        visibleHash += " # CASE WHEN " + String.join(" OR ", conditions) + " THEN 2 ELSE 0 END";
+      }
     }
     return new HeadQueries(
         table, scan.keepsNestedXml(), scan.inTransit(), scan.range(), visibleHash);

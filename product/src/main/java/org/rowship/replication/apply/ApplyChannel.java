@@ -31,6 +31,11 @@ final class ApplyChannel {
   /** All entries that were logged when a base was first missing share one timeout. */
   private record BaseWait(long startNanos, long endPosition) {}
 
+  /** By then, the batches have shrunk to the rejected entry. */
+  private static final int LOOKAHEAD_FAILURE_COUNT = 8;
+
+  private static final Duration MIN_LOOKAHEAD_DELAY = Duration.ofSeconds(2);
+
   private final ChannelCursor cursor;
   private final SegmentGate gate;
   private final PartialEntries partialEntries;
@@ -43,6 +48,8 @@ final class ApplyChannel {
 
   private int failureCount;
   private long retryAtNanos;
+  private boolean isLookaheadNext;
+  private long lookaheadAtNanos;
   private @Nullable LockEscalation escalation;
   private ApplyScheduler.@Nullable Wait failureWait;
   private ApplyScheduler.@Nullable Wait gateWait;
@@ -69,6 +76,14 @@ final class ApplyChannel {
 
   int getFailureCount() {
     return failureCount;
+  }
+
+  /**
+   * Returns whether the next batch should include later entries. If they correct a row that
+   * violates a constraint, the batch's net effect is valid.
+   */
+  boolean isLookaheadNext() {
+    return isLookaheadNext;
   }
 
   LockPolicy getLockPolicy(LogEntry next, long nowNanos) {
@@ -176,14 +191,19 @@ final class ApplyChannel {
       long delayNanos = TimeUnit.MILLISECONDS.toNanos(1L << Math.min(failureCount, 10));
       retryAtNanos =
           nowNanos + (failureCount == 1 ? 0 : Math.min(MAX_RETRY_DELAY.toNanos(), delayNanos));
-      if (failureCount > 1 && failure.isPersistent()) {
-        long imageBytes =
-            batch.getEntries().stream().mapToLong(entry -> entry.segment().imageBytes()).sum();
-        retryAtNanos +=
-            Math.min(
-                MAX_REWRITE_DELAY.toNanos(),
-                (imageBytes * REWRITE_NANOS_PER_BYTE) << Math.min(failureCount, 8));
+      long rewriteNanos = failure.isPersistent() ? getRewriteDelayNanos(batch) : 0;
+      if (failureCount == 1) {
+        lookaheadAtNanos = nowNanos;
+      } else if (isLookaheadNext) {
+        lookaheadAtNanos = nowNanos + MIN_LOOKAHEAD_DELAY.toNanos() + rewriteNanos;
+      } else {
+        retryAtNanos += rewriteNanos;
       }
+      isLookaheadNext =
+          failure.isInvalidRow()
+              && failureCount >= LOOKAHEAD_FAILURE_COUNT
+              && nowNanos - lookaheadAtNanos >= 0
+              && getPendingRowCount() > 0;
       if (escalation == null) {
         escalation = new LockEscalation(policy.isQueued() ? policy.firstAttemptNanos() : nowNanos);
       }
@@ -195,6 +215,14 @@ final class ApplyChannel {
 
   void cancelRetryDelay(long nowNanos) {
     retryAtNanos = nowNanos;
+  }
+
+  private long getRewriteDelayNanos(ScheduledBatch batch) {
+    long imageBytes =
+        batch.getEntries().stream().mapToLong(entry -> entry.segment().imageBytes()).sum();
+    return Math.min(
+        MAX_REWRITE_DELAY.toNanos(),
+        (imageBytes * REWRITE_NANOS_PER_BYTE) << Math.min(failureCount, 8));
   }
 
   private boolean isGateWaitAbove(Duration duration, long nowNanos) {
@@ -216,6 +244,7 @@ final class ApplyChannel {
 
   private void clearFailures() {
     failureCount = 0;
+    isLookaheadNext = false;
     escalation = null;
     failureWait = null;
   }

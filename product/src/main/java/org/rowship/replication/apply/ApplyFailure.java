@@ -18,6 +18,11 @@ public record ApplyFailure(Kind kind, Exception cause) {
         || SqlStates.isInsufficientPrivilege(cause);
   }
 
+  /** Returns whether a row violates a {@code NOT NULL} or {@code CHECK} constraint. */
+  boolean isInvalidRow() {
+    return SqlStates.hasState(cause, "23502|23514");
+  }
+
   /** Returns the cause, and the command that ends it if the database has rejected a row. */
   public String describeCause() {
     return cause.getMessage()

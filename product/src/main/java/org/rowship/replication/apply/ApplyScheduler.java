@@ -40,6 +40,11 @@ public final class ApplyScheduler {
   /** A decoded change takes about 400 bytes of heap, however small its image is. */
   private static final int MAX_DECODED_ROW_COUNT = 100_000;
 
+  /** The limits of {@link ApplyChannel#isLookaheadNext}'s batch, which is decoded as a whole. */
+  private static final int LOOKAHEAD_ROW_COUNT = 50_000;
+
+  private static final int LOOKAHEAD_IMAGE_BYTES = 8 << 20;
+
   private static final int STALLED_FAILURE_COUNT = 3;
 
   /** The log's commits already space the live batches, so this only bounds their rate. */
@@ -168,7 +173,8 @@ public final class ApplyScheduler {
       if (next == null
           || !needsOwnBatch(channel, next)
           || waitsForStream(channel, next)
-          || waitsForMemory(next)) {
+          || waitsForMemory(next)
+          || waitsForLookahead(channel)) {
         continue;
       }
       LockPolicy policy = channel.getLockPolicy(next, nowNanos);
@@ -186,7 +192,10 @@ public final class ApplyScheduler {
       // Smaller batches isolate a failing transaction. A lock that took a wait serves a full one.
       int shift = policy.isQueued() ? 0 : Math.min(30, 2 * channel.getFailureCount());
       List<LogEntry> entries =
-          channel.takeEntries(applied, Math.max(1, batchRowCount >> shift), BATCH_IMAGE_BYTES);
+          channel.isLookaheadNext() && !ScheduledBatch.isStreamed(next.segment())
+              ? channel.takeEntries(applied, LOOKAHEAD_ROW_COUNT, LOOKAHEAD_IMAGE_BYTES)
+              : channel.takeEntries(
+                  applied, Math.max(1, batchRowCount >> shift), BATCH_IMAGE_BYTES);
       addBatch(entries, false, policy, nowNanos);
       roundRobin.remove(channel);
       roundRobin.add(channel);
@@ -225,6 +234,13 @@ public final class ApplyScheduler {
       }
     }
     return hasRetry && hasBacklog;
+  }
+
+  /** Only one lookahead batch is in memory at a time. */
+  private boolean waitsForLookahead(ApplyChannel channel) {
+    return channel.isLookaheadNext()
+        && channels.values().stream()
+            .anyMatch(other -> other.isLookaheadNext() && other.isRunning());
   }
 
   /** Only one stream runs at a time, and nothing else of its channel. */

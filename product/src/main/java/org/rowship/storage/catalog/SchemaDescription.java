@@ -27,6 +27,25 @@ public record SchemaDescription(Map<String, SchemaObject> objects) {
 
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
+  /** Only PostgreSQL 16 or 17 and later quote these names. */
+  private static final Pattern QUOTED_NEW_KEYWORD =
+      Pattern.compile(
+          "\"(json(_(array|arrayagg|exists|object|objectagg|query|scalar|serialize|table|value))?|merge_action|system_user)\"");
+
+  /**
+   * Also normalizes the description that an office of format 2 has sent. The name of a table or
+   * type must be printed equally, because IDs are derived from it.
+   */
+  public SchemaDescription {
+    Map<String, SchemaObject> unquotedObjects = new TreeMap<>();
+    objects.forEach(
+        (identity, object) ->
+            unquotedObjects.put(
+                identity.matches("(table|type) .*") ? identity : unquoteNewKeywords(identity),
+                new SchemaObject(object.label(), unquoteNewKeywords(object.definition()))));
+    objects = unquotedObjects;
+  }
+
   /** {@code label} names the object in messages, and is not compared. */
   public record SchemaObject(String label, String definition) {}
 
@@ -75,6 +94,10 @@ public record SchemaDescription(Map<String, SchemaObject> objects) {
   private String getDefinition(String identity) {
     return Maps.transformValues(objects, SchemaObject::definition)
         .getOrDefault(identity, "missing");
+  }
+
+  private static String unquoteNewKeywords(String sql) {
+    return QUOTED_NEW_KEYWORD.matcher(sql).replaceAll("$1");
   }
 
   private static String normalizeSql(String sql) {

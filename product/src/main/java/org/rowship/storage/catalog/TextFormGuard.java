@@ -3,13 +3,15 @@ package org.rowship.storage.catalog;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.rowship.platform.database.Sql;
 
 /**
  * Other offices store what a value's text form reads as, so its origin stores that too. See {@code
  * 44_text_form.sql}.
  */
-final class TextFormGuard {
+public final class TextFormGuard {
   private static final String COLUMNS =
       """
       SELECT attname, rowship.may_have_inexact_text(atttypid),
@@ -24,11 +26,16 @@ final class TextFormGuard {
       return row + "." + Sql.quoteIdentifier(columnName);
     }
 
-    String getReparsedValue(String row, Table table) {
-      return "rowship.reparse_value(%1$s, %2$s, %3$s, %4$s AND rowship.has_table_functions(%2$s))"
+    String getInexactCondition(String tableName) {
+      return "rowship.is_inexact_value(" + getArguments("t", tableName) + ")";
+    }
+
+    /** Returns the arguments of {@code reparse_value} and {@code is_inexact_value}. */
+    String getArguments(String row, String tableName) {
+      return "%1$s, %2$s, %3$s, %4$s AND rowship.has_table_functions(%2$s)"
           .formatted(
               getValue(row),
-              CaptureTriggers.toRegclass(table.name()),
+              CaptureTriggers.toRegclass(tableName),
               Sql.quoteLiteral(columnName),
               hasDomain);
     }
@@ -39,21 +46,38 @@ final class TextFormGuard {
   /** Returns PL/pgSQL that checks and adjusts the row {@code NEW}. It is empty for most tables. */
   static String getTriggerStatements(Connection connection, Table table) throws SQLException {
     StringBuilder statements = new StringBuilder();
-    for (TypeTraits column : readTraits(connection, table)) {
+    for (TypeTraits column : readTraits(connection, table.name())) {
       String value = column.getValue("NEW");
       if (column.hasNestedXml()) {
         statements.append("PERFORM rowship.format_nested_xml(%s, true);".formatted(value));
       }
       if (column.mayBeInexact()) {
-        statements.append("%s := %s;".formatted(value, column.getReparsedValue("NEW", table)));
+        statements.append(
+            "%s := rowship.reparse_value(%s);"
+                .formatted(value, column.getArguments("NEW", table.name())));
       }
     }
     return statements.toString();
   }
 
+  /**
+   * Returns, by column name, the SQL conditions that a value of the alias {@code t} differs from
+   * what its text form reads as. Most tables have none.
+   */
+  public static SortedMap<String, String> getInexactConditions(
+      Connection connection, String tableName) throws SQLException {
+    SortedMap<String, String> conditions = new TreeMap<>();
+    for (TypeTraits column : readTraits(connection, tableName)) {
+      if (column.mayBeInexact()) {
+        conditions.put(column.columnName(), column.getInexactCondition(tableName));
+      }
+    }
+    return conditions;
+  }
+
   /** Set-up changes no existing value, so it refuses one that other offices would alter. */
   static void checkExistingRows(Connection connection, Table table) throws SQLException {
-    for (TypeTraits column : readTraits(connection, table)) {
+    for (TypeTraits column : readTraits(connection, table.name())) {
       if (column.hasNestedXml()) {
         Sql.call(
             connection,
@@ -63,15 +87,14 @@ final class TextFormGuard {
       if (column.mayBeInexact()
           && Sql.queryBoolean(
               connection,
-              "SELECT EXISTS (SELECT FROM %s t WHERE NOT record_image_eq(ROW(%s), ROW(%s)))"
-                  .formatted(
-                      table.name(), column.getValue("t"), column.getReparsedValue("t", table)))) {
+              "SELECT EXISTS (SELECT FROM %s t WHERE %s)"
+                  .formatted(table.name(), column.getInexactCondition(table.name())))) {
         throw new IllegalArgumentException(describeRefusal(table, column.columnName()));
       }
     }
   }
 
-  private static List<TypeTraits> readTraits(Connection connection, Table table)
+  private static List<TypeTraits> readTraits(Connection connection, String tableName)
       throws SQLException {
     return Sql.query(
         connection,
@@ -79,7 +102,7 @@ final class TextFormGuard {
         row ->
             new TypeTraits(
                 row.getString(1), row.getBoolean(2), row.getBoolean(3), row.getBoolean(4)),
-        table.name());
+        tableName);
   }
 
   private static String describeRefusal(Table table, String columnName) {

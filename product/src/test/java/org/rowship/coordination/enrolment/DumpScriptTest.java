@@ -46,6 +46,22 @@ class DumpScriptTest {
   }
 
   @Test
+  void removesOnlyThePrivilegeNamedMaintain() {
+    String unchanged = "GRANT SELECT(maintain) ON TABLE maintain TO maintain; GRANT maintain TO a;";
+    assertThat(
+            DumpScript.removeMaintainPrivilege(
+                """
+                GRANT SELECT,MAINTAIN,UPDATE ON TABLE t TO a; GRANT SELECT,MAINTAIN ON TABLE t TO a; GRANT MAINTAIN ON TABLE t TO a;
+                ALTER DEFAULT PRIVILEGES FOR ROLE a REVOKE MAINTAIN,UPDATE ON TABLES FROM a;"""
+                    + unchanged))
+        .isEqualToIgnoringWhitespace(
+            """
+            GRANT SELECT,UPDATE ON TABLE t TO a; GRANT SELECT ON TABLE t TO a;
+            ALTER DEFAULT PRIVILEGES FOR ROLE a REVOKE UPDATE ON TABLES FROM a;"""
+                + unchanged);
+  }
+
+  @Test
   void removesClientCommands() {
     assertThat(
             DumpScript.removeClientCommands(

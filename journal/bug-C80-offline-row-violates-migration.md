@@ -1,0 +1,24 @@
+# C80: an offline office's row violates a new constraint
+
+**Found by** the [comparison of the documents](bug-X3-contradictions.md): the origin's later changes wait for an operator.
+
+**A corrected row blocked too.** The documented remedy, to correct the row, did not end the wait. Nor did a correction that the office had
+made while it was offline. After a failure the batches shrink to the rejected segment, so none had the correction.
+
+**Fix.** After a `CHECK` or `NOT NULL` violation, the scheduler now and then tries a batch of up to 50,000 changes and 8 MiB. Apply writes
+its net effect in one transaction, so transactions stay whole and in order.
+
+**Test.** `SetAsideIT.needsNoCommandForRowsThatTheirOriginCorrects`.
+
+**Cost.** While a row stays invalid, that batch is rolled back every 2 to 45 s, by its size. One is in memory at a time.
+
+**Open, and no fix keeps every promise.** If the row stays invalid, both it and the constraint are committed, and no table can have both.
+
+| Option | What it breaks |
+|---|---|
+| Set the row aside automatically | A saved row leaves every table, its origin's too, and its transaction arrives in part. The operator may prefer to drop the constraint |
+| Drop the constraint automatically | Applications have relied on it since its commit |
+| Add constraints only while all offices are online | The manual promises migrations beside offline offices |
+| Wait, as now | Only the 2 minutes. `--allow-constraints` is the consent, and `status` names the remedy |
+
+A correction beyond the batch's limits, or in a table with a replica trigger, which must see each change, also still needs `set-aside`.
