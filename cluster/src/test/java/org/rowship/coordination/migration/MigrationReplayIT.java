@@ -37,7 +37,7 @@ final class MigrationReplayIT {
               CREATE TABLE archive (id bigint, weight int);
               CREATE TABLE scan_note (scan_id int);
               CREATE TABLE truck (id int PRIMARY KEY, plate varchar(10));
-              CREATE TABLE scan (id int PRIMARY KEY, weight int) PARTITION BY RANGE (id);
+              CREATE TABLE scan (id int PRIMARY KEY, weight int, position bigint GENERATED ALWAYS AS IDENTITY) PARTITION BY RANGE (id);
               CREATE TABLE scan_default PARTITION OF scan DEFAULT;
               CREATE TABLE pickup (id int PRIMARY KEY) PARTITION BY RANGE (id);
               CREATE TABLE pickup_0 PARTITION OF pickup FOR VALUES FROM (0) TO (10);
@@ -356,6 +356,20 @@ final class MigrationReplayIT {
         """);
     waitUntilEqual("item");
     assertThat(cluster.queryLong("hub-1", "TABLE stored_weight")).isEqualTo(5);
+  }
+
+  /** From version 17, PostgreSQL attaches no table that has an identity column. */
+  @Test
+  void attachesAPartitionThatHasCopiedAnIdentity() throws Exception {
+    issueScript(
+        """
+        CREATE TABLE "Scan 90" (LIKE scan INCLUDING ALL);
+        ALTER TABLE scan ATTACH PARTITION public."Scan 90" FOR VALUES FROM (90) TO (100)""");
+    cluster.execute("head", "INSERT INTO scan VALUES (95, 1)");
+    cluster.waitUntilValue("hub-1", "SELECT count(*) FROM scan WHERE id = 95", 1);
+    assertThat(cluster.queryStrings("hub-1", "DELETE FROM \"Scan 90\" RETURNING id"))
+        .containsExactly("95");
+    cluster.waitUntilConverged();
   }
 
   @Test

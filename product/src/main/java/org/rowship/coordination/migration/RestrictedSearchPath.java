@@ -28,7 +28,7 @@ final class RestrictedSearchPath {
     try {
       ScriptRunner.executeSql(connection, script);
     } catch (SQLException e) {
-      if (!SqlStates.hasState(e, ScriptRunner.UNDEFINED_NAME)) {
+      if (!isCorrectable(e)) {
         throw e;
       }
       connection.rollback(start);
@@ -41,7 +41,7 @@ final class RestrictedSearchPath {
     connection.releaseSavepoint(start);
   }
 
-  /** Each retry gives the script's search path to the functions in the error's context. */
+  /** Each retry gives the script's search path to the functions in the error's context, or removes {@link AttachedIdentities}. */
   static void runStatement(Connection connection, String statement) throws SQLException {
     if (!isRestricted(connection)) {
       ScriptRunner.executeSql(connection, statement);
@@ -54,12 +54,12 @@ final class RestrictedSearchPath {
         isDone = true;
       } catch (SQLException e) {
         ServerErrorMessage error = SqlStates.getServerError(Throwables.getRootCause(e));
-        if (error == null || !SqlStates.hasState(e, ScriptRunner.UNDEFINED_NAME)) {
+        if (error == null || !isCorrectable(e)) {
           throw e;
         }
         connection.rollback(start);
         List<String> alterations =
-            Sql.queryStrings(
+            AttachedIdentities.isRefusal(e) ? AttachedIdentities.listRemovals(connection, statement) : Sql.queryStrings(
                 connection,
                 "SELECT rowship.list_search_path_fixes(?::pg_catalog.text, pg_catalog.current_setting('search_path'))",
                 error.getWhere());
@@ -70,6 +70,10 @@ final class RestrictedSearchPath {
       }
       connection.releaseSavepoint(start);
     }
+  }
+
+  private static boolean isCorrectable(SQLException failure) {
+    return SqlStates.hasState(failure, ScriptRunner.UNDEFINED_NAME) || AttachedIdentities.isRefusal(failure);
   }
 
   private static boolean isRestricted(Connection connection) throws SQLException {
