@@ -29,7 +29,9 @@ final class AttachedIdentities {
         && "ATExecAttachPartition".equals(error.getRoutine());
   }
 
-  /** Returns the statements that drop the identities of the table that {@code statement} attaches. */
+  /**
+   * Returns the statements that drop the identities of the table that {@code statement} attaches.
+   */
   static List<String> listRemovals(Connection connection, String statement) throws SQLException {
     Tokens tokens = new Tokens(statement);
     int start = tokens.findUnnested(0, "attach") + 2;

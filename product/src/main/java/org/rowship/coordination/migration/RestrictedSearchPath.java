@@ -41,7 +41,10 @@ final class RestrictedSearchPath {
     connection.releaseSavepoint(start);
   }
 
-  /** Each retry gives the script's search path to the functions in the error's context, or removes {@link AttachedIdentities}. */
+  /**
+   * Each retry gives the script's search path to the functions in the error's context, or removes
+   * {@link AttachedIdentities}.
+   */
   static void runStatement(Connection connection, String statement) throws SQLException {
     if (!isRestricted(connection)) {
       ScriptRunner.executeSql(connection, statement);
@@ -59,10 +62,12 @@ final class RestrictedSearchPath {
         }
         connection.rollback(start);
         List<String> alterations =
-            AttachedIdentities.isRefusal(e) ? AttachedIdentities.listRemovals(connection, statement) : Sql.queryStrings(
-                connection,
-                "SELECT rowship.list_search_path_fixes(?::pg_catalog.text, pg_catalog.current_setting('search_path'))",
-                error.getWhere());
+            AttachedIdentities.isRefusal(e)
+                ? AttachedIdentities.listRemovals(connection, statement)
+                : Sql.queryStrings(
+                    connection,
+                    "SELECT rowship.list_search_path_fixes(?::pg_catalog.text, pg_catalog.current_setting('search_path'))",
+                    error.getWhere());
         if (alterations.isEmpty()) {
           throw e;
         }
@@ -73,7 +78,8 @@ final class RestrictedSearchPath {
   }
 
   private static boolean isCorrectable(SQLException failure) {
-    return SqlStates.hasState(failure, ScriptRunner.UNDEFINED_NAME) || AttachedIdentities.isRefusal(failure);
+    return SqlStates.hasState(failure, ScriptRunner.UNDEFINED_NAME)
+        || AttachedIdentities.isRefusal(failure);
   }
 
   private static boolean isRestricted(Connection connection) throws SQLException {
