@@ -114,31 +114,6 @@ def assert_refused_or_complete(read_row_count, expected_count, subject):
     return f"{subject} returned all rows"
 
 
-def run_copy_to_in_old_transaction(source):
-    with SmallCluster(("head",), ITEM_SCHEMA, ["item"], build_seed_sql(100)) as cluster:
-        cluster.join_office(HUB_A, admin_sql=REPLICA_TRIGGER_SQL)
-        with cluster.open_connection(HUB_A) as connection:
-            cursor, output = connection.cursor(), io.StringIO()
-            cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-            cluster.start_added_agent(HUB_A)
-            require_condition(lambda: has_first_copy(cluster, HUB_A), "the first copy at hub-1", 60)
-            poll_condition(lambda: not cluster.get_value(HUB_A, "SELECT relrowsecurity FROM pg_class WHERE oid = 'item'::regclass"), 20)
-            return assert_refused_or_complete(lambda: cursor.copy_expert(f"COPY {source} TO STDOUT", output) or output.getvalue().count("\n"),
-                                              100, f"COPY {source} TO in a transaction that began before the first copy")
-
-
-@register_case
-def check_copy_to_in_old_transaction():
-    """`COPY table TO` in a transaction that began before an in-place first copy fails with 55000, instead of returning no rows."""
-    return run_copy_to_in_old_transaction("item")
-
-
-@register_case
-def check_copy_to_in_old_transaction_control():
-    """The same with `COPY (query) TO`."""
-    return run_copy_to_in_old_transaction("(SELECT * FROM item)")
-
-
 def run_copy_from_after_first_copy(row_count):
     with SmallCluster(("head",), ITEM_SCHEMA, ["item"], build_seed_sql(row_count)) as cluster:
         cluster.join_office(HUB_A)

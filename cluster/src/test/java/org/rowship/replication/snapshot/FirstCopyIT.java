@@ -1,5 +1,6 @@
 package org.rowship.replication.snapshot;
 
+import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -161,10 +162,18 @@ class FirstCopyIT {
     cluster.deleteDisk("depot-1");
     cluster.kill("hub-1", ProcessKind.AGENT);
     cluster.start("depot-1", ProcessKind.BOTH);
-    try (Connection reader = cluster.connect("depot-1")) {
-      Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    try (Connection exporter = cluster.connect("depot-1");
+        Connection reader = cluster.connectAsAdmin("depot-1")) {
+      Sql.execute(exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      // Like a standby's transaction, a superuser's does not keep the policies.
+      Sql.execute(reader, "SET ROLE " + cluster.queryString("depot-1", "SELECT current_user")
+          + "; SET search_path = public; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
       cluster.start("hub-1", ProcessKind.AGENT);
       Waits.waitUntilAsserted(() -> cluster.execute("depot-1", "TABLE label"));
+      cluster.waitUntilConverged();
+      assertThatThrownBy(() -> exporter.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY label TO STDOUT", new StringWriter()))
+          .hasMessageContaining("first copy");
+      Sql.execute(exporter, "ROLLBACK");
       cluster.waitUntilValue("depot-1", POLICY_COUNT, 0);
       try (Connection writer = cluster.connect("depot-1")) {
         writer

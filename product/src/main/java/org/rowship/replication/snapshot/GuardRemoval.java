@@ -1,5 +1,8 @@
 package org.rowship.replication.snapshot;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -13,7 +16,8 @@ import org.rowship.storage.catalog.Table;
 
 /**
  * Removes the {@link FirstCopyGuard} after an in-place first copy. If an MVCC snapshot without that
- * copy remains, here or on a standby, the planner checks replace the policies until it ends.
+ * copy remains, here or on a standby, the planner checks replace the policies until it ends. Only a
+ * policy can refuse {@code COPY table TO}, so the policies first outlast the local transactions to which they apply.
  */
 final class GuardRemoval {
   /** Most older MVCC snapshots end within these attempts. */
@@ -21,6 +25,17 @@ final class GuardRemoval {
 
   private static final String BEGIN =
       "BEGIN; SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off; SET LOCAL deadlock_timeout = 1; SET LOCAL lock_timeout = 200";
+
+  /** A superset of the transactions under row security whose MVCC snapshot lacks the copy. */
+  private static final String OLD_TRANSACTIONS =
+      """
+      SELECT virtualxid FROM pg_locks JOIN pg_stat_activity USING (pid) JOIN pg_roles r ON r.oid = usesysid
+      WHERE virtualxid = virtualtransaction AND datname = current_database() AND NOT (rolsuper OR rolbypassrls OR rolname = session_user)
+        AND age(backend_xmin) >= (SELECT age(xmin) FROM rowship.local_state)
+      """;
+
+  /** It only shrinks, because any long transaction also lowers the xmin of later MVCC snapshots. */
+  private @Nullable Set<String> oldTransactionIds;
 
   private int attemptCount;
   private int failureCount;
@@ -34,6 +49,9 @@ final class GuardRemoval {
     List<Table> tables = FirstCopyGuard.findGuardedTables(connection);
     List<String> checkRemovals = FirstCopyGuard.readPlannerCheckRemovals(connection);
     isRemoved = tables.isEmpty() && checkRemovals.isEmpty();
+    if (!tables.isEmpty() && hasOldTransactions(connection)) {
+      return false;
+    }
     boolean hasOldSnapshot =
         !isRemoved && !SnapshotHorizon.isAllVisible(connection, "rowship.local_state");
     if (hasOldSnapshot && ++attemptCount <= MAX_DELAYED_ATTEMPT_COUNT) {
@@ -63,5 +81,14 @@ final class GuardRemoval {
       failureCount++;
       return false;
     }
+  }
+
+  private boolean hasOldTransactions(Connection connection) throws SQLException {
+    Set<String> ids = new HashSet<>(Sql.queryStrings(connection, OLD_TRANSACTIONS));
+    if (oldTransactionIds != null) {
+      ids.retainAll(oldTransactionIds);
+    }
+    oldTransactionIds = ids;
+    return !ids.isEmpty();
   }
 }
