@@ -9,12 +9,16 @@
 **Fix.** `DecodedTables` looks for such a slot each second. It records each table in `rowship.decoded_table` under a `SHARE` lock, and
 invalidates the cached plans, so inserts and apply change to placeholders together. It changes back after the slot is dropped.
 
-**Rejected.** Reading `pg_replication_slots` in the check itself: a slot invalidates no plan and takes no table lock, so an insert and
-a remote delete could miss each other. Delaying apply until the change: steady long writers would stop replication for good.
+Until then, a transaction that needs a filler row rolls back and is repeated. It has its transaction ID before it looks for slots, so a
+later slot waits for it and never decodes it.
+
+**Rejected.** Reading `pg_replication_slots` in the inserts' check: a slot invalidates no plan and takes no table lock, so an insert and
+a remote delete could miss each other.
 
 **Test.** `DecodedTableIT`.
 
-**Cost.** Beside such a slot, each insert also writes a placeholder, as for a published table. Writers wait up to 400 ms for each
-attempt to lock a table, and a failed attempt is repeated after 20 s.
+**Cost.** Beside such a slot, each insert also writes a placeholder, as for a published table. After its creation, an open write
+transaction can delay apply, as it delays a migration. Writers wait 400 ms for each attempt to lock a table, and up to 5 s if
+overlapping writers defeat those.
 
-**Still open.** A filler row can be decoded until the agent has had the table's lock.
+**Still open.** The primary does not list a standby's logical slots.

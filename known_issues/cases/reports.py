@@ -6,33 +6,6 @@ from harness import CheckFailed, assert_equal, assert_true, register_case, run_c
 from reports_support import HEAD, HUB, add_tables, create_cluster, create_other_database, poll_condition
 
 
-def run_decoding_case(creates_publication):
-    schema = "CREATE TABLE payment (id bigint PRIMARY KEY, amount numeric NOT NULL, payee text NOT NULL);"
-    with create_cluster(schema, ["payment"]) as cluster:
-        if creates_publication:
-            cluster.run_sql(HEAD, "CREATE PUBLICATION warehouse FOR TABLE payment", is_admin=True)
-        cluster.run_sql(HEAD, "SELECT pg_create_logical_replication_slot('warehouse', 'test_decoding')", is_admin=True)
-        cluster.run_sql(HUB, "INSERT INTO payment VALUES (1, 70, 'carrier'); DELETE FROM payment WHERE id = 1")
-        cluster.assert_converged()
-        inserts = [data for (data,) in cluster.run_sql(
-            HEAD, "SELECT data FROM pg_logical_slot_get_changes('warehouse', NULL, NULL) WHERE data LIKE 'table public.payment: INSERT%'", is_admin=True)]
-        assert_equal([data[:100] for data in inserts if "amount[numeric]:70 payee[text]:'carrier'" not in data], [],
-                     "decoded inserts that no application made")
-        return f"{len(inserts)} decoded inserts"
-
-
-@register_case
-def check_decoded_filler_row():
-    """A logical slot without a publication receives only rows that an application wrote."""
-    return run_decoding_case(False)
-
-
-@register_case
-def check_decoded_filler_row_control():
-    """That slot receives only rows that an application wrote if a publication includes the table."""
-    return run_decoding_case(True)
-
-
 def run_subscriber_case(column_list):
     with create_cluster("CREATE TABLE invoice (id bigint PRIMARY KEY, amount int);") as cluster:
         create_other_database(cluster, HEAD, "warehouse")

@@ -21,6 +21,14 @@ BEGIN
     WHERE g.tgrelid = ANY (relations) AND g.tgenabled IN ('A', 'R') AND s.nspname NOT IN ('rowship', 'rowship_shadow'));
 END $$;
 
+-- Returns the tables that belong in decoded_table, because a logical slot needs no publication.
+CREATE OR REPLACE FUNCTION rowship.find_decoded_tables() RETURNS SETOF regclass LANGUAGE sql STABLE AS $$
+  SELECT relation FROM rowship.replicated_table JOIN pg_catalog.pg_class c ON c.oid = relation
+  WHERE relkind = 'r' AND relnamespace <> 'rowship'::regnamespace AND EXISTS (
+    SELECT FROM pg_catalog.pg_replication_slots WHERE database = pg_catalog.current_database() AND plugin <> 'pgoutput'
+      AND slot_name IS DISTINCT FROM (SELECT s.slot_name FROM rowship.local_state s));
+$$;
+
 -- Returns whether a filler row could be refused or observed. A concurrent index build waits for all writers before its
 -- index is ready. So inserts, which count such an index, write placeholders before the agent relies on them.
 CREATE OR REPLACE FUNCTION rowship.query_placeholder_need(root regclass, counts_unready_indexes boolean)
@@ -49,5 +57,5 @@ RETURN rowship.query_replica_triggers(relations);
 CREATE OR REPLACE FUNCTION rowship.needs_placeholders(root regclass, counts_unready_indexes boolean) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN rowship.query_placeholder_need(root, counts_unready_indexes);
 
-REVOKE ALL ON FUNCTION rowship.find_filler_value, rowship.query_replica_triggers, rowship.query_placeholder_need,
+REVOKE ALL ON FUNCTION rowship.find_filler_value, rowship.find_decoded_tables, rowship.query_replica_triggers, rowship.query_placeholder_need,
   rowship.has_replica_triggers, rowship.needs_placeholders FROM PUBLIC;

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Map;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
-import org.rowship.platform.task.Deadline;
 import org.rowship.storage.catalog.LockBackoff;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,15 +17,13 @@ import org.slf4j.LoggerFactory;
 public final class DecodedTables {
   private static final Logger LOG = LoggerFactory.getLogger(DecodedTables.class);
 
-  /** Writers queue behind each attempt, so a failed one is repeated rarely. */
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(20);
+  /** Writers queue behind each attempt, and apply can wait for its success. */
+  private static final Duration MAX_LOCK_TIMEOUT = Duration.ofSeconds(5);
 
   private static final String OUTDATED_TABLES =
       """
       SELECT table_id, relation::text FROM rowship.replicated_table JOIN pg_class c ON c.oid = relation
-      WHERE relkind = 'r' AND relnamespace <> 'rowship'::regnamespace AND table_id IN (TABLE rowship.decoded_table) <> EXISTS (
-        SELECT FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput'
-          AND slot_name IS DISTINCT FROM (SELECT s.slot_name FROM rowship.local_state s))
+      WHERE (table_id IN (TABLE rowship.decoded_table)) <> (relation IN (SELECT * FROM rowship.find_decoded_tables()))
       """;
 
   /**
@@ -41,18 +38,16 @@ public final class DecodedTables {
       ALTER TABLE ONLY %2$s ALTER _origin RESET (n_distinct_inherited); COMMIT
       """;
 
-  private Deadline retryDeadline = Deadline.after(Duration.ZERO);
+  private LockBackoff backoff = new LockBackoff(MAX_LOCK_TIMEOUT);
 
   /** Takes an auto-commit connection. */
-  public void switchTables(Connection connection) throws SQLException {
-    if (!retryDeadline.isExpired()) {
-      return;
-    }
+  public void switchTables(Connection connection) throws SQLException, InterruptedException {
+    boolean hasFailed = false;
     for (Map.Entry<Integer, String> table :
         Sql.query(connection, OUTDATED_TABLES, row -> Map.entry(row.getInt(1), row.getString(2)))) {
       try {
         Sql.execute(connection, "BEGIN");
-        new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(connection);
+        backoff.limitLockWaits(connection);
         Sql.execute(connection, SWITCH.formatted(table.getKey(), table.getValue()));
       } catch (SQLException e) {
         if (SqlStates.isServerUnavailable(e)) {
@@ -63,8 +58,13 @@ public final class DecodedTables {
             "adapting {} to the database's logical slots failed and will be repeated: {}",
             table.getValue(),
             e.getMessage());
-        retryDeadline = Deadline.after(RETRY_DELAY);
+        hasFailed = true;
       }
+    }
+    if (hasFailed) {
+      backoff.waitForRetry(connection);
+    } else {
+      backoff = new LockBackoff(MAX_LOCK_TIMEOUT);
     }
   }
 }

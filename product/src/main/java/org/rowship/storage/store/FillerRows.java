@@ -1,5 +1,6 @@
 package org.rowship.storage.store;
 
+import org.rowship.platform.database.RetryException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ final class FillerRows {
       throw new IllegalStateException(
           "locking keys of " + table + " needs session_replication_role = replica");
     }
+    checkUndecoded(connection, table);
     List<String> keyNames = new ArrayList<>();
     List<String> keyValues = new ArrayList<>();
     for (Column column : schemaVersion.keyColumns()) {
@@ -70,5 +72,14 @@ final class FillerRows {
         relation.getParameters());
     new RowStore(connection, schemaVersion)
         .deleteRows(changes.stream().map(change -> change.withBase(ChangeId.NONE)).toList());
+  }
+
+  /** A slot that is created after this check waits for the transaction's ID, and never decodes it. */
+  private static void checkUndecoded(Connection connection, String table) throws SQLException {
+    if (Sql.queryBoolean(connection,
+        "SELECT CASE WHEN pg_current_xact_id() IS NOT NULL THEN ?::regclass IN (SELECT * FROM rowship.find_decoded_tables()) END", table)) {
+      throw new RetryException(
+          "the agent awaits a SHARE lock on " + table + " to adapt it to a new logical slot; end the table's open write transactions");
+    }
   }
 }
