@@ -78,6 +78,18 @@ class DamagedChunkIT {
   }
 
   @Test
+  void takesNoHistorySampleFromDamagedSegment() throws Exception {
+    cluster.execute("head", "INSERT INTO item VALUES (6, 'sampled')");
+    cluster.waitUntilConverged();
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.executeAsAdmin("depot", formatBitFlip("sampled", formatOffset("sampled") + " - 1"));
+    cluster.start("head", ProcessKind.AGENT);
+
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM rowship.segment WHERE " + formatOffset("rampled") + " > 0")).isZero();
+  }
+
+  @Test
   void doesNotAddDamagedCountersToLogStart() throws Exception {
     cluster.execute("depot", "INSERT INTO item VALUES (4, 'delivered')");
     cluster.waitUntilConverged();

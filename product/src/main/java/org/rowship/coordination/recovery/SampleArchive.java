@@ -4,7 +4,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import org.rowship.core.codec.Decoder;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History.Sample;
 import org.rowship.core.version.ChangeId;
@@ -89,13 +88,7 @@ public record SampleArchive(int officeId, SegmentStore store) implements LogRete
     List<Map.Entry<Integer, Long>> entries =
         Sql.query(connection, query, row -> Map.entry(row.getInt(1), row.getLong(2)), parameters);
     for (Map.Entry<Integer, Long> entry : entries) {
-      Segment segment =
-          Sql.queryOne(
-              connection,
-              "SELECT encoded FROM rowship.segment WHERE lane = ? AND position = ?",
-              row -> Segment.decode(new Decoder(row.getBytes(1))),
-              entry.getKey(),
-              entry.getValue());
+      Segment segment = store.readEntries(entry.getKey(), entry.getValue() - 1, 1, 1).get(0).segment();
       if (!segment.counters().isEmpty()) {
         Sample sample = HistorySamples.createSample(store, segment);
         Sql.update(

@@ -1,5 +1,7 @@
 package org.rowship.coordination.recovery;
 
+import com.google.common.collect.Lists;
+import java.util.Collections;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
-import org.rowship.core.codec.Decoder;
 import org.rowship.core.segment.Segment;
 import org.rowship.core.shipping.History;
 import org.rowship.core.shipping.Message;
@@ -190,14 +191,14 @@ final class SampleSelector {
   /** Returns the segments before {@code endPosition} with their positions, newest first. */
   private List<Map.Entry<Long, Segment>> readSegments(int channel, long endPosition, int maxCount)
       throws SQLException {
-    return pool.call(
-        connection ->
-            Sql.query(
-                connection,
-                "SELECT position, encoded FROM rowship.segment WHERE lane = ? AND position < ? ORDER BY position DESC LIMIT ?",
-                row -> Map.entry(row.getLong(1), Segment.decode(new Decoder(row.getBytes(2)))),
-                channel,
-                endPosition,
-                maxCount));
+    List<Long> positions = pool.call(connection -> Sql.queryLongs(connection,
+        "SELECT position FROM rowship.segment WHERE lane = ? AND position < ? ORDER BY position DESC LIMIT ?", channel, endPosition, maxCount));
+    if (positions.isEmpty()) {
+      return List.of();
+    }
+    return Lists.reverse(log.getStore().readEntries(channel, Collections.min(positions) - 1, positions.size(), Integer.MAX_VALUE)).stream()
+        .filter(entry -> entry.end().position() < endPosition)
+        .map(entry -> Map.entry(entry.end().position(), entry.segment()))
+        .toList();
   }
 }

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.BlockCodec;
-import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.segment.ChannelPosition;
 import org.rowship.core.segment.ChunkedPayload;
 import org.rowship.core.segment.Mark;
@@ -20,20 +19,16 @@ import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.PeerVersionVector;
 import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
-import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.ChannelCursor;
 import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentLog;
 import org.rowship.storage.log.TransactionProgress;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Sends one peer the segments that it lacks. A channel that is nearly current goes first and may
  * exceed the window a little. Channels with a backlog and a snapshot transfer take turns within it.
  */
 final class Shipper {
-  private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
   private static final int LIVE_CHANNEL_BYTES = 16 << 10;
   private static final int LIVE_EXTRA_WINDOW_BYTES = 128 << 10;
   private static final int MIN_CONCATENATED_COUNT = 4;
@@ -45,7 +40,6 @@ final class Shipper {
   private static final int SNAPSHOT_TURN = 0;
 
   private final SegmentLog log;
-  private final AppliedVersionVector applied;
   private final Ticker ticker;
   private final FrameWriter frames;
   private final Peer peer;
@@ -86,7 +80,6 @@ final class Shipper {
       Mark resumePoint,
       Map<Long, Integer> chunkCounts) {
     log = local.log();
-    applied = local.applied();
     ticker = local.ticker();
     this.frames = frames;
     this.peer = peer;
@@ -263,17 +256,12 @@ final class Shipper {
           first.rowCount()
               * sentChunkCounts.getOrDefault(payload.id(), 0)
               / Math.max(1, payload.chunkCount());
-      try {
         if (sendNextChunk(payload)) {
           peer.largeTransactions.put(
               cursor.getChannel(),
               new TransactionProgress(cursor.getChannel(), first.rowCount(), sentRows));
           return;
         }
-      } catch (MalformedDataException e) {
-        withholdDamagedSegment(first, e);
-        return;
-      }
       sentChunkCounts.remove(payload.id());
       peer.largeTransactions.remove(cursor.getChannel());
     }
@@ -286,15 +274,6 @@ final class Shipper {
     List<Segment> segments = takeSegments(cursor, first);
     (segments.size() < MIN_CONCATENATED_COUNT ? segments : Segment.concatenate(segments))
         .forEach(this::sendSegment);
-  }
-
-  /** The tables have the changes of an applied segment, so peers get them in a snapshot. */
-  private void withholdDamagedSegment(Segment segment, MalformedDataException cause) {
-    if (!segment.isCoveredBy(applied.get())) {
-      throw new LinkException(cause.getMessage() + " at the sender, which has not applied it");
-    }
-    LOG.warn("{}; neighbors that lack its changes get a snapshot", cause.getMessage());
-    log.raiseLogStart(segment.getVersionVector());
   }
 
   private static boolean isSmall(Segment segment) {
