@@ -223,6 +223,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W100](bug-W100-uninstall-dry-run.md): `uninstall --dry-run` passed where the real run failed.
 - [W101](bug-W101-nested-xml-comparison.md): `verify` reported equal XML values as different from those of a 0.2.0 office.
 - [W140](bug-W140-damaged-segment.md): a damaged segment gave other offices a wrong value, or stopped its channel (C12).
+- [W141](bug-W141-conflicts-across-exchange.md): a reader that spanned a table exchange missed conflicts.
 - [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
 - [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.

@@ -58,6 +58,20 @@ FROM rowship.conflict_log e
 -- DuplicateLosers withdraws an entry by that time.
 WHERE (e.is_reported OR e.is_head AND e.colliders IS NOT NULL) AND r.resolved_at IS DISTINCT FROM 'epoch';
 
+-- Writers mirror their rows into a table exchange, but the agent logs their conflicts later, so an MVCC snapshot that spans the
+-- exchange can lack them. Only such a snapshot sees a deleted row in exchanged_snapshot.
+CREATE OR REPLACE FUNCTION rowship.check_conflict_snapshot() RETURNS boolean
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+    IF EXISTS (SELECT FROM rowship.exchanged_snapshot WHERE xmax <> '0') THEN
+      RAISE serialization_failure USING MESSAGE = 'a table exchange has replaced the conflict log since this transaction began',
+        HINT = 'Repeat the transaction.';
+    END IF;
+  END IF;
+  RETURN true;
+END $$;
+
 -- The winner is read from the table, so it costs a lookup only in queries that select it.
 CREATE OR REPLACE VIEW rowship.conflict AS
 SELECT conflict_id, relation::text AS table_name, row_key, losing_row,
@@ -75,5 +89,6 @@ SELECT conflict_id, relation::text AS table_name, row_key, losing_row,
       AND (p.row_index > 0 OR p.resolver_origin <> c.resolver_origin OR p.row_index = 0 AND p.result_epoch < 0)) AS other_replaced_rows,
   (SELECT e.merge_error FROM rowship.conflict_entry e WHERE c.state = 'open' AND e.conflict_id = c.conflict_id LIMIT 1) AS merge_error,
   (SELECT v.return_error FROM rowship.violation v WHERE c.state = 'open' AND v.conflict_id = c.conflict_id LIMIT 1) AS return_error
-FROM rowship.conflict_detail c, LATERAL (SELECT coalesce(rowship.get_stamped_row(relation, winning_key), tombstone_stamp) AS stamp) w;
+FROM rowship.conflict_detail c, LATERAL (SELECT coalesce(rowship.get_stamped_row(relation, winning_key), tombstone_stamp) AS stamp) w
+WHERE rowship.check_conflict_snapshot();
 GRANT SELECT ON rowship.readable_conflict, rowship.conflict_detail, rowship.conflict TO PUBLIC;

@@ -145,6 +145,21 @@ class ExchangeIsolationIT {
     }
   }
 
+  /** The test deletes the exchange's marker itself, so that the reader certainly spans that. */
+  @Test
+  void refusesConflictLogToReaderThatSpansExchange() throws Exception {
+    String query = "SELECT count(*) FROM rowship.conflict WHERE conflict_id = 0";
+    cluster.waitUntilConverged();
+    cluster.kill("depot", ProcessKind.AGENT);
+    cluster.executeAsAdmin("depot", "INSERT INTO rowship.exchanged_snapshot VALUES ('\\x00')");
+    try (Connection reader = cluster.connect("depot")) {
+      Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; " + query);
+      cluster.executeAsAdmin("depot", "DELETE FROM rowship.exchanged_snapshot");
+      assertThatThrownBy(() -> Sql.execute(reader, query)).hasMessageContaining("has replaced the conflict log");
+      Sql.execute(reader, "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; " + query);
+    }
+  }
+
   @Test
   void keepsStandbyRight() throws Exception {
     SnapshotFixtures.withholdChanges(cluster, AccountClients.REMOTE_TRANSFER);
