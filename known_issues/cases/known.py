@@ -104,16 +104,6 @@ def create_base_backup(cluster, office, name):
     return data_directory
 
 
-def assert_refused_or_complete(read_row_count, expected_count, subject):
-    try:
-        row_count = read_row_count()
-    except psycopg2.Error as error:
-        assert_equal(error.pgcode, "55000", f"the SQLSTATE of {subject}")
-        return f"{subject} was refused with 55000"
-    assert_equal(row_count, expected_count, f"the row count of {subject}")
-    return f"{subject} returned all rows"
-
-
 def run_copy_from_after_first_copy(row_count):
     with SmallCluster(("head",), ITEM_SCHEMA, ["item"], build_seed_sql(row_count)) as cluster:
         cluster.join_office(HUB_A)

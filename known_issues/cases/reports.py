@@ -2,7 +2,7 @@
 
 import sys
 
-from harness import CheckFailed, assert_equal, assert_true, register_case, run_cases
+from harness import CheckFailed, assert_true, register_case, run_cases
 from reports_support import HEAD, HUB, add_tables, create_cluster, create_other_database, poll_condition
 
 

@@ -55,15 +55,25 @@ class DecodedTableIT {
         Connection admin = cluster.connectAsAdmin("head")) {
       // The slot's creation would wait for a transaction that has an ID.
       Sql.execute(writer, "BEGIN; LOCK TABLE item IN ROW EXCLUSIVE MODE");
-      Sql.execute(admin, "SELECT pg_create_logical_replication_slot('feed', 'test_decoding', true)");
-      cluster.execute("depot", "INSERT INTO item VALUES (4, 70); DELETE FROM item WHERE id = 4; INSERT INTO item VALUES (5, 70)");
+      Sql.execute(
+          admin, "SELECT pg_create_logical_replication_slot('feed', 'test_decoding', true)");
+      cluster.execute(
+          "depot",
+          "INSERT INTO item VALUES (4, 70); DELETE FROM item WHERE id = 4; INSERT INTO item VALUES (5, 70)");
       Waits.waitUntilAsserted(
-          () -> assertThat(cluster.readAgentLog("head").contains("awaits a SHARE lock")
-              || Sql.queryBoolean(admin, "SELECT EXISTS (SELECT FROM public.item WHERE id = 5)")).isTrue());
+          () ->
+              assertThat(
+                      cluster.readAgentLog("head").contains("awaits a SHARE lock")
+                          || Sql.queryBoolean(
+                              admin, "SELECT EXISTS (SELECT FROM public.item WHERE id = 5)"))
+                  .isTrue());
       Sql.execute(writer, "COMMIT");
       cluster.waitUntilConverged();
 
-      assertThat(Sql.queryStrings(admin, "SELECT data FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data LIKE 'table public.item: INSERT%'"))
+      assertThat(
+              Sql.queryStrings(
+                  admin,
+                  "SELECT data FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data LIKE 'table public.item: INSERT%'"))
           .isNotEmpty()
           .allMatch(change -> change.contains("amount[integer]:70"));
       Sql.execute(admin, "SELECT pg_drop_replication_slot('feed')");

@@ -86,7 +86,11 @@ class DamagedChunkIT {
     cluster.start("head", ProcessKind.AGENT);
 
     cluster.waitUntilConverged();
-    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM rowship.segment WHERE " + formatOffset("rampled") + " > 0")).isZero();
+    assertThat(
+            cluster.queryLong(
+                "depot",
+                "SELECT count(*) FROM rowship.segment WHERE " + formatOffset("rampled") + " > 0"))
+        .isZero();
   }
 
   @Test

@@ -155,7 +155,8 @@ class ExchangeIsolationIT {
     try (Connection reader = cluster.connect("depot")) {
       Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; " + query);
       cluster.executeAsAdmin("depot", "DELETE FROM rowship.exchanged_snapshot");
-      assertThatThrownBy(() -> Sql.execute(reader, query)).hasMessageContaining("has replaced the conflict log");
+      assertThatThrownBy(() -> Sql.execute(reader, query))
+          .hasMessageContaining("has replaced the conflict log");
       Sql.execute(reader, "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; " + query);
     }
   }

@@ -1,10 +1,10 @@
 package org.rowship.replication.snapshot;
 
-import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -166,12 +166,20 @@ class FirstCopyIT {
         Connection reader = cluster.connectAsAdmin("depot-1")) {
       Sql.execute(exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
       // Like a standby's transaction, a superuser's does not keep the policies.
-      Sql.execute(reader, "SET ROLE " + cluster.queryString("depot-1", "SELECT current_user")
-          + "; SET search_path = public; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      Sql.execute(
+          reader,
+          "SET ROLE "
+              + cluster.queryString("depot-1", "SELECT current_user")
+              + "; SET search_path = public; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
       cluster.start("hub-1", ProcessKind.AGENT);
       Waits.waitUntilAsserted(() -> cluster.execute("depot-1", "TABLE label"));
       cluster.waitUntilConverged();
-      assertThatThrownBy(() -> exporter.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY label TO STDOUT", new StringWriter()))
+      assertThatThrownBy(
+              () ->
+                  exporter
+                      .unwrap(PGConnection.class)
+                      .getCopyAPI()
+                      .copyOut("COPY label TO STDOUT", new StringWriter()))
           .hasMessageContaining("first copy");
       Sql.execute(exporter, "ROLLBACK");
       cluster.waitUntilValue("depot-1", POLICY_COUNT, 0);

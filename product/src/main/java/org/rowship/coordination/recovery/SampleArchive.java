@@ -88,7 +88,8 @@ public record SampleArchive(int officeId, SegmentStore store) implements LogRete
     List<Map.Entry<Integer, Long>> entries =
         Sql.query(connection, query, row -> Map.entry(row.getInt(1), row.getLong(2)), parameters);
     for (Map.Entry<Integer, Long> entry : entries) {
-      Segment segment = store.readEntries(entry.getKey(), entry.getValue() - 1, 1, 1).get(0).segment();
+      Segment segment =
+          store.readEntries(entry.getKey(), entry.getValue() - 1, 1, 1).get(0).segment();
       if (!segment.counters().isEmpty()) {
         Sample sample = HistorySamples.createSample(store, segment);
         Sql.update(

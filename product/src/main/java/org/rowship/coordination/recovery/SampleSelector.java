@@ -1,9 +1,9 @@
 package org.rowship.coordination.recovery;
 
 import com.google.common.collect.Lists;
-import java.util.Collections;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -191,12 +191,23 @@ final class SampleSelector {
   /** Returns the segments before {@code endPosition} with their positions, newest first. */
   private List<Map.Entry<Long, Segment>> readSegments(int channel, long endPosition, int maxCount)
       throws SQLException {
-    List<Long> positions = pool.call(connection -> Sql.queryLongs(connection,
-        "SELECT position FROM rowship.segment WHERE lane = ? AND position < ? ORDER BY position DESC LIMIT ?", channel, endPosition, maxCount));
+    List<Long> positions =
+        pool.call(
+            connection ->
+                Sql.queryLongs(
+                    connection,
+                    "SELECT position FROM rowship.segment WHERE lane = ? AND position < ? ORDER BY position DESC LIMIT ?",
+                    channel,
+                    endPosition,
+                    maxCount));
     if (positions.isEmpty()) {
       return List.of();
     }
-    return Lists.reverse(log.getStore().readEntries(channel, Collections.min(positions) - 1, positions.size(), Integer.MAX_VALUE)).stream()
+    return Lists.reverse(
+            log.getStore()
+                .readEntries(
+                    channel, Collections.min(positions) - 1, positions.size(), Integer.MAX_VALUE))
+        .stream()
         .filter(entry -> entry.end().position() < endPosition)
         .map(entry -> Map.entry(entry.end().position(), entry.segment()))
         .toList();

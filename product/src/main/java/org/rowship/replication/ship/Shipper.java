@@ -256,12 +256,12 @@ final class Shipper {
           first.rowCount()
               * sentChunkCounts.getOrDefault(payload.id(), 0)
               / Math.max(1, payload.chunkCount());
-        if (sendNextChunk(payload)) {
-          peer.largeTransactions.put(
-              cursor.getChannel(),
-              new TransactionProgress(cursor.getChannel(), first.rowCount(), sentRows));
-          return;
-        }
+      if (sendNextChunk(payload)) {
+        peer.largeTransactions.put(
+            cursor.getChannel(),
+            new TransactionProgress(cursor.getChannel(), first.rowCount(), sentRows));
+        return;
+      }
       sentChunkCounts.remove(payload.id());
       peer.largeTransactions.remove(cursor.getChannel());
     }

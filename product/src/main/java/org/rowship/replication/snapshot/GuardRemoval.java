@@ -1,12 +1,12 @@
 package org.rowship.replication.snapshot;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Set;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.replication.exchange.SnapshotHorizon;
@@ -17,7 +17,8 @@ import org.rowship.storage.catalog.Table;
 /**
  * Removes the {@link FirstCopyGuard} after an in-place first copy. If an MVCC snapshot without that
  * copy remains, here or on a standby, the planner checks replace the policies until it ends. Only a
- * policy can refuse {@code COPY table TO}, so the policies first outlast the local transactions to which they apply.
+ * policy can refuse {@code COPY table TO}, so the policies first outlast the local transactions to
+ * which they apply.
  */
 final class GuardRemoval {
   /** Most older MVCC snapshots end within these attempts. */

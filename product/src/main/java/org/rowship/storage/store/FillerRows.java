@@ -1,12 +1,12 @@
 package org.rowship.storage.store;
 
-import org.rowship.platform.database.RetryException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.ChangeId;
+import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Column;
 import org.rowship.storage.catalog.SchemaVersion;
@@ -74,12 +74,18 @@ final class FillerRows {
         .deleteRows(changes.stream().map(change -> change.withBase(ChangeId.NONE)).toList());
   }
 
-  /** A slot that is created after this check waits for the transaction's ID, and never decodes it. */
+  /**
+   * A slot that is created after this check waits for the transaction's ID, and never decodes it.
+   */
   private static void checkUndecoded(Connection connection, String table) throws SQLException {
-    if (Sql.queryBoolean(connection,
-        "SELECT CASE WHEN pg_current_xact_id() IS NOT NULL THEN ?::regclass IN (SELECT * FROM rowship.find_decoded_tables()) END", table)) {
+    if (Sql.queryBoolean(
+        connection,
+        "SELECT CASE WHEN pg_current_xact_id() IS NOT NULL THEN ?::regclass IN (SELECT * FROM rowship.find_decoded_tables()) END",
+        table)) {
       throw new RetryException(
-          "the agent awaits a SHARE lock on " + table + " to adapt it to a new logical slot; end the table's open write transactions");
+          "the agent awaits a SHARE lock on "
+              + table
+              + " to adapt it to a new logical slot; end the table's open write transactions");
     }
   }
 }
