@@ -22,10 +22,7 @@ DECLARE
   function_name regprocedure;
 BEGIN
   FOR function_name IN SELECT p.oid FROM pg_proc p JOIN pg_roles r ON r.oid = p.proowner
-    WHERE p.pronamespace = 'rowship'::regnamespace AND NOT r.rolsuper AND p.proname IN (
-      'cancel_deadlocked_blockers', 'cancel_stalled_waits', 'describe_indexes', 'exchange_files', 'find_exchange_problem', 'get_server_setting',
-      'get_server_time_zone', 'get_shadow_name', 'lock_published_tables', 'pin_extension_function', 'promote_predicate_locks',
-      'read_directory_time', 'read_free_space', 'restore_publication', 'swap_storage')
+    WHERE p.pronamespace = 'rowship'::regnamespace AND NOT r.rolsuper AND p.proname = ANY (${superuser_function_names})
   LOOP
     EXECUTE format('DROP ROUTINE IF EXISTS %s CASCADE', function_name);
   END LOOP;

@@ -40,13 +40,25 @@ class RestoredDumpUpgradeIT {
           "depot",
           """
           SET session_replication_role = replica; CREATE ROLE former_superuser;
-          ALTER FUNCTION rowship.synchronize_database_properties OWNER TO former_superuser
+          DO $$ BEGIN
+            EXECUTE (SELECT string_agg(format('ALTER FUNCTION %s OWNER TO former_superuser', oid::regprocedure), ';') FROM pg_proc
+              WHERE pronamespace = 'rowship'::regnamespace AND proowner = current_user::regrole);
+          END $$
           """);
       cluster.start("depot", ProcessKind.AGENT);
 
       cluster.execute("head", "INSERT INTO item VALUES (1)");
       cluster.waitUntilValue("depot", "SELECT count(*) FROM item", 1);
-      assertThat(cluster.readAgentLog("depot")).contains("run rowship upgrade as a superuser");
+      cluster.execute("depot", "INSERT INTO item VALUES (2)");
+      cluster.waitUntilValue("head", "SELECT count(*) FROM item", 2);
+      assertThat(cluster.runCommand("doctor", "--office", "depot").stdout())
+          .contains("rowship upgrade");
+      cluster.runCommand("upgrade", "--office", "depot").assertSuccess();
+      assertThat(
+              cluster.queryStrings(
+                  "depot",
+                  "SELECT proname FROM pg_proc WHERE proowner = 'former_superuser'::regrole"))
+          .isEmpty();
     }
   }
 

@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.rowship.core.change.Stamp;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.database.ScriptDirectory;
@@ -30,6 +32,10 @@ public final class SchemaScripts {
   public static final String SUPERUSER = "superuser";
 
   private static final Map<String, String> CHECKSUMS = new ConcurrentHashMap<>();
+
+  private static final Map<String, List<String>> FUNCTION_NAMES = new ConcurrentHashMap<>();
+  private static final Pattern FUNCTION_DEFINITION =
+      Pattern.compile("(?m)^CREATE (?:OR REPLACE )?FUNCTION rowship\\.(\\w+)");
 
   private SchemaScripts() {}
 
@@ -68,6 +74,11 @@ public final class SchemaScripts {
       throws SQLException {
     Map<String, Object> variables = getVariables(officeId);
     variables.putAll(AgentRole.getScriptVariables(superuser));
+    variables.put(
+        "superuser_function_names",
+        ScriptDirectory.listScripts(SUPERUSER).stream()
+            .flatMap(name -> listSuperuserFunctions(name).stream())
+            .collect(Collectors.joining(",", "'{", "}'")));
     try (var unused = DefaultPrivileges.suspend(superuser)) {
       for (String name : ScriptDirectory.listScripts(SUPERUSER)) {
         Sql.execute(superuser, SqlTemplate.render(name, variables));
@@ -93,13 +104,40 @@ public final class SchemaScripts {
     return features;
   }
 
-  /** Returns whether this release's text of a script such as {@code superuser/x.sql} has run. */
+  /**
+   * Returns whether this release's text of a script such as {@code superuser/x.sql} has run, and a
+   * superuser still owns its functions.
+   */
   public static boolean isInstalled(Connection connection, String name) throws SQLException {
     return Sql.queryBoolean(
         connection,
-        "SELECT EXISTS (SELECT FROM rowship.installed_script WHERE name = ? AND checksum = ?)",
+        """
+        SELECT EXISTS (SELECT FROM rowship.installed_script WHERE name = ? AND checksum = ?) AND NOT EXISTS (
+          SELECT FROM pg_proc JOIN pg_roles r ON r.oid = proowner
+          WHERE proname = ANY (?::name[]) AND pronamespace = 'rowship'::regnamespace AND NOT rolsuper)
+        """,
         name,
-        computeChecksum(name));
+        computeChecksum(name),
+        listSuperuserFunctions(name).toArray(String[]::new));
+  }
+
+  /** Returns the functions that the script defines, and gives to no other role. */
+  private static List<String> listSuperuserFunctions(String scriptName) {
+    return FUNCTION_NAMES.computeIfAbsent(
+        scriptName,
+        key -> {
+          String script = Sql.readScript(key);
+          return FUNCTION_DEFINITION
+              .matcher(script)
+              .results()
+              .map(match -> match.group(1))
+              .filter(
+                  name ->
+                      !Pattern.compile("ALTER FUNCTION rowship\\." + name + "\\b.* OWNER TO")
+                          .matcher(script)
+                          .find())
+              .toList();
+        });
   }
 
   private static boolean hasRun(Connection connection, String name) throws SQLException {
