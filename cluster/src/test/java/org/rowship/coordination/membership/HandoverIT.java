@@ -112,4 +112,21 @@ class HandoverIT {
     cluster.start(DEPOT, ProcessKind.AGENT);
     cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id = 13", 1);
   }
+
+  /** A delete gets its edit time after the rows that its statement has written. */
+  @Test
+  @Order(4)
+  void keepsNewRowsWhoseKeysOneStatementHasFreedAndWritten() throws Exception {
+    cluster.execute(DEPOT, "INSERT INTO item VALUES (21, 'a'), (22, 'b'), (30, 'old')");
+    cluster.execute(DEPOT, "UPDATE item SET id = id - 1 WHERE id IN (21, 22)");
+    cluster.execute(
+        DEPOT,
+        "WITH deleted AS (DELETE FROM item WHERE id = 30 RETURNING id) INSERT INTO item SELECT id, 'new' FROM deleted");
+    cluster.execute(DEPOT, "INSERT INTO item VALUES (31, 'last')");
+    cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id = 31", 1);
+    assertThat(
+            cluster.queryStrings(
+                "head", "SELECT id || name FROM item WHERE id BETWEEN 20 AND 30 ORDER BY id"))
+        .containsExactly("20a", "21b", "30new");
+  }
 }

@@ -60,6 +60,7 @@ public final class LateEditSession implements LinkListener {
   private Deadline idleDeadline = Deadline.after(IDLE_TIMEOUT);
   private Deadline reportDeadline = Deadline.after(REPORT_INTERVAL);
   private final LossProbe lossProbe;
+  private final LateEditOrder order = new LateEditOrder();
   private final LateEditSnapshot snapshot = new LateEditSnapshot();
 
   /** The peer's changes of active offices that those have lost. */
@@ -287,6 +288,7 @@ public final class LateEditSession implements LinkListener {
     List<Change> demotedChanges =
         changes.stream()
             .filter(change -> tableIds.contains(change.key().tableId()))
+            .map(order::dateAfterBase)
             .map(
                 change ->
                     change.demote(
