@@ -28,7 +28,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp
 RETURN CASE WHEN expression::text ~ (':funcid ' || 'nextval'::regproc::oid || ' ') THEN pg_get_expr(expression, 0) END;
 
 -- Returns the sequences that may feed a unique column of the tables. A sequence that no column names is matched
--- with the columns that have no default. is_assignable means that it gets this office's range. is_bound means that
+-- mostly with the columns that have no default. is_assignable means that it gets this office's range. is_bound means that
 -- a dependency, a trigger or a conventional name shows its use. omits_ranged skips the sequences that have a range.
 CREATE OR REPLACE FUNCTION rowship.get_key_sequences(tables regclass[], omits_ranged boolean DEFAULT false)
 RETURNS TABLE (sequence regclass, relation regclass, column_name name, is_assignable boolean, is_bound boolean)
@@ -49,7 +49,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
       SELECT FROM pg_index JOIN pg_attribute k ON k.attrelid = indrelid AND k.attnum = indkey[0]
       WHERE indrelid = c.oid AND indisprimary AND k.attname <> 'row_id')),
   candidate AS MATERIALIZED (
-    SELECT c.oid, relname, seqincrement > 0 AND NOT seqcycle AND pg_has_role(relowner, 'USAGE')
+    SELECT c.oid, relname, seqincrement, seqincrement > 0 AND NOT seqcycle AND pg_has_role(relowner, 'USAGE')
       AND (seqmax IN (32767, 2147483647, 9223372036854775807) OR rowship.has_office_range(s)) AS is_unbounded
     FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE rowship.is_application_object('pg_class', c.oid, relnamespace)
       AND (obj_description(c.oid, 'pg_class') ~ 'rowship: local') IS NOT TRUE AND NOT (omits_ranged AND rowship.has_office_range(s))),
@@ -83,7 +83,14 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
         OR EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
           WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND strpos(prosrc, s.relname) > 0 AND strpos(lower(prosrc), 'new.' || attname) > 0
             AND (is_identifier OR lower(prosrc) ~ ('new[.]' || regexp_replace(attname, '[^a-z0-9_]', '.', 'g') || '[ :]*=[^;]*nextval')))) b (is_bound)
-    WHERE lacks_default AND (SELECT typcategory IN ('N', 'S') FROM pg_type t WHERE t.oid = type)
+    -- Despite a default, Hibernate draws from its own sequence, which by default has an increment of 50, and so can a trigger.
+  WHERE (lacks_default OR is_identifier AND type = 'int8'::regtype AND (
+      lower(s.relname) IN (lower(u.relname || '_' || attname || '_seq'), 'hibernate_sequence')
+      OR lower(s.relname) = lower(u.relname || '_seq') AND seqincrement > 1
+      OR is_bound AND EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid,
+          regexp_matches(lower(prosrc), 'new[.](\w+)\s*:?=([^;]*nextval[^;]*)', 'g') assignment
+        WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND assignment[1] = attname AND strpos(assignment[2], lower(s.relname)) > 0)))
+    AND (SELECT typcategory IN ('N', 'S') FROM pg_type t WHERE t.oid = type)
       AND s.oid NOT IN (SELECT oid FROM link) AND (is_identifier OR is_bound))
   SELECT oid, attrelid, attname, is_unbounded AND (type = ANY ('{int2,int4,int8}'::regtype[]) OR type = 'text'::regtype AND EXISTS (
     -- A cast or a prefix keeps all digits, unlike lpad or to_char.

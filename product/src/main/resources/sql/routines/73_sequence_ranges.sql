@@ -9,11 +9,19 @@ RETURN greatest(0, (date_part('epoch', clock_timestamp()) - 1735689600) * 1e4)::
 CREATE OR REPLACE FUNCTION rowship.compute_counter_jump(clock bigint, earlier_clock bigint, period bigint) RETURNS bigint LANGUAGE sql IMMUTABLE
 RETURN CASE WHEN earlier_clock <= clock THEN clock - earlier_clock ELSE clock % period END;
 
+CREATE OR REPLACE FUNCTION rowship.record_original_sequence(sequence regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  INSERT INTO rowship.original_sequence SELECT sequence::text, value FROM pg_sequence_last_value(sequence) value WHERE value < 1::int8 << 51
+  ON CONFLICT (name) DO UPDATE SET last_value = excluded.last_value;
+END $$;
+
 CREATE OR REPLACE FUNCTION rowship.assign_sequence_range(sequence regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   range_start bigint := rowship.get_office_id()::int8 << 51;
 BEGIN
+  PERFORM rowship.record_original_sequence(sequence);
   EXECUTE format('ALTER SEQUENCE %s AS bigint MINVALUE %s MAXVALUE %s START %s RESTART',
     sequence, range_start, range_start + (1::int8 << 44) - 1, range_start + rowship.get_range_clock());
 END $$;
@@ -149,5 +157,5 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION rowship.assign_sequence_range, rowship.advance_sequence_ranges, rowship.assign_bound_ranges,
-  rowship.get_directory_seconds, rowship.record_directory_time, rowship.is_restored, rowship.record_restore,
+  rowship.get_directory_seconds, rowship.record_directory_time, rowship.is_restored, rowship.record_restore, rowship.record_original_sequence,
   rowship.is_slot_missing, rowship.may_be_restored, rowship.is_stale_key, rowship.has_stale_suffix FROM PUBLIC;

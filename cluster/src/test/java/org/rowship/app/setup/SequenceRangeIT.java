@@ -8,12 +8,14 @@ import static org.rowship.cluster.ProcessKind.DATABASE;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.coordination.membership.Backups;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
@@ -186,6 +188,30 @@ final class SequenceRangeIT {
     cluster.waitUntilConverged();
     assertThat(cluster.queryStrings("head", "SELECT note FROM public.parcel ORDER BY id"))
         .containsExactly("before backup", "after restart", "after restore");
+  }
+
+  @Test
+  void assignsRangeToTheApplicationsSequenceOfAKeyWithADefault() throws Exception {
+    try (Connection connection = cluster.connectAsAdmin("head")) {
+      connection.setAutoCommit(false);
+      Sql.execute(
+          connection,
+          """
+          CREATE SCHEMA orm; SET LOCAL search_path = orm;
+          CREATE TABLE client (id bigserial PRIMARY KEY); CREATE SEQUENCE client_seq INCREMENT 50;
+          CREATE TABLE visit (id bigint PRIMARY KEY DEFAULT rowship.next_key()); CREATE SEQUENCE visit_id_seq;
+          CREATE TABLE bill (id bigserial PRIMARY KEY, number int); CREATE SEQUENCE bill_seq;
+          CREATE TABLE memo (id bigint PRIMARY KEY DEFAULT 0); CREATE SEQUENCE memo_seq; CREATE SEQUENCE hibernate_sequence;
+          CREATE FUNCTION set_id() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.id := nextval('memo_seq'); RETURN NEW; END $$;
+          CREATE TRIGGER set_id BEFORE INSERT ON memo FOR EACH ROW EXECUTE FUNCTION set_id()
+          """);
+      assertThat(
+              Sql.queryStrings(
+                  connection,
+                  "SELECT sequence::text FROM rowship.get_key_sequences('{client,visit,bill,memo}') WHERE is_assignable"))
+          .contains("client_seq", "visit_id_seq", "memo_seq", "hibernate_sequence")
+          .doesNotContain("bill_seq");
+    }
   }
 
   @Test

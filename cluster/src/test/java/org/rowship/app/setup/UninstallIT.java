@@ -3,6 +3,7 @@ package org.rowship.app.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import java.util.Map;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,38 @@ final class UninstallIT {
     cluster.waitUntilConverged();
     assertThat(cluster.queryLong("head", "SELECT count(*) FROM rate WHERE price IS NULL"))
         .isEqualTo(3);
+  }
+
+  @Test
+  void restoredSequencesRepeatNoValue() throws Exception {
+    try (TestCluster office =
+        new TestCluster(
+                "head: {id: 1}",
+                "credit_note: {}\ninvoice: {}\nparcel: {}\nticket: {}",
+                """
+        CREATE TABLE invoice (id bigserial PRIMARY KEY); CREATE TABLE parcel (id bigserial PRIMARY KEY);
+        CREATE TABLE credit_note (LIKE invoice INCLUDING ALL);
+        CREATE TABLE ticket (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY)
+        """)
+            .withSeed(
+                """
+        INSERT INTO invoice DEFAULT VALUES; INSERT INTO credit_note DEFAULT VALUES;
+        INSERT INTO parcel DEFAULT VALUES; INSERT INTO ticket DEFAULT VALUES; DELETE FROM parcel; DELETE FROM ticket
+        """)
+            .start()) {
+      // Release 0.2.0 has recorded no value.
+      office.executeAsAdmin(
+          "head", "DELETE FROM rowship.original_sequence WHERE name = 'public.invoice_id_seq'");
+      office.runCommand("table", "remove", "credit_note").assertSuccess();
+      office.runCommand("uninstall").assertSuccess();
+      for (var expected : Map.of("invoice", 3, "parcel", 2, "ticket", 2).entrySet()) {
+        assertThat(
+                office.queryLong(
+                    "head", "INSERT INTO " + expected.getKey() + " DEFAULT VALUES RETURNING id"))
+            .as(expected.getKey())
+            .isEqualTo(expected.getValue().longValue());
+      }
+    }
   }
 
   @Test

@@ -54,7 +54,8 @@ public final class SerialColumns {
    */
   private static final String IDENTITY_REPLACEMENT =
       """
-      SELECT format('ALTER TABLE %1$s ALTER %2$I DROP IDENTITY; CREATE SEQUENCE %3$s INCREMENT %5$s; ALTER SEQUENCE %3$s OWNER TO %4$s;'
+      SELECT format('SELECT rowship.record_original_sequence(%3$L);'
+        ' ALTER TABLE %1$s ALTER %2$I DROP IDENTITY; CREATE SEQUENCE %3$s INCREMENT %5$s; ALTER SEQUENCE %3$s OWNER TO %4$s;'
         ' ALTER SEQUENCE %3$s OWNED BY %1$s.%2$I; %6$s SELECT rowship.assign_sequence_range(%3$L)', table_name, column_name, name, relowner::regrole, abs(seqincrement),
         (SELECT string_agg(format('GRANT %s ON %s TO %s;', privilege_type, name, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')), '') FROM aclexplode(relacl)))
       FROM (VALUES (?::text, ?::text)) target (table_name, column_name), pg_get_serial_sequence(table_name, column_name) name,
@@ -63,6 +64,24 @@ public final class SerialColumns {
 
   private static final String SEQUENCE_REMOVAL =
       "SELECT 'DROP SEQUENCE ' || name FROM pg_get_serial_sequence(?, ?) name WHERE name IS NOT NULL";
+
+  /**
+   * Covers the sequence's earlier values, and each integer column that it feeds. A query of another
+   * owner's table could run that owner's code.
+   */
+  private static final String SEQUENCE_ADVANCE =
+      """
+      SELECT format('SELECT setval(%1$L, max(value)) FROM (SELECT pg_sequence_last_value(%1$L)'
+        ' UNION ALL SELECT last_value FROM rowship.original_sequence WHERE name = %1$L%2$s) v (value) WHERE value BETWEEN 1 AND (1::int8 << 51) - 1', name,
+        (SELECT string_agg(format(' UNION ALL SELECT max(%1$I) FROM %2$s WHERE %1$I < 1::int8 << 51', attname, attrelid::regclass), '')
+          FROM pg_attribute WHERE (attrelid, attname) = (table_name::regclass, column_name) OR atttypid = ANY ('{int2,int4,int8}'::regtype[])
+            AND (attrelid, attnum) IN (
+              SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef d ON classid = d.tableoid AND d.oid = objid JOIN pg_class c ON c.oid = adrelid
+              WHERE refobjid = name::regclass AND relkind = 'r' AND relpersistence <> 't' AND has_schema_privilege(relnamespace, 'USAGE')
+                AND relowner = (SELECT relowner FROM pg_class WHERE oid = refobjid))))
+      FROM (VALUES (?::text, ?::text)) target (table_name, column_name), pg_get_serial_sequence(table_name, column_name) name WHERE name IS NOT NULL
+      """;
+
   private static final String SET_ALWAYS = "SET GENERATED ALWAYS";
 
   private SerialColumns() {}
@@ -146,12 +165,7 @@ public final class SerialColumns {
       }
       alterColumn(connection, table, column.getKey(), column.getValue());
       Sql.executeGenerated(connection, RANGE_REMOVAL, table, column.getKey());
-      Sql.call(
-          connection,
-          "SELECT setval(pg_get_serial_sequence(?, ?), max(%1$s)) FROM %2$s WHERE %1$s BETWEEN 1 AND (1::int8 << 51) - 1"
-              .formatted(Sql.quoteIdentifier(column.getKey()), table),
-          table,
-          column.getKey());
+      Sql.executeGenerated(connection, SEQUENCE_ADVANCE, table, column.getKey());
     }
   }
 
