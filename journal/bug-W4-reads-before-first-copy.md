@@ -29,3 +29,14 @@ asserts that beside a superuser's.
 **Still open.** `COPY table TO` of a partition, with `BYPASSRLS` or on a standby, and `COPY FROM` beside a reader that prevents the
 policies' removal. Removing them in the copy's own transaction would make each `COPY TO` that waits for its lock return no rows. Frozen
 rows would solve both, but `COPY FREEZE` needs a `TRUNCATE` whose lock lasts for the whole copy; that was not tried.
+
+**Still open.** `COPY table TO` has no plan, so only row security can refuse it, and under row security `COPY FROM` fails. Removing
+the policies in the copy's own transaction would end the spurious `0A000`, but each `COPY TO` that waits for that transaction's lock
+would then silently return no rows. Frozen rows would solve both, but `COPY FREEZE` refuses partitioned tables, and needs a `TRUNCATE` whose
+lock lasts for the whole copy; that was not tried.
+
+## A parallel restore
+
+The tester of operator tools found that `pg_restore -j` failed for a dump from before the first copy. An index build evaluated the
+check as the table's owner, before the grants were restored. The check now admits DDL before it reads the schema `rowship`.
+`FirstCopyQueryIT` builds an index without that grant.

@@ -4,10 +4,13 @@
 CREATE OR REPLACE FUNCTION rowship.refuse_query_before_first_copy() RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF (SELECT has_rows FROM rowship.local_state)
-    OR (SELECT pg_has_role(relowner, 'USAGE') OR pg_get_userbyid(relowner) = session_user FROM pg_class WHERE oid = 'rowship.local_state'::regclass)
-    OR EXISTS (SELECT FROM pg_locks JOIN pg_statistic_ext ON stxrelid = relation AND stxnamespace = 'rowship'::regnamespace
+  -- This comes first, because pg_restore builds indexes before it grants access to the schema rowship.
+  IF EXISTS (SELECT FROM pg_locks JOIN pg_statistic_ext ON stxrelid = relation AND stxnamespace = 'rowship'::regnamespace
       WHERE pid = pg_backend_pid() AND mode ~ '^(Share|AccessExclusive)') THEN
+    RETURN true;
+  END IF;
+  IF (SELECT has_rows FROM rowship.local_state)
+    OR (SELECT pg_has_role(relowner, 'USAGE') OR pg_get_userbyid(relowner) = session_user FROM pg_class WHERE oid = 'rowship.local_state'::regclass) THEN
     RETURN true;
   END IF;
   RETURN rowship.refuse_before_first_copy();

@@ -46,6 +46,11 @@ class FirstCopyQueryIT {
           .hasMessageContaining("first copy");
     }
     cluster.execute("depot-1", "CREATE INDEX ON item (name); ANALYZE item");
+    // A parallel pg_restore can build an index after it has created the check, and before the
+    // grants.
+    cluster.executeAsAdmin(
+        "depot-1",
+        "BEGIN; SET LOCAL session_replication_role = replica; REVOKE USAGE ON SCHEMA rowship FROM PUBLIC; REINDEX TABLE public.item_low; ROLLBACK");
 
     cluster.start("hub-1", ProcessKind.AGENT);
     cluster.waitUntilConverged();
