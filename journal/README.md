@@ -134,6 +134,8 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [L50](bug-L50-cascade-from-earlier-head.md): an office got the cascade triggers of 0.2.0 from its head office.
 - [L100](bug-L100-adopted-replaced-row.md): the row that an adopted resolution had replaced was in no view.
 - [L140](bug-L140-joined-backlog-exchange.md): a table exchange lost changes of a restored dump's backlog.
+- [L101](bug-L101-repeated-table-add.md): a backup from before `table add` reverted rows at all offices.
+- [L102](bug-L102-restore-before-table-remove.md): a backup from before `table remove` does not get that table's later edits (open).
 - [S1](bug-S1-join-text.md): `join` ran users' text as SQL.
 - [S2](bug-S2-code-as-the-agent.md): an ordinary role ran code as the agent's role.
 - [S3](bug-S3-guard-escalation.md): the agent's role, and so any table's owner, became a superuser.
@@ -173,6 +175,9 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [C30](bug-C30-frozen-xmin.md): migrations failed after 2^31 transactions.
 - [C31](bug-C31-expired-tree-row.md): a saved row of `tree.json` outlived its change.
 - [C50](bug-C50-script-parts.md): the head office accepted a script that no other office could parse.
+- [C100](bug-C100-unprivileged-functions.md): replication stopped once a superuser's functions had another owner.
+- [C101](bug-C101-adoption-of-added-tables.md): `join --adopt` never ended in a network that had added a table.
+- [C102](bug-C102-head-older-than-children.md): a head office whose whole disk is older than all its children admits none (open).
 - [C32](bug-C32-upgrade-under-load.md): the upgrade never ended beside overlapping transactions.
 - [C150](bug-C150-agent-exit-beside-upgrade.md): an agent exited if it started during `rowship upgrade`.
 - [X150](bug-X150-conflict-column.md): the changelog omitted a new column of `rowship.conflict`.
@@ -224,6 +229,9 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W101](bug-W101-nested-xml-comparison.md): `verify` reported equal XML values as different from those of a 0.2.0 office.
 - [W140](bug-W140-damaged-segment.md): a damaged segment gave other offices a wrong value, or stopped its channel (C12).
 - [W141](bug-W141-conflicts-across-exchange.md): a reader that spanned a table exchange missed conflicts.
+- [W102](bug-W102-late-edit-order.md): a retired office's delete outranked the row that the same statement wrote.
+- [W103](bug-W103-sequence-beside-default.md): Hibernate's sequence got no range if the key had a default.
+- [W104](bug-W104-uninstall-resets-sequences.md): `uninstall` and `table remove` set sequences back.
 - [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
 - [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.

@@ -5,7 +5,7 @@ import sys
 
 from harness import DEPOT_A, ITEM_SCHEMA, assert_equal, assert_true, register_case, run_cases
 from known import (
-    HUB_A, THREE_OFFICES, SmallCluster, build_seed_sql, create_base_backup, destroy_office, get_item_value,
+    HUB_A, THREE_OFFICES, TWO_OFFICES, SmallCluster, build_seed_sql, create_base_backup, destroy_office, get_item_value,
     has_first_copy, poll_condition, require_condition, restore_data_directory, start_agent, stop_agent, update_items)
 
 LOSERS_QUERY = "SELECT losing_row->>'value' FROM rowship.conflict"
@@ -80,6 +80,42 @@ def check_rollback_below_restored_hub():
         cluster.assert_converged()
         assert_true(poll_condition(lambda: ("second",) in cluster.run_sql("head", LOSERS_QUERY + " UNION SELECT value FROM item WHERE id = 2"), 10),
                     "the second edit is in neither the table nor the conflict log")
+
+
+@register_case
+def check_restore_before_table_remove():
+    """A restored office gets back its edits of a table that was removed since."""
+    with SmallCluster(TWO_OFFICES, ITEM_SCHEMA + "CREATE TABLE note (id int PRIMARY KEY);", ["item", "note"], build_seed_sql(1)) as cluster:
+        backup_directory = create_base_backup(cluster, HUB_A, "backup")
+        update_items(cluster, HUB_A, "later", [1])
+        cluster.run_command("table", "remove", "item")
+        cluster.tables.remove("item")
+        cluster.assert_converged()
+        cluster.run_sql("head", "UPDATE rowship.retention SET recent_log_age = '0'", is_admin=True)
+        require_condition(lambda: cluster.get_value("head", "SELECT count(*) <= 1 FROM rowship.segment WHERE lane = 2", is_admin=True),
+                          "the deletion of the segments at head", 120)
+        restore_data_directory(cluster, HUB_A, backup_directory)
+        cluster.run_command("cluster", "start", HUB_A)
+        cluster.assert_converged()
+        cluster.assert_rows("SELECT value FROM item", [("later",)])
+
+
+@register_case
+def check_head_older_than_children():
+    """A head office whose whole disk is older than its only child gets its later edits back."""
+    with SmallCluster(("head",), ITEM_SCHEMA, ["item"], build_seed_sql(1)) as cluster:
+        backup_directory = create_base_backup(cluster, "head", "backup")
+        cluster.join_office(HUB_A)
+        cluster.start_added_agent(HUB_A)
+        update_items(cluster, "head", "later", [1])
+        cluster.assert_converged()
+        restore_data_directory(cluster, "head", backup_directory)
+        (cluster.directory / "head" / "tree.json").unlink()
+        cluster.run_command("cluster", "start", "head")
+        if not poll_condition(lambda: get_item_value(cluster, "head", 1) == "later", 20):
+            cluster.run_command("office", "invite", HUB_A, "--id", "2", "--parent", "head")
+            require_condition(lambda: get_item_value(cluster, "head", 1) == "later", "the later edit after a new invitation", 120)
+            assert_true(False, "the head office got its edit back only after a new invitation")
 
 
 if __name__ == "__main__":

@@ -53,7 +53,12 @@ public record JoinTableSetup(
     if (initial == null
         ? !adoptsRows
         : findDifferences(connection, initialTables, initial).isEmpty()) {
-      return replay;
+      // The current schema has the initial tables too if the migrations have only added relations.
+      if (!template.hasCreatedRelation(connection)
+          || !findDifferences(connection, template.listUserTables(), template.description())
+              .isEmpty()) {
+        return replay;
+      }
     }
     requireCurrentSchema(connection, template);
     return new JoinTableSetup(template.listUserTables(), template, adoptsRows, notices);

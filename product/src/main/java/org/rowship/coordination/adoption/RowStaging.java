@@ -39,6 +39,13 @@ public final class RowStaging {
     deleteRows(connection);
   }
 
+  /** Moves all rows of {@code table}. */
+  public static void moveRows(Connection connection, Table table) throws SQLException {
+    copyRows(connection, createOrigin(connection), table.schemaVersion());
+    deleteRows(connection, List.of(table));
+    Sql.execute(connection, "SET LOCAL session_replication_role = origin");
+  }
+
   /**
    * Copies the rows and tombstones that this office wrote, except {@code delivered}. Returns their
    * count.
@@ -132,8 +139,12 @@ public final class RowStaging {
 
   /** Empties the replicated tables without capture, cascades or foreign key checks. */
   public static void deleteRows(Connection connection) throws SQLException {
+    deleteRows(connection, readTables(connection));
+  }
+
+  private static void deleteRows(Connection connection, List<Table> tables) throws SQLException {
     Sql.execute(connection, "SET LOCAL session_replication_role = replica");
-    for (Table table : readTables(connection)) {
+    for (Table table : tables) {
       InternalWrite.REMOVAL.runMarked(
           connection, () -> Sql.execute(connection, "DELETE FROM " + table.name()));
     }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.migration.CreatedRelations;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.PrivateFiles;
@@ -85,6 +86,12 @@ public record SchemaTemplate(
 
   public List<TableConfig> listUserTables() {
     return TableEntry.filterUserTables(tables);
+  }
+
+  /** Returns whether a replay of the migrations would fail for a relation that already exists. */
+  public boolean hasCreatedRelation(Connection connection) throws SQLException {
+    return CreatedRelations.hasCreatedRelation(
+        connection, history.getOrDefault(MIGRATION_TABLE, NO_ROWS));
   }
 
   /** Records the migrations as if this office had run them. */

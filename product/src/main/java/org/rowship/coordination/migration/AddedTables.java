@@ -9,9 +9,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaDescription;
+import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
 
 /**
@@ -78,6 +81,25 @@ final class AddedTables {
       throw new IllegalArgumentException(
           "the %s differ from those at the head office; alter the table at this office until they are equal"
               .formatted(String.join(" and the ", differences.keySet())));
+    }
+  }
+
+  /**
+   * An office that has run migration {@code version} before a restore has published these rows
+   * already, in a later state. They are set aside, since some may have been saved after the
+   * restore. So are those of an office without its first copy, which needs empty tables.
+   */
+  static void addTable(Connection connection, TableConfig config, int version, int migrationId)
+      throws SQLException {
+    Table table = TableInstaller.addTable(connection, config, migrationId);
+    boolean isReplay = MigrationStore.readLastVersion(connection) >= version;
+    int runVersion =
+        MigrationStore.readRunVersions(connection)
+            .getOrDefault(LocalState.readOfficeId(connection), 0);
+    if ((isReplay && runVersion >= version) || !LocalState.hasRows(connection)) {
+      RowStaging.moveRows(connection, table);
+    } else {
+      TableInstaller.publishRows(connection, table.schemaVersion());
     }
   }
 }

@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +38,14 @@ final class MigrationExchange {
   /** Doubles after each failed call, until it exceeds the link's round trip. */
   private final Map<Integer, Duration> timeoutsByNeighbor = new HashMap<>();
 
-  record Offer(int lastVersion, int lastId, @Nullable Migration migration) {}
+  /** {@code runVersions} is null before format 3; see {@link MigrationStore#readRunVersions}. */
+  record Offer(
+      int lastVersion,
+      int lastId,
+      @Nullable Migration migration,
+      @Nullable Map<Integer, Integer> runVersions) {}
 
-  record Reply(int lastVersion) {}
+  record Reply(int lastVersion, @Nullable Map<Integer, Integer> runVersions) {}
 
   MigrationExchange(Replication replication, Rpc rpc, Runnable onArrival) {
     this.onArrival = onArrival;
@@ -66,6 +72,7 @@ final class MigrationExchange {
       }
       boolean hasFailed = call != null && call.isCompletedExceptionally();
       if (call != null && !hasFailed) {
+        MigrationStore.recordRunVersions(connection, call.join().runVersions());
         recordVersion(connection, neighborId, call.join().lastVersion(), lastVersion);
       }
       callsByNeighbor.remove(neighborId);
@@ -87,7 +94,12 @@ final class MigrationExchange {
         Duration timeout =
             baseTimeout.plusSeconds(
                 next == null ? 0 : next.change().script().length() / SLOWEST_CHARACTERS_PER_SECOND);
-        Offer offer = new Offer(lastVersion, MigrationStore.readId(connection, lastVersion), next);
+        Offer offer =
+            new Offer(
+                lastVersion,
+                MigrationStore.readId(connection, lastVersion),
+                next,
+                MigrationStore.readRunVersions(connection));
         callsByNeighbor.put(neighborId, rpc.callAsync(neighborId, ENDPOINT, offer, timeout));
       }
     }
@@ -102,12 +114,22 @@ final class MigrationExchange {
     if (offer.lastVersion() <= lastVersion) {
       checkSameHistory(connection, senderId, offer.lastVersion(), offer.lastId());
     }
+    MigrationStore.recordRunVersions(connection, offer.runVersions());
     Migration migration = offer.migration();
     if (migration != null && storeIfNext(connection, senderId, migration)) {
       lastVersion++;
     }
     recordVersion(connection, senderId, offer.lastVersion(), lastVersion);
-    return new Reply(lastVersion);
+    return new Reply(lastVersion, MigrationStore.readRunVersions(connection));
+  }
+
+  /** Returns whether each connected neighbor has stated which migrations this office has run. */
+  synchronized boolean hasNeighborVersions() {
+    List<Integer> connectedIds =
+        replication.getNeighborIds().stream()
+            .filter(replication.getConnectedIds()::contains)
+            .toList();
+    return !versionsByNeighbor.isEmpty() && versionsByNeighbor.keySet().containsAll(connectedIds);
   }
 
   /** Returns whether {@code migration} had the next version and was stored. */

@@ -3,7 +3,9 @@ package org.rowship.coordination.migration;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
@@ -69,6 +71,31 @@ public final class MigrationStore {
         "INSERT INTO rowship.schema_version (version) SELECT ? FROM rowship.local_state WHERE has_rows",
         version);
     clearFailure(connection);
+  }
+
+  /** Returns the last migration that each office is known to have run, also before a restore. */
+  static Map<Integer, Integer> readRunVersions(Connection connection) throws SQLException {
+    Map<Integer, Integer> versionsByOfficeId = new HashMap<>();
+    Sql.forEachRow(
+        connection,
+        "SELECT office_id, max(version) FROM (TABLE rowship.migration_run UNION ALL SELECT _origin >> 48, version FROM rowship.schema_version) r GROUP BY 1",
+        row -> versionsByOfficeId.put(row.getInt(1), row.getInt(2)));
+    return versionsByOfficeId;
+  }
+
+  static void recordRunVersions(
+      Connection connection, @Nullable Map<Integer, Integer> versionsByOfficeId)
+      throws SQLException {
+    if (versionsByOfficeId == null) {
+      return;
+    }
+    for (Map.Entry<Integer, Integer> entry : versionsByOfficeId.entrySet()) {
+      Sql.update(
+          connection,
+          "INSERT INTO rowship.migration_run AS r VALUES (?, ?) ON CONFLICT (office_id) DO UPDATE SET version = excluded.version WHERE r.version < excluded.version",
+          entry.getKey(),
+          entry.getValue());
+    }
   }
 
   static void clearFailure(Connection connection) throws SQLException {

@@ -32,7 +32,6 @@ import org.rowship.storage.catalog.SchemaVersionHistory;
 import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.catalog.SerialColumns;
 import org.rowship.storage.catalog.Table;
-import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.catalog.TableReader;
 import org.rowship.storage.catalog.TableRemover;
 import org.rowship.storage.store.VisibleVersionVector;
@@ -283,7 +282,7 @@ final class MigrationTransaction {
       TableRemover.removeTable(connection, table);
     }
     for (TableConfig config : change.addedTables()) {
-      TableInstaller.addTable(connection, config, migrationId);
+      AddedTables.addTable(connection, config, version, migrationId);
     }
   }
 

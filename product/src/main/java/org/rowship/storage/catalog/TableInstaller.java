@@ -56,14 +56,18 @@ public final class TableInstaller {
     enableTable(connection, config, seed, 0);
   }
 
-  /** Enables a table on a running network. Its rows become inserts of this office. */
-  public static void addTable(Connection connection, TableConfig config, int migrationId)
+  /** Enables a table on a running network. The caller must publish or remove its rows. */
+  public static Table addTable(Connection connection, TableConfig config, int migrationId)
       throws SQLException {
     SerialColumns.assignRanges(connection, List.of(config));
     AgentRole.grantAccess(connection, resolveName(connection, config.name()));
     long origin = LocalState.readOrigin(connection);
-    SchemaVersion schemaVersion =
-        enableTable(connection, config, new ChangeId(origin, 0), migrationId).schemaVersion();
+    return enableTable(connection, config, new ChangeId(origin, 0), migrationId);
+  }
+
+  /** Makes the rows of a table that was just added inserts of this office. */
+  public static void publishRows(Connection connection, SchemaVersion schemaVersion)
+      throws SQLException {
     int outboxIndex = LocalState.readOutboxIndex(connection);
     // The reference to t makes the subquery run for each row. A function in FROM would run once.
     String script =

@@ -1,0 +1,16 @@
+# C101: `join --adopt` never ended in a network that had added a table
+
+**Found by** the tester of operator tools.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The first copy failed on a duplicate key, or `table add --token` on a null holder | The replayed `table add` published the office's rows, and left them in the table | An office without its first copy sets them aside |
+| The first migration failed on a relation that exists | The initial tables matched, so `join` chose the replay, although the database had the current schema | It starts from the current schema if that matches too, and a migration would create an existing relation |
+
+**Rejected.** Always preferring the current schema: descriptions omit local tables, functions and plain indexes, so an office would skip
+the migrations that create them. Trying the scripts: `join` is a superuser.
+
+**Test.** `AddedTableRowsIT`.
+
+**Limit.** `CreatedRelations` reads unquoted names of tables, indexes, views and sequences. For another existing object, `status` names the
+failing migration, and it runs once that object is dropped.
