@@ -12,12 +12,12 @@
 | A batch of swaps was bisected down to single swaps | If its net effect collides and a key repeats, its changes are written in order, by the loop that replica triggers use |
 | An `ANALYZE` during the apply transaction recorded no rows for `rowship.violation`. The monitor then scanned it as the outer relation, and `ANY` became a join filter | The monitor disables sequential scans like apply, except to find the children of removed parents. The import test now sets such statistics |
 | Under a replica trigger, each change of a colliding batch took the slow path alone | Runs of one operation on distinct keys of one table take it together. In `ReplicaTriggerIT`, 600 collisions took 900 writing statements, and now fewer than 30 |
-| Under stale statistics, the planner probed an index on part of the key, and read all rows that share that part | For such a table, the first key column is compared with an array of its value twice, and the last with a range, so the planner expects several rows from either alone. An operand with a high cost that is never evaluated makes filtering them expensive. See `StalePlanIT` |
+| Under stale statistics, the planner probed an index on part of the key, and read all rows that share that part | For such a table, the first key column and an indexed middle one are compared with an array of the value twice, and the last with a range, so the planner expects several rows from each alone. An operand with a high cost that is never evaluated makes filtering them expensive. See `StalePlanIT` |
 
 What failed: a row comparison or the cost alone did not select the primary key, since one expected row is filtered once. A null as the second element
 adds nothing to the estimate.
 
-**Open.** An index on a middle key column or on several of three or more still promises one row (`secondary_index_probe`). A range there
+**Open.** An index on several of three or more key columns still promises one row (`secondary_index_probe`). A range on a middle column
 would make the primary key's scan read all rows with that prefix, and a range on the last column prunes no hash partition. Collisions whose
 tables or operations alternate still take statements of their own, to keep the trigger's order.
 

@@ -28,6 +28,6 @@ an unprotected one is still restamped, because the token guard needs its version
 ## Open
 
 **An unchanged unique column in `SET` deadlocks with inserts of children.** With any `BEFORE UPDATE` row trigger, PostgreSQL locks the row
-by the `SET` list before it evaluates the trigger's condition or function, so no trigger can weaken that lock. The only fix is a stamp without
+by the `SET` list before it evaluates the trigger's condition or function, so no trigger can weaken that lock. A plain table with a trigger `WHEN (false)` waits too. The only fix is a stamp without
 such a trigger. A default or generated column cannot read the old row. A second update from an `AFTER` trigger would make `RETURNING` show the
 old stamp, and would refuse each edit of an orphan, as above.

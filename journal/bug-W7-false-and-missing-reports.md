@@ -15,7 +15,11 @@
 Putting the foreign key into the ID was rejected, because offices of 0.2.0 would disagree. Only the head office writes, so the offices make no
 conflicts in `rowship.resolution`; tokens cannot move without it anyway.
 
-`two_key_changes` stays: a key change is documented as a delete and an insert, both new rows are kept, and nothing is lost.
+`two_key_changes` stays. A key change ships as a delete and an insert, and neither a change nor a tombstone has a field that links them, so the
+merger cannot tell it from two plain deletes, which it must resolve. Both rows are kept, and the deletes are logged. Two markers were designed
+and not built. A reserved microsecond of the delete's time would leave one in a thousand plain deletes of 0.2.0 open, and all equal key changes.
+A replicated marker row would add a change and a permanent tombstone to each key change and partition move, for a conflict whose two
+resolutions both change nothing.
 
 **Open.** Edits that arrive both demoted and through a retired depot's hub; a dump from an exported snapshot.
 An accepted orphan still hides the loss of a second parent while the first is missing, or while the head office is unreachable.

@@ -36,8 +36,8 @@ def run_update_of_import(index_sql):
 
 @register_case
 def check_secondary_index_probe():
-    """An update of 50,000 rows with one timestamp converges within 2 minutes, although that middle key column has its own index."""
-    return run_update_of_import("CREATE INDEX ON scan (scanned_at);")
+    """An update of 50,000 rows with one timestamp converges within 2 minutes, although an index has two of the three key columns."""
+    return run_update_of_import("CREATE INDEX ON scan (scanned_at, gate);")
 
 
 @register_case

@@ -16,10 +16,11 @@ class StalePlanIT {
   static final TestCluster cluster =
       new TestCluster(
               "head: {id: 1}\ndepot: {id: 2, parent: head}",
-              "item: {}\nscan: {}\nbatch_first: {}\nbatch_last: {}",
+              "item: {}\nscan: {}\nbatch_first: {}\nbatch_middle: {}\nbatch_last: {}",
               """
               CREATE TABLE item (id int PRIMARY KEY, name text); CREATE TABLE scan (id int PRIMARY KEY, name text);
               CREATE TABLE batch_first (id int, batch text, name text, PRIMARY KEY (batch, id)); CREATE INDEX ON batch_first (batch);
+              CREATE TABLE batch_middle (id int, batch text, name text, gate int DEFAULT 0, PRIMARY KEY (id, batch, gate)); CREATE INDEX ON batch_middle (batch);
               CREATE TABLE batch_last (id int, batch text, name text, PRIMARY KEY (id, batch)); CREATE INDEX ON batch_last (batch)
               """)
           .withSeed(
@@ -47,7 +48,7 @@ class StalePlanIT {
 
   /** The statistics say that no two rows share a batch. */
   @ParameterizedTest
-  @ValueSource(strings = {"batch_first", "batch_last"})
+  @ValueSource(strings = {"batch_first", "batch_middle", "batch_last"})
   void probesThePrimaryKeyBesideAnIndexOnPartOfIt(String table) throws Exception {
     cluster.execute(
         "depot", "INSERT INTO %s SELECT n, n FROM generate_series(1, 5000) n".formatted(table));

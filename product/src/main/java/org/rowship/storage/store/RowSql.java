@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.platform.database.Sql;
@@ -57,20 +56,32 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
     String equality = String.join(" AND ", comparisons);
     return comparisons.size() == 1
         ? equality
-        : "CASE WHEN rowship.needs_key_range(%s, ARRAY[%s]) THEN %s ELSE %s END"
-            .formatted(
-                Sql.quoteLiteral(schemaVersion.tableName()),
-                Stream.of(schemaVersion.getKeyNames())
-                    .map(Sql::quoteLiteral)
-                    .collect(Collectors.joining(", ")),
-                getKeyRange(),
-                equality);
+        : chooseIfIndexed(schemaVersion.keyColumns(), getKeyRange(), equality);
+  }
+
+  /**
+   * The planner keeps {@code condition} if an index on part of the key has one of {@code columns}.
+   */
+  private String chooseIfIndexed(List<Column> columns, String condition, String equality) {
+    return "CASE WHEN rowship.needs_key_range(%s, %s, %s) THEN %s ELSE %s END"
+        .formatted(
+            Sql.quoteLiteral(schemaVersion.tableName()),
+            formatNames(schemaVersion.keyColumns()),
+            formatNames(columns),
+            condition,
+            equality);
+  }
+
+  private static String formatNames(List<Column> columns) {
+    return columns.stream()
+        .map(column -> Sql.quoteLiteral(column.name()))
+        .collect(Collectors.joining(", ", "ARRAY[", "]"));
   }
 
   /**
    * Returns an equivalent of the key's equality. Statistics can promise one row from an index on
    * part of the key, and each probe then reads all rows that share that part. Here the planner
-   * expects several rows from the first or the last column alone, and a high cost to filter each.
+   * expects several rows from any one column, and a high cost to filter each.
    */
   private String getKeyRange() {
     List<String> comparisons = new ArrayList<>();
@@ -79,15 +90,20 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
       String format = "t.%1$s = %3$s";
       if (index == schemaVersion.keyColumns().size() - 1) {
         format = "t.%1$s BETWEEN %2$s AND %3$s";
-      } else if (index == 0 && column.isScalar()) {
+      } else if (column.isScalar()) {
         format = "t.%1$s = ANY (ARRAY[%2$s, %3$s])";
       }
       String value = column.keyFromWire("u.k" + index);
+      String costlyValue = "coalesce(%1$s, rowship.add_planner_cost(%1$s))".formatted(value);
+      String comparison = format.formatted(column.getQuotedName(), value, costlyValue);
+      // Before PostgreSQL 17, the planner may not probe a later column for an array.
       comparisons.add(
-          format.formatted(
-              column.getQuotedName(),
-              value,
-              "coalesce(%1$s, rowship.add_planner_cost(%1$s))".formatted(value)));
+          index == 0 || index == schemaVersion.keyColumns().size() - 1
+              ? comparison
+              : chooseIfIndexed(
+                  List.of(column),
+                  comparison,
+                  "t." + column.getQuotedName() + " = " + costlyValue));
     }
     return String.join(" AND ", comparisons);
   }
