@@ -6,10 +6,14 @@
 **Cause.** Apply evicted the row and inserted it again in one transaction, and a waiting writer follows only the deleted version.
 The fix of [W2](bug-W2-merge-hides-row.md) covered only snapshots.
 
-**Fix.** Before it commits, each apply transaction that has reinserted such a row locks the table. A waiting writer makes that fail, and the
-next attempt locks the table first. Looking for waiters instead was rejected, because one can arrive between the check and the commit.
+**Fix.** Before it commits, each apply transaction that has reinserted such a row locks the table, if it is free. Otherwise it looks for a
+session that waits for it. If there is one, it rolls back, and the next attempt locks the table first.
 
-**Test.** `CollisionRecoveryIT.writerFindsARowThatOneTransactionEvictsAndReturns`.
+**The first fix always required the lock.** The next tester stopped a channel with one open transaction on an unrelated row. Short ones did
+too, because the lock was taken before the attempt had raised its timeout.
 
-**Cost.** Such a transaction waits for the table's open writers, and later writers wait for it. So does one that evicts 10,000 rows, whose
-keys are not all kept. Not measured.
+**Open.** By reading: while another writer's transaction is open, one that reaches the row between that check and the commit still misses it.
+
+**Tests.** `CollisionRecoveryIT.writerFindsARowThatOneTransactionEvictsAndReturns` and `lockOnAnotherRowDoesNotDelayAnEvictionWithItsReturn`.
+
+**Cost.** The repeated attempt waits for the table's open writers, and later writers wait for it. Not measured.

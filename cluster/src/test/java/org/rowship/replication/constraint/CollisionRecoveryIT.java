@@ -106,6 +106,25 @@ class CollisionRecoveryIT {
   }
 
   @Test
+  void lockOnAnotherRowDoesNotDelayAnEvictionWithItsReturn() throws Exception {
+    cluster.execute("depot", "INSERT INTO visit VALUES (11, 11), (19, 19)");
+    cluster.waitUntilConverged();
+    cluster.cutLink("depot");
+    cluster.execute("head", "INSERT INTO visit VALUES (12, 12)");
+    cluster.execute(
+        "depot",
+        "BEGIN;" + "UPDATE visit SET position = position + 1 WHERE id = 11;".repeat(2) + "COMMIT");
+
+    try (Connection holder = cluster.connect("head")) {
+      Sql.execute(holder, "BEGIN; SELECT FROM visit WHERE id = 19 FOR KEY SHARE");
+      cluster.healLink("depot");
+      cluster.waitUntilValue("head", "SELECT position FROM visit WHERE id = 11", 13);
+    }
+    cluster.execute("head", "DELETE FROM visit WHERE id > 10");
+    cluster.waitUntilConverged();
+  }
+
+  @Test
   void rowThatItsTableRefusesDelaysNoOtherReturn() throws Exception {
     editConcurrently(
         cluster,

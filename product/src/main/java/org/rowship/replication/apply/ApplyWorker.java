@@ -83,6 +83,7 @@ final class ApplyWorker implements AutoCloseable {
                 overlapsStream);
 
         prepareTransaction(lockPolicy);
+        checks.repeatTableLocks();
         context.catalogs().getApplicationSettings().applyToTransaction(connection);
         job.apply(transaction);
         checks.finishChecks();

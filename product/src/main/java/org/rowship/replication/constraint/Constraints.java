@@ -82,11 +82,8 @@ public final class Constraints {
       AwaitedDependencies.addMissing(
           connection, dependencyVector, applied.get().union(versionVector));
     }
-    TransactionChecks checks =
-        new TransactionChecks(
-            this, connection, getDefinitions(connection, catalog), versionVector, dependencyVector);
-    checks.repeatTableLocks();
-    return checks;
+    return new TransactionChecks(
+        this, connection, getDefinitions(connection, catalog), versionVector, dependencyVector);
   }
 
   /** After a collision, the next batches of the same channels are applied in order. */
