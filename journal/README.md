@@ -232,6 +232,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W102](bug-W102-late-edit-order.md): a retired office's delete outranked the row that the same statement wrote.
 - [W103](bug-W103-sequence-beside-default.md): Hibernate's sequence got no range if the key had a default.
 - [W104](bug-W104-uninstall-resets-sequences.md): `uninstall` and `table remove` set sequences back.
+- [W142](bug-W142-copied-standby-check.md): `LIKE` copied the standby guard, which blocked `uninstall`.
 - [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
 - [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.

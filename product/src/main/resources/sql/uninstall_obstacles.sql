@@ -16,6 +16,8 @@ WHERE (pg_identify_object_as_address(classid, objid, 0)).object_names[1] !~ '^ro
     UNION ALL
     SELECT tableoid, oid FROM pg_policy WHERE starts_with(polname, 'rowship_first_copy')
     UNION ALL
+    SELECT classid, objid FROM dependency WHERE classid = 'pg_statistic_ext'::regclass AND starts_with(refobjid::regproc::text, 'rowship.refuse_')
+    UNION ALL
     SELECT tableoid, oid FROM pg_event_trigger WHERE starts_with(evtname, 'rowship_'))
   AND (classid, refobjid) NOT IN (VALUES
     ('pg_attrdef'::regclass::oid, 'rowship.next_key'::regproc::oid), ('pg_trigger'::regclass::oid, 'rowship.skips_trigger'::regproc::oid))

@@ -216,12 +216,25 @@ class ExchangeIsolationIT {
               Sql.execute(reader, "ROLLBACK TO report");
               assertThat(rowCount).isPositive();
             });
+        assertCopiedCheckAllowsUninstall();
         assertThatThrownBy(() -> Sql.queryLong(readers.get(1), count))
             .hasMessageContaining("a table exchange has replaced the rows");
       }
       cluster.waitUntilValue("depot", "SELECT count(*) FROM pg_statistic_ext", 0);
     }
     assertThat(SnapshotFixtures.waitUntilMerged(cluster)).contains("by a table exchange");
+  }
+
+  /** The agent is stopped meanwhile, because it drops such a copy. */
+  private static void assertCopiedCheckAllowsUninstall() throws Exception {
+    SnapshotFixtures.waitUntilMerged(cluster);
+    cluster.kill("depot", ProcessKind.AGENT);
+    cluster.execute("depot", "CREATE TABLE account_copy (LIKE account INCLUDING ALL)");
+    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM pg_statistic_ext WHERE stxrelid = 'account_copy'::regclass")).isOne();
+    String url = cluster.getOffice("depot").getServer().getAdminUrl();
+    // The killed agent's backends can last a moment longer.
+    Waits.waitUntilAsserted(() -> cluster.runCommand("uninstall", "--dry-run", "--force", "--database", url).assertSuccess());
+    cluster.start("depot", ProcessKind.AGENT);
   }
 
   private static void waitUntilStatusContains(String... texts) {
