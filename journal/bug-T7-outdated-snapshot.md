@@ -13,5 +13,13 @@ network needed 134 s. That run was not repeated, so this is a possible cause and
 
 **Cost.** The chunks that had arrived are sent again, and stay at the receiver until an agent start at least 7 days later.
 
-**Still open.** A snapshot below 100,000 rows is built again at each hop (K2, the case `small_snapshot_relay`). By reading, a lower
-threshold is not enough: a relay ends with the hub's own merge, which for so few rows can precede the next offer. Nothing was built.
+## A small snapshot was built again at each hop (K2)
+
+**Cause.** A hub offers a snapshot below 100,000 rows only after its merge, and deleted its stored copy before the request arrived.
+
+**Fix.** It keeps the copy for 5 s while a neighbor lacks its changes. In one run each on a busy machine, the hub read 96,933 rows of an
+unchanged table of 200,000, instead of 393,852; the remaining reader was not identified.
+
+**Test.** `SnapshotSenderTest`.
+
+**Still open.** The neighbors wait for the hub's merge. Relaying small snapshots while they arrive was not tried.

@@ -218,53 +218,6 @@ def check_reboot_with_offline_child_control():
     return run_reboot_with_offline_child(is_child_offline=False)
 
 
-def run_small_snapshot_relay(is_log_expired):
-    cold_row_count = 200_000
-    schema = ITEM_SCHEMA + "CREATE TABLE archive (id bigint PRIMARY KEY);"
-    with SmallCluster((*THREE_OFFICES, HUB_B), schema, ["item", "archive"],
-                      f"INSERT INTO archive SELECT generate_series(1, {cold_row_count});") as cluster:
-
-        def get_scanned_row_count():
-            # A backend reports its statistics within 10 s.
-            time.sleep(12)
-            return cluster.get_value(HUB_A, "SELECT seq_tup_read FROM pg_stat_user_tables WHERE relname = 'archive'", is_admin=True)
-
-        for office in cluster.offices:
-            cluster.run_sql(office, "UPDATE rowship.anti_entropy SET run_interval = NULL", is_admin=True)
-        stop_agent(cluster, HUB_A)
-        if is_log_expired:
-            cluster.run_sql("head", "UPDATE rowship.retention SET recent_log_bytes = 0, max_log_bytes = 0", is_admin=True)
-        insert_padding(cluster, "head")
-        update_end = cluster.get_value("head", "SELECT now()")
-        insert_padding(cluster, "head")
-        require_condition(lambda: not is_log_expired or cluster.get_value(
-            "head", f"SELECT count(*) = 0 FROM rowship.segment WHERE lane = 1 AND logged_at < '{update_end}'", is_admin=True),
-            "the deletion of the segments at head", 90)
-        first_count = get_scanned_row_count()
-        start_agent(cluster, HUB_A)
-        arrival_times = []
-        for office in (HUB_A, DEPOT_A):
-            wait_until(lambda: cluster.get_value(office, "SELECT count(*) FROM item") == 6000, f"the rows at {office}")
-            arrival_times.append(time.monotonic())
-        scanned_count = get_scanned_row_count() - first_count
-        detail = (f"to pass 6,000 rows of item to depot-1, hub-1 read {scanned_count} rows of the unchanged table archive; "
-                  f"the hop took {arrival_times[1] - arrival_times[0]:.1f} s")
-        assert_true(scanned_count < cold_row_count, detail)
-        return detail
-
-
-@register_case
-def check_small_snapshot_relay():
-    """A hub passes a small snapshot to its depot without a full scan of the unchanged tables."""
-    return run_small_snapshot_relay(is_log_expired=True)
-
-
-@register_case
-def check_small_snapshot_relay_control():
-    """The same rows, by replay."""
-    return run_small_snapshot_relay(is_log_expired=False)
-
-
 def prepare_snapshot_transfer(cluster):
     """Stops the agent of depot-1, and updates all rows in segments that hub-1 then deletes."""
     cluster.run_sql(HUB_A, "UPDATE rowship.retention SET recent_log_bytes = 0, max_log_bytes = 0", is_admin=True)

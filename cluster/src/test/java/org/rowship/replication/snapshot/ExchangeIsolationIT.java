@@ -230,10 +230,18 @@ class ExchangeIsolationIT {
     SnapshotFixtures.waitUntilMerged(cluster);
     cluster.kill("depot", ProcessKind.AGENT);
     cluster.execute("depot", "CREATE TABLE account_copy (LIKE account INCLUDING ALL)");
-    assertThat(cluster.queryLong("depot", "SELECT count(*) FROM pg_statistic_ext WHERE stxrelid = 'account_copy'::regclass")).isOne();
+    assertThat(
+            cluster.queryLong(
+                "depot",
+                "SELECT count(*) FROM pg_statistic_ext WHERE stxrelid = 'account_copy'::regclass"))
+        .isOne();
     String url = cluster.getOffice("depot").getServer().getAdminUrl();
     // The killed agent's backends can last a moment longer.
-    Waits.waitUntilAsserted(() -> cluster.runCommand("uninstall", "--dry-run", "--force", "--database", url).assertSuccess());
+    Waits.waitUntilAsserted(
+        () ->
+            cluster
+                .runCommand("uninstall", "--dry-run", "--force", "--database", url)
+                .assertSuccess());
     cluster.start("depot", ProcessKind.AGENT);
   }
 

@@ -1,6 +1,7 @@
 package org.rowship.replication.snapshot;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,11 @@ public final class SnapshotSender {
   private static final long MIN_OUTDATING_ROW_COUNT = 50_000;
 
   /**
+   * Neighbors are offered a small snapshot only after its merge, and request it within this time.
+   */
+  private static final Duration MERGED_RETENTION_TIME = Duration.ofSeconds(5);
+
+  /**
    * A peer's link.
    *
    * @param headerConsumer gets a large snapshot several times while it is incomplete
@@ -47,6 +53,9 @@ public final class SnapshotSender {
   private final AtomicInteger runningRelayCount = new AtomicInteger();
   private volatile @Nullable SnapshotRelay latestRelay;
   private volatile VersionVector sent = VersionVector.EMPTY;
+
+  private long mergedPayloadId;
+  private long mergedAtNanos;
 
   public SnapshotSender(TransferContext context, SnapshotSource source) {
     officeId = context.officeId();
@@ -91,7 +100,7 @@ public final class SnapshotSender {
     if (runningRelayCount.get() == 0 && context.applied().hasRows() && lock.tryLock()) {
       try {
         for (Map.Entry<Integer, SnapshotHeader> entry : store.readHeaders().entrySet()) {
-          if (isFinished(entry.getKey(), entry.getValue().covered())) {
+          if (isFinished(entry.getKey(), entry.getValue())) {
             store.deleteEntry(entry.getKey());
           }
         }
@@ -101,11 +110,22 @@ public final class SnapshotSender {
     }
   }
 
-  private boolean isFinished(int receiverId, VersionVector covered) {
+  private boolean isFinished(int receiverId, SnapshotHeader header) {
+    VersionVector covered = header.covered();
     return receiverId == officeId
-        ? context.applied().get().containsAll(covered)
+        ? context.applied().get().containsAll(covered) && !mayBeRequested(header)
         : !context.getNeighborIds().contains(receiverId)
             || context.marks().get(receiverId).versionVector().containsAll(covered);
+  }
+
+  private boolean mayBeRequested(SnapshotHeader merged) {
+    if (mergedPayloadId != merged.chunkedPayload().id()) {
+      mergedPayloadId = merged.chunkedPayload().id();
+      mergedAtNanos = context.ticker().read();
+    }
+    return !merged.since().isEmpty()
+        && context.ticker().read() - mergedAtNanos < MERGED_RETENTION_TIME.toNanos()
+        && context.getNeighborIds().stream().anyMatch(id -> !isFinished(id, merged));
   }
 
   /**
