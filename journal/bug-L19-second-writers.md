@@ -38,3 +38,6 @@ must become writable again, and it cannot know that an image exists.
 | Refusing to retire an unreachable holder | The rows of a destroyed office would stay read-only. An override would only repeat what `office retire` states |
 
 `office vouch` is such a statement too. In each case the higher epoch wins, and the other edits go to the conflict log.
+
+A connected holder that is retired against the runbook, with its applications running, learns of it late too. In one run it wrote for 0.05 s beside the head
+office, and two edits became conflicts. Recalling its tokens before the retirement would narrow that, and was not built.
