@@ -45,5 +45,9 @@ snapshot. The trigger's call stack shows a nested statement, which then always l
 **Cost.** Each row of a plain insert reads its call stack, which took 0.6, 0.8 and 1.3 microseconds in three runs of a separate function on a loaded host.
 The other checks were not measured.
 
+**A regression.** The tester of this fix found that the lookup's predicate lock failed `SERIALIZABLE` writers of different keys. At that level, it now runs only
+if the statement names `_version` (`CaptureSessionIT.serializableKeyChangeTakesNoPredicateLockOnItsNewKey`). So there an orphan again cannot take a key that
+its statement has freed ([W5](bug-W5-refused-statements.md)).
+
 **Open.** The stamp is computed before the insert has waited for a concurrent transaction, whose own inserts and updates of the key are invisible until then.
 A function's statement no longer sees a row that the calling statement has deleted. A protected row over an unprotected one must keep version 1 for the token guard.

@@ -104,7 +104,7 @@ BEGIN
     END IF;
     IF needs_lookup THEN
       NEW := rowship.look_up_base_${table_id}(NEW);
-      IF OLD._version IS NOT NULL OR rowship.may_insert_freed_key('rowship.delete_marks_${table_id}') THEN
+      IF rowship.needs_freed_key_lookup(OLD._version IS NOT NULL, 'rowship.delete_marks_${table_id}') THEN
         NEW := rowship.look_up_freed_key_${table_id}(NEW);
       END IF;
     END IF;

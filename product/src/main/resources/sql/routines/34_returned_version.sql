@@ -13,10 +13,11 @@ RETURN CASE WHEN starts_with(current_setting('rowship.version_statement', true),
   ELSE set_config('rowship.version_statement',
     timestamptz_send(statement_timestamp())::text || ((current_query() COLLATE "C" ~* '[[:<:]]_version') IS TRUE)::text, true) END LIKE '%true';
 
--- Returns whether an insert should look for a row of its key whose delete has no visible tombstone yet. marks_name is
--- the table's setting of 32_delete_order.sql. Above READ COMMITTED, an insert fails after a concurrent delete.
-CREATE OR REPLACE FUNCTION rowship.may_insert_freed_key(marks_name text) RETURNS boolean LANGUAGE sql
-RETURN current_setting(marks_name, true) <> ''
-  OR current_setting('transaction_isolation') = 'read committed' AND rowship.names_version_column();
+-- Returns whether a row with a new key should look for a row of that key whose delete has no visible tombstone yet. marks_name is
+-- the table's setting of 32_delete_order.sql. The lookup takes a predicate lock, which makes writers of different keys fail.
+CREATE OR REPLACE FUNCTION rowship.needs_freed_key_lookup(is_key_update boolean, marks_name text) RETURNS boolean LANGUAGE sql
+RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable'
+  THEN (is_key_update OR current_setting(marks_name, true) <> '') AND rowship.names_version_column()
+  ELSE is_key_update OR current_setting(marks_name, true) <> '' OR rowship.names_version_column() END;
 
-REVOKE ALL ON FUNCTION rowship.is_nested_statement, rowship.names_version_column, rowship.may_insert_freed_key FROM PUBLIC;
+REVOKE ALL ON FUNCTION rowship.is_nested_statement, rowship.names_version_column, rowship.needs_freed_key_lookup FROM PUBLIC;

@@ -260,6 +260,28 @@ class CaptureSessionIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE item SET id = id + 100000 WHERE id = ?",
+        "WITH removed AS (DELETE FROM item WHERE id = ? RETURNING id) INSERT INTO item SELECT id + 200000 FROM removed"
+      })
+  void serializableKeyChangeTakesNoPredicateLockOnItsNewKey(String statement) throws Exception {
+    try (Connection writer = cluster.connect("head")) {
+      Sql.execute(writer, "BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL enable_seqscan = off");
+      Sql.execute(writer, "INSERT INTO item SELECT generate_series(8000, 11000)");
+      String lockQuery =
+          "SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'SIReadLock' AND relation = 'item_pkey'::regclass";
+      Sql.execute(writer, "SELECT FROM item WHERE id = 9000");
+      long oldKeyLockCount = Sql.queryLong(writer, lockQuery);
+
+      assertThat(Sql.update(writer, statement, 9000)).isOne();
+
+      assertThat(Sql.queryLong(writer, lockQuery)).isEqualTo(oldKeyLockCount);
+      Sql.execute(writer, "ROLLBACK");
+    }
+  }
+
   @Test
   void superusersLastvalIsTheLastKeyOfALargeTransaction() throws Exception {
     try (Connection admin = cluster.connectAsAdmin("head")) {
