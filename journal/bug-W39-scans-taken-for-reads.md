@@ -14,3 +14,12 @@ It still counts beside computed SQL, a function in another language, or a name t
 **Tests.** `MigrationReplayIT.runsALocalWriteAtEachOffice`, and `refusesScript` for a real read beside the DDL.
 
 **Cost.** An office that lacks its rows deletes the local row without seeing a late reference to it, which then is an orphan.
+
+## Regressions of this fix
+
+The tester of the fixes found both, and `MigrationReplayIT` has their scripts.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A `DO` block that created a local table and copied replicated rows into it was accepted | Any DDL excused the scan, and the tokens missed a table behind `WITH ORDINALITY`, a common table of its name or a computed `CREATE TABLE AS` | Only DDL that can touch a replicated table excuses a scan, and those three forms are recognized |
+| A copy between local tables blocked an office that was moving rows | The check of the target's foreign key counted as a read | It counts only at the head office |

@@ -76,12 +76,13 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 $$;
 
 -- Describes the relations that a name in code can mean: the first in path_names, or else those of any schema, since a function can have
--- its own search path. event_mask has a write's bits of pg_trigger.tgtype. is_referenced means by a foreign key of table_oids.
+-- its own search path. event_mask has a write's bits of pg_trigger.tgtype. The foreign keys are those from and to table_oids.
 CREATE OR REPLACE FUNCTION rowship.resolve_relation(schema_name name, relation_name name, path_names name[], event_mask int, table_oids oid[])
-RETURNS TABLE (is_row_source boolean, is_local boolean, is_referenced boolean, view_query text, trigger_functions text[])
+RETURNS TABLE (is_row_source boolean, is_local boolean, is_referenced boolean, is_referencing boolean, view_query text, trigger_functions text[])
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   SELECT rowship.is_row_source(c, c.xmin, table_oids), relkind = 'v' OR rowship.is_local_target(c, table_oids),
     EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid AND conrelid = ANY (table_oids)),
+    EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND confrelid = ANY (table_oids)),
     CASE WHEN relkind = 'v' AND c.oid >= 16384 THEN pg_get_viewdef(c.oid) ELSE '' END,
     ARRAY(SELECT proname::text FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
       WHERE tgrelid = c.oid AND tgtype & event_mask <> 0 AND tgenabled IN ('O', 'A'))

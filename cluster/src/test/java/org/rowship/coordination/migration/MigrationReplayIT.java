@@ -87,6 +87,10 @@ final class MigrationReplayIT {
           DO $$ BEGIN CREATE INDEX ON item (weight); EXECUTE format('INSERT INTO archive SELECT id FROM %I', 'item'); END $$ | reads replicated rows
           DO 'BEGIN INSERT INTO archive SELECT id FROM item; ALTER TABLE item RENAME TO article; END' | reads replicated rows
           DO 'BEGIN DELETE FROM reason WHERE code NOT IN (SELECT reason FROM claim); END' | reads replicated rows
+          DO 'BEGIN CREATE INDEX ON claim (total); WITH item AS (TABLE item) INSERT INTO archive SELECT id FROM item; END' | reads replicated rows
+          DO 'BEGIN CREATE INDEX ON claim (total); INSERT INTO archive SELECT id FROM unnest(ARRAY[1]) WITH ORDINALITY u, item; END' | reads replicated rows
+          DO $$ DECLARE q text := 'TABLE item'; BEGIN EXECUTE format('CREATE TABLE copy AS %s', q); CREATE INDEX ON claim (total); END $$ | reads replicated rows
+          DO $$ BEGIN CREATE TABLE copy (body xml); INSERT INTO copy SELECT table_to_xml('item', true, true, ''); END $$ | reads replicated rows
           SELECT id INTO copy FROM claim; SELECT 1 | reads replicated rows
           SELECT id INTO copy FROM archive; -- The end | not implemented
           CREATE TABLE copy AS TABLE claim | reads replicated rows
@@ -321,6 +325,22 @@ final class MigrationReplayIT {
     }
     cluster.execute("depot-1", "DELETE FROM scan WHERE id = 85");
     waitUntilEqual("scan");
+  }
+
+  @Test
+  void checksTheParentsOfLocalRowsWhileOtherRowsAreBeingMoved() throws Exception {
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.execute("depot-1", "INSERT INTO scan VALUES (65, 1); INSERT INTO scan_note VALUES (1)");
+    issueScript(
+        """
+        CREATE TABLE scan_60 PARTITION OF scan FOR VALUES FROM (60) TO (70);
+        CREATE TABLE item_note (item_id bigint REFERENCES item);
+        INSERT INTO item_note TABLE scan_note""");
+    cluster.start("depot-1", ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryStrings("depot-1", "TABLE item_note")).containsExactly("1");
+    cluster.execute("depot-1", "DELETE FROM scan WHERE id = 65; DELETE FROM scan_note");
+    cluster.waitUntilConverged();
   }
 
   @Test

@@ -1,8 +1,11 @@
 package org.rowship.coordination.migration;
 
+import com.google.common.collect.Range;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +26,10 @@ final class CodeAccesses {
   private final Set<Relation> reads = new HashSet<>();
   private final Set<Write> writes = new HashSet<>();
   private final Set<String> calledNames = new HashSet<>();
-  private boolean hasScanningDdl;
+  private final Set<Relation> ddlTargets = new HashSet<>();
   private boolean hasComputedSql;
 
-  /** {@code name} is empty if dynamic SQL computes it. */
+  /** {@code name} is empty if the code does not state it. */
   record Relation(@Nullable String schema, String name) {}
 
   record Write(Relation target, int eventMask) {}
@@ -55,9 +58,9 @@ final class CodeAccesses {
     return calledNames;
   }
 
-  /** Returns whether a statement may scan a table to index, validate or rewrite it. */
-  boolean hasScanningDdl() {
-    return hasScanningDdl;
+  /** Returns the tables that a statement may scan to index, validate or rewrite them. */
+  Set<Relation> getDdlTargets() {
+    return ddlTargets;
   }
 
   /** Returns whether dynamic SQL may have accesses that its literals do not show. */
@@ -119,9 +122,22 @@ final class CodeAccesses {
     } else if (statement.matches(start, "reindex|cluster")
         || (statement.matches(start, "create|alter|refresh")
             && statement.matches(kindIndex, "index|table|domain|materialized"))) {
-      hasScanningDdl = true;
+      addDdlTargets(statement, kindIndex);
     }
     addQuery(statement.slice(0, start));
+  }
+
+  private void addDdlTargets(Tokens statement, int kindIndex) {
+    if (!statement.matches(kindIndex, "table|index")
+        || statement.matches(kindIndex - 1, "reindex")) {
+      ddlTargets.add(new Relation(null, ""));
+    }
+    for (int index = kindIndex; index < statement.size(); index++) {
+      if (statement.matches(index, "table|exists|only|on|of|references")
+          && !statement.matches(index + 1, "if|only|delete|update|commit")) {
+        ddlTargets.add(readRelation(statement, index + 1));
+      }
+    }
   }
 
   private boolean addDynamicSql(Tokens arguments) {
@@ -133,20 +149,23 @@ final class CodeAccesses {
     }
     // The percent sign stands for what lies between the literals, as it does in a format string.
     Tokens code = new Tokens(String.join(" % ", expression.listLiterals()));
-    hasComputedSql |= expression.size() > 1 && !code.matches(0, DDL_KEYWORD + "|comment");
+    boolean hasQuery = code.findUnnested(code.findUnnested(0, "table"), "as") < code.size();
+    hasComputedSql |=
+        expression.size() > 1 && (hasQuery || !code.matches(0, DDL_KEYWORD + "|comment"));
     addCode(code);
     return false;
   }
 
   private void addQuery(Tokens query) {
-    Set<Relation> sources = new HashSet<>();
-    Set<Relation> commonTables = new HashSet<>();
+    Map<Relation, Range<Integer>> commonTableScopes = new HashMap<>();
     Deque<Clause> outerClauses = new ArrayDeque<>();
     Clause clause = Clause.QUERY;
     boolean expectsRelation = false;
+    boolean isRecursive = false;
     for (int index = 0; index < query.size(); index++) {
       boolean isAtRelation = expectsRelation;
       expectsRelation = false;
+      isRecursive |= query.matches(index, "with", "recursive");
       addWrite(query, index);
       if (query.isName(index) && query.matches(index + 1, "(")) {
         calledNames.add(query.getValue(index));
@@ -157,7 +176,8 @@ final class CodeAccesses {
         expectsRelation = isAtRelation;
       } else if (query.matches(index, ")")) {
         clause = outerClauses.isEmpty() ? Clause.QUERY : outerClauses.pop();
-      } else if (query.matches(index, "select|perform|values|with|update|delete")
+      } else if ((query.matches(index, "select|perform|values|with|update|delete")
+              && !query.matches(index, "with", "ordinality|time"))
           || (clause == Clause.FROM_LIST && query.matches(index, FROM_LIST_END))) {
         clause = Clause.QUERY;
       } else if (clause != Clause.EXPRESSION && startsFromList(query, index)) {
@@ -167,14 +187,23 @@ final class CodeAccesses {
           || (clause == Clause.FROM_LIST && query.matches(index, ",|only|lateral"))) {
         expectsRelation = true;
       } else if (isAtRelation && !query.matches(skipSchema(query, index) + 1, "(")) {
-        sources.add(readRelation(query, index));
+        Relation source = readRelation(query, index);
+        Range<Integer> scope = commonTableScopes.get(source);
+        if (scope == null || !scope.contains(index)) {
+          reads.add(source);
+        }
       } else if (query.matches(index - 1, "with|recursive|,")
           && query.matches(query.skipParentheses(index + 1), "as", "(|materialized|not")) {
-        commonTables.add(readRelation(query, index));
+        commonTableScopes.put(readRelation(query, index), findScope(query, index, isRecursive));
       }
     }
-    sources.removeAll(commonTables);
-    reads.addAll(sources);
+  }
+
+  /** Returns the tokens in which the common table at {@code nameIndex} hides a relation. */
+  private static Range<Integer> findScope(Tokens query, int nameIndex, boolean isRecursive) {
+    int bodyIndex = query.findUnnested(query.findUnnested(nameIndex, "as"), "(");
+    int start = isRecursive ? nameIndex : Math.min(query.skipParentheses(bodyIndex), query.size());
+    return Range.closed(start, query.findUnnested(start, ")"));
   }
 
   private static boolean startsFromList(Tokens query, int index) {

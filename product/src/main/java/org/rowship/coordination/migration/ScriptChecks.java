@@ -55,7 +55,7 @@ final class ScriptChecks {
       String sql =
           isInnerSelectInto ? ScriptRunner.toInnerStatement(statement.text()) : statement.text();
       boolean derivesLocalRows = derivesLocalRows(statement);
-      if (runStatement(statement, sql).derivesLocalRows() || derivesLocalRows) {
+      if (runStatement(statement, sql, false).derivesLocalRows() || derivesLocalRows) {
         throw new IllegalArgumentException(
             "a statement reads replicated rows and writes a local table, but an office can run a migration while it lacks those rows; run it as ordinary SQL where the table is needed: "
                 + statement.code().replaceAll("\\s+", " "));
@@ -70,7 +70,7 @@ final class ScriptChecks {
   void replayWithoutRows(String script) throws SQLException {
     for (ScriptText.Statement statement : new ScriptText(script).getStatements()) {
       Execution execution =
-          runStatement(statement, ScriptRunner.toInnerStatement(statement.text()));
+          runStatement(statement, ScriptRunner.toInnerStatement(statement.text()), true);
       if (execution.hasScanned() && execution.derivesLocalRows()) {
         throw new IllegalArgumentException(
             "a statement would write a local table while this office lacks replicated rows that it reads; if local rows cause that read, move those local rows to another table until the migration has run, or else rebuild this office: "
@@ -80,7 +80,8 @@ final class ScriptChecks {
   }
 
   /** {@code sql} is the text with which {@code statement} runs. */
-  private Execution runStatement(ScriptText.Statement statement, String sql) throws SQLException {
+  private Execution runStatement(ScriptText.Statement statement, String sql, boolean isReplay)
+      throws SQLException {
     boolean createsTable =
         SELECT_INTO.matcher(statement.code()).matches()
             || CREATE_TABLE_AS.matcher(statement.code()).matches();
@@ -91,7 +92,8 @@ final class ScriptChecks {
     AccessCounts before = readAccessCounts();
     RestrictedSearchPath.runStatement(connection, sql);
     AccessCounts after = readAccessCounts();
-    StatementAccesses accesses = new StatementAccesses(connection, tableOids, statement.text());
+    StatementAccesses accesses =
+        new StatementAccesses(connection, tableOids, statement.text(), isReplay);
     boolean hasScanned = after.scanCount() > before.scanCount();
     boolean hasWritten = createsTable || after.writeCount() > before.writeCount();
     return new Execution(

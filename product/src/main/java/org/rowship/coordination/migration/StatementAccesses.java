@@ -19,6 +19,9 @@ final class StatementAccesses {
   /** The replicated tables, as an SQL array. */
   private final String tableOids;
 
+  /** The check of an absent parent fails by itself, so only the head office refuses such checks. */
+  private final boolean isReplay;
+
   private final Set<String> visitedSources = new HashSet<>();
   private boolean readsReplicatedRows;
   private boolean writesLocalTable;
@@ -30,11 +33,14 @@ final class StatementAccesses {
       boolean isRowSource,
       boolean isLocal,
       boolean isReferenced,
+      boolean isReferencing,
       String viewQuery,
       List<String> triggerFunctions) {}
 
   /** Runs with the script's role and search path, after {@code statement}. */
-  StatementAccesses(Connection connection, String tableOids, String statement) throws SQLException {
+  StatementAccesses(Connection connection, String tableOids, String statement, boolean isReplay)
+      throws SQLException {
+    this.isReplay = isReplay;
     this.connection = connection;
     this.tableOids = tableOids;
     addSource(statement);
@@ -57,7 +63,14 @@ final class StatementAccesses {
       return;
     }
     CodeAccesses accesses = new CodeAccesses(source);
-    hasImplicitScans |= accesses.hasScanningDdl();
+    for (CodeAccesses.Relation target : accesses.getDdlTargets()) {
+      List<ResolvedRelation> relations = resolveRelation(target, 0);
+      hasImplicitScans |= relations.isEmpty();
+      for (ResolvedRelation relation : relations) {
+        hasImplicitScans |=
+            relation.isRowSource() || relation.isReferenced() || relation.isReferencing();
+      }
+    }
     hasUnknownReads |= accesses.hasComputedSql();
     for (CodeAccesses.Relation read : accesses.getReads()) {
       List<ResolvedRelation> relations = resolveRelation(read, 0);
@@ -73,6 +86,7 @@ final class StatementAccesses {
       for (ResolvedRelation relation : relations) {
         writesLocalTable |= relation.isLocal();
         hasImplicitScans |= relation.isReferenced() && write.eventMask() != CodeAccesses.INSERT;
+        hasImplicitScans |= relation.isReferencing() && isReplay;
         addFunctions(relation.triggerFunctions());
       }
     }
@@ -110,8 +124,9 @@ final class StatementAccesses {
                 row.getBoolean(1),
                 row.getBoolean(2),
                 row.getBoolean(3),
-                row.getString(4),
-                Sql.getStrings(row, 5)),
+                row.getBoolean(4),
+                row.getString(5),
+                Sql.getStrings(row, 6)),
         relation.schema(),
         relation.name(),
         eventMask,
