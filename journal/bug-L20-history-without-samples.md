@@ -95,3 +95,6 @@ Six runs of `torture` with 5 offices and only restores, expired logs, cuts and m
 superseded entries without a concurrent edit. None did. Seed 4 had 28 false conflicts of unproven edits, beyond those that the checker
 allows. By the logs, a restored depot staged its edits in a handshake with its former parent, and left for the new one before the samples
 arrived; and a restored head office's neighbor had deleted its segments. Neither was traced further.
+
+With `StagedRowProof`, two more runs of seed 4 had no unproven edit and no violation, at 500 edits/s and at 1,000 with wipes. A seed does not
+fix the timing, so they do not prove that both causes are gone.

@@ -40,6 +40,8 @@ and another time counts like a missing slot. A `chown` or `chmod` imitates it, a
 
 - A restored snapshot of the disk equals, bit for bit, the disk after a crash. Its sequences repeat until the agent starts. So do keys
   that were drawn before the agent's start and are inserted after it.
+- The tester of fixes showed that `rsync` into the old directory leaves `PG_VERSION` untouched, so that restore is not recognized
+  either. No fix was tried. The case `disk_snapshot_repeats_sequence` restores in this way.
 - If the clock is set back with the disk, nothing in the office differs from its earlier run.
 
 In both, the rows meet as a logged conflict.
