@@ -22,3 +22,6 @@ its net effect in one transaction, so transactions stay whole and in order.
 | Wait, as now | Only the 2 minutes. `--allow-constraints` is the consent, and `status` names the remedy |
 
 A correction beyond the batch's limits, or in a table with a replica trigger, which must see each change, also still needs `set-aside`.
+
+**Also open.** The tester of this fix found that a correction does not help if the backlog has a unique swap or collision. By reading, the
+search for the collision splits the batch between the row and its correction. No fix was tried.
