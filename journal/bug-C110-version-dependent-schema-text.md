@@ -13,4 +13,4 @@ a column named `order`. A server before version 17 gets the dump without `MAINTA
 **Cost.** By reading, `verify` of 0.2.0 on version 17 reports such a column against an upgraded office.
 
 **Open.** By reading, the ID of a table or schema version is a hash of the printed name of the table or type, so those names must still
-be printed equally. Another ID would break the networks that already run on version 16 or later.
+be printed equally. Another ID would break the networks that already run on version 16 or later. The case is `keyword_table_name`.

@@ -9,7 +9,7 @@ office with version 17 or 18.
 
 **Not built.** A refusal at the head office would also hit networks without a newer server, and free no office that is already blocked.
 
-**Open.** By reading, the correction cannot reach inside a `DO` block or function.
+**Open.** The correction cannot reach inside a `DO` block or function. The case is `block_attaches_identity`.
 
 **Test.** `MigrationReplayIT.attachesAPartitionThatHasCopiedAnIdentity`, with the second PostgreSQL version.
 

@@ -21,4 +21,5 @@ with another host or a private parent directory.
 **Cost.** During a merge only, the server starts a shell up to five times a second, and rewrites `pg_stat_tmp/rowship_df`. A
 monitor that reports a database's child processes will notice it. An upgraded office needs `rowship upgrade` by a superuser.
 
-**Still open.** A managed server runs no programs, and PostgreSQL has no other way to report free space.
+**Still open.** A managed server runs no programs, and PostgreSQL has no other way to report free space. The case
+`merge_fills_unseen_disk` simulates one by replacing `read_free_space()`.

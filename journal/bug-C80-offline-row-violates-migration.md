@@ -24,4 +24,4 @@ its net effect in one transaction, so transactions stay whole and in order.
 A correction beyond the batch's limits, or in a table with a replica trigger, which must see each change, also still needs `set-aside`.
 
 **Also open.** The tester of this fix found that a correction does not help if the backlog has a unique swap or collision. By reading, the
-search for the collision splits the batch between the row and its correction. No fix was tried.
+search for the collision splits the batch between the row and its correction. No fix was tried. The case is `correction_after_swap`.

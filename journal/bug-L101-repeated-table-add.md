@@ -15,4 +15,5 @@ an operator would bring back the deleted ones.
 
 **Cost.** The table is empty at that office until its rows return, and `wait` fails until the operator has decided.
 
-**Limit.** By reading, the rows are still published again if the neighbor has an earlier release, or has not applied the first publication.
+**Limit.** The rows are still published again if the neighbor has not applied the first publication (case `restore_before_table_add`)
+or, by reading, has an earlier release.

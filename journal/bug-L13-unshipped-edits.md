@@ -25,3 +25,5 @@ is discarded requires a failure. The first fix kept exit code 0, so a script cou
 Now `wait` fails, and the recovery passes `--allow-unadopted`. The answer comes with the probe, since the status is a periodic sample
 and can be wrong in both directions just after a recovery or an adoption. `UnshippedEditsIT` and `HubRollbackIT` show it.
 The cost is that a recovery script of 0.2.0 needs the option.
+
+**Open.** An office with an earlier release does not report such rows (case `wait_with_unadopted_rows`) or, by reading, relay the report.

@@ -5,6 +5,6 @@
 **Cause.** A sequence continued above the keys in its owning table only.
 
 **Fix.** Its last value is recorded when it gets a range. It continues above that, and above each column of the same owner that it feeds.
-Releases before 0.3.0 recorded nothing, so there the keys of deleted rows can still repeat.
+Releases before 0.3.0 recorded nothing, so there the keys of deleted rows can still repeat (case `uninstall_after_upgrade`).
 
 **Test.** `UninstallIT.restoredSequencesRepeatNoValue`.

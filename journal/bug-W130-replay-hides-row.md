@@ -12,7 +12,8 @@ session that waits for it. If there is one, it rolls back, and the next attempt 
 **The first fix always required the lock.** The next tester stopped a channel with one open transaction on an unrelated row. Short ones did
 too, because the lock was taken before the attempt had raised its timeout.
 
-**Open.** By reading: while another writer's transaction is open, one that reaches the row between that check and the commit still misses it.
+**Open.** While another writer's transaction is open, one that reaches the row between that check and the commit still misses it.
+A deferred replica trigger lengthens that interval, as in the case `writer_during_commit`.
 
 **Tests.** `CollisionRecoveryIT.writerFindsARowThatOneTransactionEvictsAndReturns` and `lockOnAnotherRowDoesNotDelayAnEvictionWithItsReturn`.
 

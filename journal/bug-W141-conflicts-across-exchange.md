@@ -16,4 +16,5 @@ with the exchange, so an older MVCC snapshot lacks them.
 
 **Cost.** Such a transaction fails even if it would have missed nothing.
 
-**Limit.** By reading, a `STABLE` function under `READ COMMITTED` can still miss them, for the one statement that spans the exchange.
+**Limit.** A `STABLE` function under `READ COMMITTED` can still miss them, for the one statement that spans the exchange. The case is
+`stable_function_spans_exchange`.

@@ -59,12 +59,12 @@ def assert_exercised(condition, message):
         raise ScenarioNotExercised(message)
 
 
-def wait_until(predicate, subject, timeout_seconds=60, error_type=CheckFailed):
+def wait_until(predicate, subject, timeout_seconds=60, error_type=CheckFailed, interval_seconds=0.05):
     deadline = time.monotonic() + timeout_seconds
     while not (result := predicate()):
         if time.monotonic() > deadline:
             raise error_type(f"timeout after {timeout_seconds} s waiting for {subject}")
-        time.sleep(0.05)
+        time.sleep(interval_seconds)
     return result
 
 
@@ -93,7 +93,8 @@ def find_free_ports(port_count):
 class Cluster:
     """A local cluster, plus the servers and agents that a case starts outside it."""
 
-    def __init__(self, schema, tables, seed="", token_tables=(), without_office=None, settings=None):
+    def __init__(self, schema, tables, seed="", token_tables=(), without_office=None, settings=None, executable=ROWSHIP, up_options=()):
+        self.executable, self.up_options = executable, up_options
         self.schema, self.seed, self.tables, self.token_tables = schema, seed, list(tables), token_tables
         self.offices = [office for office in PARENTS if office != without_office]
         self.settings = SERVER_SETTINGS | (settings or {})
@@ -124,7 +125,7 @@ class Cluster:
         self.run_command(
             "cluster", "up", "--config", self.write_file("network.yaml", "\n".join(lines) + "\n"),
             "--schema", self.write_file("schema.sql", self.schema), "--seed", self.write_file("seed.sql", self.seed),
-            *[f"--set={name}={value}" for name, value in self.settings.items()])
+            *[f"--set={name}={value}" for name, value in self.settings.items()], *self.up_options)
         self.urls = json.loads((self.directory / "cluster.json").read_text())["offices"]
         self.postgres_bin = Path(self.get_value("head", "SELECT setting FROM pg_config WHERE name = 'BINDIR'", is_admin=True))
         self.server_owner = self.get_data_directory("head").stat()
@@ -143,7 +144,7 @@ class Cluster:
 
     def run_command(self, *arguments, directory=None, check=True, environment=None):
         environment = os.environ | {"ROWSHIP_DIRECTORY": str(directory or self.directory)} | (environment or {})
-        result = subprocess.run([ROWSHIP, *map(str, arguments)], stdin=subprocess.DEVNULL, capture_output=True, text=True,
+        result = subprocess.run([self.executable, *map(str, arguments)], stdin=subprocess.DEVNULL, capture_output=True, text=True,
                                 timeout=300, env=environment)
         if check and result.returncode != 0:
             raise CheckFailed(f"rowship {' '.join(arguments[:2])} exited with {result.returncode}: "
@@ -284,7 +285,7 @@ class Cluster:
         assert_true(result.returncode == 0, f"{program} exited with {result.returncode}: {format_line(result.stderr)}")
         return result.stdout
 
-    def join_office(self, office, admin_sql=None):
+    def join_office(self, office, admin_sql=None, join_options=()):
         """Adds office by invitation, on a new server. Its agent is not started."""
         database_port, admin_port = find_free_ports(2)
         self.start_server(self.initialize_server(f"{office}-postgres", database_port, self.postgres_bin), self.postgres_bin)
@@ -303,14 +304,14 @@ class Cluster:
             self.run_sql(office, admin_sql, is_admin=True)
         invitation_file = self.root / f"{office}.invitation"
         self.run_command("office", "invite", office, "--id", office_id, "--parent", PARENTS[office], "--output", invitation_file)
-        self.run_command("join", "--invitation", invitation_file, "--admin-listen", f"127.0.0.1:{admin_port}",
+        self.run_command("join", "--invitation", invitation_file, "--admin-listen", f"127.0.0.1:{admin_port}", *join_options,
                          directory=directory, environment=environment)
         self.offices.append(office)
 
     def start_added_agent(self, office):
         with open(self.root / f"{office}-agent.log", "a") as log_file:
             self.added_agents[office] = subprocess.Popen(
-                [ROWSHIP, "run", "--directory", self.added_directories[office]], stdin=subprocess.DEVNULL,
+                [self.executable, "run", "--directory", self.added_directories[office]], stdin=subprocess.DEVNULL,
                 stdout=log_file, stderr=log_file)
 
     def kill_added_agent(self, office):

@@ -118,5 +118,47 @@ def check_head_older_than_children():
             assert_true(False, "the head office got its edit back only after a new invitation")
 
 
+def count_logged_changes(cluster):
+    return cluster.get_value("head", "SELECT coalesce(max(row_total), 0) FROM rowship.segment WHERE lane = 2", is_admin=True)
+
+
+def run_restore_before_table_add(is_apply_blocked):
+    schema = ITEM_SCHEMA + "CREATE TABLE customer (id int PRIMARY KEY, name text);"
+    with SmallCluster(TWO_OFFICES, schema, ["item"], build_seed_sql(1)) as cluster, cluster.open_connection("head") as blocker:
+        cluster.run_sql(HUB_A, "INSERT INTO customer VALUES (1, 'in backup'), (2, 'deleted')")
+        backup_directory = create_base_backup(cluster, HUB_A, "backup")
+        stop_agent(cluster, HUB_A)
+        cluster.run_sql(HUB_A, "UPDATE customer SET name = 'current'; DELETE FROM customer WHERE id = 2")
+        cluster.run_command("table", "add", "customer", "--assume-current")
+        if is_apply_blocked:
+            blocker.cursor().execute("BEGIN; SELECT FROM item FOR UPDATE")
+        update_items(cluster, HUB_A, "before the publication", [1])
+        # The changes are that update, the published row and the record of the migration.
+        expected_count = count_logged_changes(cluster) + 3
+        start_agent(cluster, HUB_A)
+        require_condition(lambda: count_logged_changes(cluster) >= expected_count, "the publication in the log of head")
+        if not is_apply_blocked:
+            cluster.assert_converged()
+        restore_data_directory(cluster, HUB_A, backup_directory)
+        cluster.run_command("cluster", "start", HUB_A)
+        require_condition(lambda: cluster.run_sql(HUB_A, "SELECT 1 FROM rowship.replicated_table WHERE relation = 'customer'::regclass", is_admin=True),
+                          "the repeated `table add` at hub-1")
+        blocker.cursor().execute("ROLLBACK")
+        cluster.run_command("wait", "--allow-unadopted", "--timeout", "90s")
+        cluster.assert_rows("SELECT id, name FROM customer ORDER BY id", [(1, "current")])
+
+
+@register_case
+def check_restore_before_table_add():
+    """A backup from before `table add` reverts no row, although the neighbor has only logged the first publication."""
+    run_restore_before_table_add(is_apply_blocked=True)
+
+
+@register_case
+def check_restore_before_table_add_control():
+    """The same if the neighbor has applied it."""
+    run_restore_before_table_add(is_apply_blocked=False)
+
+
 if __name__ == "__main__":
     sys.exit(run_cases(sys.argv[1:]))
