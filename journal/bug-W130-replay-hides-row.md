@@ -12,6 +12,10 @@ session that waits for it. If there is one, it rolls back, and the next attempt 
 **The first fix always required the lock.** The next tester stopped a channel with one open transaction on an unrelated row. Short ones did
 too, because the lock was taken before the attempt had raised its timeout.
 
+**The second fix made a cycle.** The attempt held the table while it awaited an earlier batch that needed it. In the next tester's
+load of colliding upserts, a writer waited 36 s. Such an attempt now awaits all earlier batches first. In one run of that load, the longest
+of 5,671 transactions then took 1.1 s, and no cycle was seen. No integration test covers this order.
+
 **Open.** While another writer's transaction is open, one that reaches the row between that check and the commit still misses it.
 A deferred replica trigger lengthens that interval, as in the case `writer_during_commit`.
 

@@ -34,6 +34,9 @@ public interface ApplyJob {
     return false;
   }
 
+  /** Waits for each earlier job that {@link #apply} could wait for. */
+  default void awaitPredecessors() throws SQLException, InterruptedException {}
+
   Arrival getArrival(Change change);
 
   void apply(ApplyTransaction transaction)

@@ -2,6 +2,7 @@ package org.rowship.replication.apply;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.codec.MalformedDataException;
@@ -83,7 +84,12 @@ final class ApplyWorker implements AutoCloseable {
                 overlapsStream);
 
         prepareTransaction(lockPolicy);
-        checks.repeatTableLocks();
+        Set<Integer> lockedTableIds = checks.getRepeatedLockTableIds();
+        if (!lockedTableIds.isEmpty()) {
+          // A predecessor can need these tables, and the LockMonitor cannot see a wait for it.
+          job.awaitPredecessors();
+          checks.lockTables(lockedTableIds);
+        }
         context.catalogs().getApplicationSettings().applyToTransaction(connection);
         job.apply(transaction);
         checks.finishChecks();

@@ -92,6 +92,11 @@ final class SegmentBatch implements ApplyJob {
   }
 
   @Override
+  public void awaitPredecessors() throws SQLException, InterruptedException {
+    order.awaitPredecessors();
+  }
+
+  @Override
   public void apply(ApplyTransaction transaction) throws SQLException, InterruptedException {
     if (isStreamed()) {
       order.awaitPredecessors();

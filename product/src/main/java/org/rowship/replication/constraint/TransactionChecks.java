@@ -288,11 +288,18 @@ public final class TransactionChecks {
     }
   }
 
-  /** Takes the table locks that the last attempt of the transaction's channels has needed. */
-  public void repeatTableLocks() throws SQLException {
+  /** Returns the tables whose locks the last attempt of the transaction's channels has needed. */
+  public Set<Integer> getRepeatedLockTableIds() {
+    Set<Integer> tableIds = new TreeSet<>();
     for (int channel : channels) {
-      lockTables(constraints.getLockedTableIdsByChannel().getOrDefault(channel, Set.of()), "");
+      tableIds.addAll(constraints.getLockedTableIdsByChannel().getOrDefault(channel, Set.of()));
     }
+    return tableIds;
+  }
+
+  /** Locks out the tables' writers until the transaction ends. */
+  public void lockTables(Set<Integer> tableIds) throws SQLException {
+    lockTables(tableIds, "");
   }
 
   private void lockTables(Set<Integer> tableIds, String waitOption) throws SQLException {
