@@ -234,6 +234,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W103](bug-W103-sequence-beside-default.md): Hibernate's sequence got no range if the key had a default.
 - [W104](bug-W104-uninstall-resets-sequences.md): `uninstall` and `table remove` set sequences back.
 - [W142](bug-W142-copied-standby-check.md): `LIKE` copied the standby guard, which blocked `uninstall`.
+- [W160](bug-W160-unnamed-key-trigger.md): the cause of a blocked channel omitted a trigger that modifies the key.
 - [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
 - [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.
@@ -254,3 +255,4 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [X2](bug-X2-fault-test-blind-spots.md): the fault test passed while L1 lost rows.
 - [X3](bug-X3-contradictions.md): the documents contradicted each other.
 - [X5](bug-X5-key-under-view.md): `table add` printed a statement that fails under a view.
+- [X160](bug-X160-migration-test-dependencies.md): two migration tests depended on timing and on test order.

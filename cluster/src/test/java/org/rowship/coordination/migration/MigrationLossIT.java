@@ -1,12 +1,18 @@
 package org.rowship.coordination.migration;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.cluster.proxy.LinkConditions;
+import org.rowship.core.change.Change;
+import org.rowship.core.codec.Decoder;
+import org.rowship.core.segment.Segment;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -21,20 +27,28 @@ final class MigrationLossIT {
 
   @Test
   void recoversALostMigrationWhileAnOfficeIsInvited() throws Exception {
+    cluster.waitUntilConverged();
     String invitation = cluster.getDirectory().resolve("_invitation").toString();
     cluster
         .runCommand(
             "office", "invite", "depot-1", "--id=3", "--parent=hub-1", "--output=" + invitation)
         .assertSuccess();
-    cluster.waitUntilValue("hub-1", "SELECT count(*) FROM rowship.office", 3);
-    // Without the reply to the first offer, the head office sends no second one.
-    cluster.getCluster().cutLink("hub-1", LinkConditions.Direction.UP);
-    applyMigration("ALTER TABLE item ADD first_column int");
-    applyMigration("ALTER TABLE item ADD second_column int");
-    cluster.execute("head", "INSERT INTO item (id, second_column) VALUES (-1, 2)");
-    cluster.waitUntilValue("hub-1", "SELECT count(*) FROM item WHERE id = -1", 1);
-    cluster.healLink("hub-1");
-    cluster.runCommand("office", "retire", "depot-1").assertSuccess();
+    try (Connection lockHolder = cluster.connectAsAdmin("hub-1")) {
+      cluster.waitUntilValue("hub-1", "SELECT count(*) FROM rowship.office", 3);
+      // While hub-1 cannot store the first migration, the head office does not offer the second.
+      Sql.execute(lockHolder, "BEGIN; LOCK rowship.migration IN SHARE MODE");
+      applyMigration("ALTER TABLE item ADD first_column int");
+      applyMigration("ALTER TABLE item ADD second_column int");
+      cluster.execute("head", "INSERT INTO item (id, padding, second_column) VALUES (-1, 'last change', 2)");
+      waitUntilLogged("hub-1", "last change");
+      cluster.kill("head", ProcessKind.AGENT);
+      Sql.execute(lockHolder, "ROLLBACK");
+      cluster.waitUntilValue("hub-1", "SELECT second_column FROM item WHERE id = -1", 2);
+    } finally {
+      // An invited office would keep the other tests from converging.
+      cluster.start("head", ProcessKind.AGENT);
+      cluster.runCommand("office", "retire", "depot-1").assertSuccess();
+    }
     cluster.waitUntilConverged();
   }
 
@@ -73,6 +87,18 @@ final class MigrationLossIT {
         () -> assertThat(cluster.queryLong("hub-1", "SELECT count(priority) FROM item")).isZero());
     assertThat(cluster.queryLong("hub-1", "SELECT count(*) FROM item WHERE id > 0")).isZero();
     cluster.waitUntilConverged();
+  }
+
+  /** Waits until the log of {@code office} has a change whose row contains {@code value}. */
+  private static void waitUntilLogged(String office, String value) throws SQLException {
+    try (Connection connection = cluster.connectAsAdmin(office)) {
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(Sql.query(connection, "SELECT encoded FROM rowship.segment", row -> Segment.decode(new Decoder(row.getBytes(1)))))
+                  .flatMap(Segment::decodeBlock)
+                  .map(Change::values)
+                  .anyMatch(image -> image != null && new String(image, ISO_8859_1).contains(value)));
+    }
   }
 
   private static void applyMigration(String script) throws IOException {

@@ -108,7 +108,8 @@ final class MigrationReplayIT {
           `ALTER TABLE item ADD height int;\u3000` | syntax error
           """)
   void refusesScript(String script, String expectedError) throws Exception {
-    cluster.execute("head", "INSERT INTO item VALUES (nextval('item_seq'))");
+    // The second nextval moves item_seq past max(id), so that setval to max(id) changes it.
+    cluster.execute("head", "INSERT INTO item VALUES (nextval('item_seq')); SELECT nextval('item_seq')");
     String stateQuery =
         "SELECT (s.*, v.last_value, (SELECT count(*) FROM rowship.migration))::text FROM pg_sequence s, item_seq v WHERE seqrelid = v.tableoid";
     String state = cluster.queryString("head", stateQuery);
@@ -188,6 +189,18 @@ final class MigrationReplayIT {
       assertThat(cluster.queryStrings(office, "TABLE pattern"))
           .containsExactlyInAnyOrder("\\\\d", "\\w");
     }
+  }
+
+  @Test
+  void keepsEachSequenceIfAScriptSetsTheCurrentValueOfTheHeadOffice() throws Exception {
+    String stateQuery =
+        "SELECT (s.*, last_value, is_called)::text FROM pg_sequence s, item_seq v WHERE seqrelid = v.tableoid";
+    long headKey = cluster.queryLong("head", "SELECT nextval('item_seq')");
+    cluster.execute("depot-1", "SELECT nextval('item_seq')");
+    String depotState = cluster.queryString("depot-1", stateQuery);
+    issueScript("SELECT setval('item_seq', %s)".formatted(headKey));
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryString("depot-1", stateQuery)).isEqualTo(depotState);
   }
 
   @Test

@@ -407,8 +407,18 @@ final class GuardIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"INSERT, 7001", "UPDATE, 7002"})
-  void holdsBackAChangeWhoseKeyAReplicaTriggerModifies(String event, int id) throws SQLException {
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT | 7001 | '' | trigger modified the primary key.*0000000000001b59
+          UPDATE | 7002 | UPDATE item SET name = 'updated' WHERE id = %s | trigger modified the primary key.*0000000000001b5a
+          INSERT | 7011 | UPDATE item SET name = 'updated' WHERE id = %s | public.item.*REPLICA trigger.*modified its primary key
+          INSERT | 7012 | DELETE FROM item WHERE id = %s | public.item.*REPLICA trigger.*modified its primary key
+          """)
+  void holdsBackAChangeWhoseKeyAReplicaTriggerModifies(
+      String event, int id, String laterWrite, String expectedCause) throws Exception {
+    int logOffset = cluster.readAgentLog("head").length();
     cluster.execute(
         "head",
         """
@@ -417,14 +427,20 @@ final class GuardIT {
         ALTER TABLE item ENABLE REPLICA TRIGGER negate_id
         """
             .formatted(event));
-    cluster.execute("depot", "INSERT INTO item (id, name) VALUES (" + id + ", 'inserted')");
-    cluster.execute("depot", "UPDATE item SET name = 'updated' WHERE id = " + id);
-    Waits.waitUntilAsserted(
-        () ->
-            assertThat(cluster.readAgentLog("head"))
-                .containsPattern("trigger modified the primary key.*" + "%016x".formatted(id)));
-    assertThat(cluster.queryLong("head", "SELECT count(*) FROM item WHERE id = ?", -id)).isZero();
-    cluster.execute("head", "DROP TRIGGER negate_id ON item");
+    try {
+      // Both writes are in one transaction, so they always share an apply batch.
+      cluster.execute(
+          "depot",
+          "INSERT INTO item (id, name) VALUES (%s, 'inserted'); %s"
+              .formatted(id, laterWrite.formatted(id)));
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(cluster.readAgentLog("head").substring(logOffset))
+                  .containsPattern(expectedCause));
+      assertThat(cluster.queryLong("head", "SELECT count(*) FROM item WHERE id = ?", -id)).isZero();
+    } finally {
+      cluster.execute("head", "DROP TRIGGER negate_id ON item");
+    }
     cluster.waitUntilConverged();
   }
 

@@ -24,7 +24,7 @@ public record RowWrite(Table table, Change change, Operation operation) {
 
   static RetryException createSkipException(List<RowWrite> writes) {
     return new RetryException(
-        "a change of %s was not written: its key was taken meanwhile, or a trigger skipped it"
+        "a change of %s was not written: its key was taken meanwhile, or an ENABLE ALWAYS or ENABLE REPLICA trigger skipped the row or modified its primary key; make such a trigger an ordinary one"
             .formatted(
                 writes.stream()
                     .map(write -> write.table.name())
