@@ -39,7 +39,8 @@ final class MigrationLossIT {
       Sql.execute(lockHolder, "BEGIN; LOCK rowship.migration IN SHARE MODE");
       applyMigration("ALTER TABLE item ADD first_column int");
       applyMigration("ALTER TABLE item ADD second_column int");
-      cluster.execute("head", "INSERT INTO item (id, padding, second_column) VALUES (-1, 'last change', 2)");
+      cluster.execute(
+          "head", "INSERT INTO item (id, padding, second_column) VALUES (-1, 'last change', 2)");
       waitUntilLogged("hub-1", "last change");
       cluster.kill("head", ProcessKind.AGENT);
       Sql.execute(lockHolder, "ROLLBACK");
@@ -94,10 +95,15 @@ final class MigrationLossIT {
     try (Connection connection = cluster.connectAsAdmin(office)) {
       Waits.waitUntilAsserted(
           () ->
-              assertThat(Sql.query(connection, "SELECT encoded FROM rowship.segment", row -> Segment.decode(new Decoder(row.getBytes(1)))))
+              assertThat(
+                      Sql.query(
+                          connection,
+                          "SELECT encoded FROM rowship.segment",
+                          row -> Segment.decode(new Decoder(row.getBytes(1)))))
                   .flatMap(Segment::decodeBlock)
                   .map(Change::values)
-                  .anyMatch(image -> image != null && new String(image, ISO_8859_1).contains(value)));
+                  .anyMatch(
+                      image -> image != null && new String(image, ISO_8859_1).contains(value)));
     }
   }
 

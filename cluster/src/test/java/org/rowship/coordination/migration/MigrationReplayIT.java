@@ -109,7 +109,8 @@ final class MigrationReplayIT {
           """)
   void refusesScript(String script, String expectedError) throws Exception {
     // The second nextval moves item_seq past max(id), so that setval to max(id) changes it.
-    cluster.execute("head", "INSERT INTO item VALUES (nextval('item_seq')); SELECT nextval('item_seq')");
+    cluster.execute(
+        "head", "INSERT INTO item VALUES (nextval('item_seq')); SELECT nextval('item_seq')");
     String stateQuery =
         "SELECT (s.*, v.last_value, (SELECT count(*) FROM rowship.migration))::text FROM pg_sequence s, item_seq v WHERE seqrelid = v.tableoid";
     String state = cluster.queryString("head", stateQuery);

@@ -60,10 +60,11 @@ class DecodedTableIT {
       cluster.execute(
           "depot",
           "INSERT INTO item VALUES (4, 70); DELETE FROM item WHERE id = 4; INSERT INTO item VALUES (5, 70)");
+      // The log has only a blocked channel's first cause, which can be a lock timeout.
       Waits.waitUntilAsserted(
           () ->
               assertThat(
-                      cluster.readAgentLog("head").contains("awaits a SHARE lock")
+                      cluster.runCommand("status").stdout().contains("awaits a SHARE lock")
                           || Sql.queryBoolean(
                               admin, "SELECT EXISTS (SELECT FROM public.item WHERE id = 5)"))
                   .isTrue());
