@@ -20,4 +20,4 @@ but only 44 bits of an office's range are free, and a million entries would coll
 scans the table and its tombstones once more at each office. The view groups its rows. An office of 0.2.0 shows the duplicates.
 
 **Open.** A value is still lost if its change reaches the parent only after the parent's migration, and the origin loses its disk
-before it runs that migration.
+before it runs that migration. The case is `late_value_of_dropped_column`.

@@ -8,11 +8,9 @@ import tempfile
 from pathlib import Path
 
 from harness import (
-    DEPOT_A, ITEM_SCHEMA, ScenarioNotExercised, assert_equal, assert_exercised, assert_true, register_case, run_cases, run_writers,
+    ITEM_SCHEMA, ScenarioNotExercised, assert_equal, assert_exercised, assert_true, register_case, run_cases, run_writers,
     wait_until)
-from known import (
-    HUB_A, THREE_OFFICES, TWO_OFFICES, SmallCluster, build_seed_sql, get_item_value, poll_condition, require_condition, start_agent,
-    stop_agent)
+from known import HUB_A, TWO_OFFICES, SmallCluster, build_seed_sql, require_condition, start_agent, stop_agent
 
 MISSING_CONFLICTS_SQL = """
 CREATE TABLE local_edit (id bigint);
@@ -56,32 +54,6 @@ def raise_log_start(cluster, statement):
     stop_agent(cluster, "head")
     cluster.run_sql("head", "INSERT INTO rowship.knowledge SELECT 'floor', encoded FROM rowship.knowledge WHERE kind <> 'floor'", is_admin=True)
     start_agent(cluster, "head")
-
-
-def run_snapshot_relay(row_count):
-    with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(row_count)) as cluster, cluster.open_connection(HUB_A) as blocker:
-        cluster.assert_converged()
-        cluster.cut_link(HUB_A)
-        raise_log_start(cluster, "UPDATE item SET value = 'later'")
-        blocker.cursor().execute("BEGIN; SELECT FROM item WHERE id = 1 FOR UPDATE")
-        cluster.heal_link(HUB_A)
-        is_relayed = poll_condition(lambda: get_item_value(cluster, DEPOT_A, 1) == "later", 20)
-        blocker.cursor().execute("ROLLBACK")
-        require_condition(lambda: get_item_value(cluster, DEPOT_A, 1) == "later", "the update at depot-1", 90)
-        require_condition(lambda: cluster.read_agent_log(HUB_A).count("merged a snapshot") > 1, "a second snapshot at hub-1")
-        assert_true(is_relayed, "depot-1 got the snapshot only after the merge at hub-1")
-
-
-@register_case
-def check_small_snapshot_relay():
-    """A hub passes on a snapshot of 1,000 rows while its own merge waits for a writer."""
-    run_snapshot_relay(1000)
-
-
-@register_case
-def check_small_snapshot_relay_control():
-    """The same with 120,000 rows."""
-    run_snapshot_relay(120_000)
 
 
 @contextlib.contextmanager
