@@ -17,3 +17,4 @@ an operator would bring back the deleted ones.
 
 **Limit.** The rows are still published again if the neighbor has not applied the first publication (case `restore_before_table_add`)
 or, by reading, has an earlier release.
+The tester of this fix found a third cause: a migration that is pending in the backup runs before any neighbor is connected.
