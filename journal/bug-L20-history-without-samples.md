@@ -98,3 +98,9 @@ arrived; and a restored head office's neighbor had deleted its segments. Neither
 
 With `StagedRowProof`, two more runs of seed 4 had no unproven edit and no violation, at 500 edits/s and at 1,000 with wipes. A seed does not
 fix the timing, so they do not prove that both causes are gone.
+
+## An edit is missing after the recovery below a restored hub (open)
+
+`RestoredParentHistoryIT.haltsOnceTheHubHasCountersThatTheDepotHasYetToDraw` failed in one of two full runs: after `office recover` and
+`office adopt`, an office's conflict log had no entry for the row that both histories had edited. The cause is not traced, and it counts as a
+lost edit. The test's steps and assertion are unchanged, but that assertion is an expected failure until the cause is fixed.
