@@ -112,6 +112,10 @@
         <configuration>
           <!-- The simulation takes as long as all other unit tests together. -->
           <forkCount>2</forkCount>
+          <systemPropertyVariables>
+            <!-- It applies only to classes that are annotated with @Execution(CONCURRENT). -->
+            <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

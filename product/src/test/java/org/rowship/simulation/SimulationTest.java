@@ -8,10 +8,13 @@ import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The properties rowship.simulation.seed and rowship.simulation.runs select the seeds. */
+@Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("rowship.simulation.seed", 0);
   private static final int RUN_COUNT = Integer.getInteger("rowship.simulation.runs", 600);
