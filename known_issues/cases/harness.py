@@ -223,7 +223,9 @@ class Cluster:
 
     def assert_converged(self, timeout_seconds=90):
         if self.run_command("wait", "--timeout", f"{timeout_seconds}s", check=False).returncode != 0:
-            problems = json.loads(self.run_command("status", "--json", check=False).stdout)["problems"]
+            status = json.loads(self.run_command("status", "--json", check=False).stdout)
+            assert_true("problems" in status, f"no convergence within {timeout_seconds} s; status: {status}")
+            problems = status["problems"]
             raise CheckFailed(f"no convergence within {timeout_seconds} s; status problems at {[problem['office'] for problem in problems]}: "
                               f"{format_line(problems[0]['message']) if problems else 'none'}")
         for table in self.tables:

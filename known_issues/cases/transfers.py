@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -58,6 +59,7 @@ def raise_log_start(cluster, statement):
 
 @contextlib.contextmanager
 def mount_tmpfs(size):
+    assert_exercised(shutil.which("mount"), "mount is not installed")
     with tempfile.TemporaryDirectory(prefix="rowship-disk-") as directory:
         result = subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", directory], capture_output=True, text=True)
         assert_exercised(result.returncode == 0, f"cannot mount a tmpfs: {result.stderr}")

@@ -136,9 +136,23 @@ public final class TestCluster
     return this;
   }
 
-  /** Returns when every office has the seed. */
+  /** Returns when every office has the seed, and has cleaned up after its first copy. */
   public TestCluster start() throws IOException {
-    return start(() -> LocalCluster.create(directory, writeOptions()));
+    start(() -> LocalCluster.create(directory, writeOptions()));
+    getOfficeNames().forEach(this::waitUntilFirstCopyCleanedUp);
+    return this;
+  }
+
+  /** The agent drops the policies, planner checks and shadow tables after the copy's commit. */
+  public void waitUntilFirstCopyCleanedUp(String office) {
+    waitUntilValue(
+        office,
+        """
+        SELECT (SELECT count(*) FROM rowship.guarded_table)
+          + (SELECT count(*) FROM pg_statistic_ext WHERE starts_with(stxname, 'first_copy_check_'))
+          + (SELECT count(*) FROM pg_class WHERE relnamespace = to_regnamespace('rowship_shadow'))
+        """,
+        0);
   }
 
   /** Creates the cluster with release 0.1.0. Restarting an agent upgrades its office. */

@@ -272,5 +272,9 @@ class ConsoleIT {
     cluster.execute(
         "head",
         "UPDATE " + table + " SET note = 'first'; UPDATE " + table + " SET note = 'winner'");
+    // A bulk resolution replaces such a winner only if it is below the xmin at the detection.
+    String nextId = cluster.queryString("head", "SELECT pg_snapshot_xmax(pg_current_snapshot())");
+    cluster.waitUntilValue(
+        "head", "SELECT pg_snapshot_xmin(pg_current_snapshot()) >= '" + nextId + "'", "t");
   }
 }

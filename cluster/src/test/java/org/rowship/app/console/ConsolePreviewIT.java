@@ -128,6 +128,8 @@ class ConsolePreviewIT {
     Browser browser = console.openConsole(cluster, "head");
     browser.clickElement("nav a", "Tokens");
     browser.waitForText("#token-holders", "no rows");
+    // The lists above the form load separately, and can move its button.
+    browser.waitForText("#token-calls", "No session");
     browser.setValue("#token-key", "5");
     browser.clickElement("button", "Look up");
     browser.waitForText("#token-holders", "no row with this key");

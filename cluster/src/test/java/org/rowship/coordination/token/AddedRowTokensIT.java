@@ -92,9 +92,10 @@ class AddedRowTokensIT {
   @Test
   void firstTokenWaitsForTheTransactionThatAppliesTheRow() throws Exception {
     west.execute("INSERT INTO toll VALUES (1, 100), (2, 100)");
+    // At its lock timeout, the apply transaction would roll back and release row 1.
     cluster.executeAsAdmin(
         "head",
-        "ALTER TABLE toll ADD CHECK (id <> 2 OR pg_advisory_xact_lock_shared(42) IS NOT NULL)");
+        "ALTER TABLE toll ADD CHECK (id <> 2 OR set_config('lock_timeout', '0', true) || pg_advisory_xact_lock_shared(42)::text IS NOT NULL)");
     try (Connection locker = cluster.connect("head")) {
       addTableWithoutWest("toll");
       waitUntilProtected("east", "toll");

@@ -16,6 +16,7 @@ final class SchemaDump {
    * Writes the definitions, owners and privileges of all objects, and what the DDL guard expects.
    */
   static Path dumpSchema(TestCluster cluster, String office) throws IOException, SQLException {
+    cluster.waitUntilFirstCopyCleanedUp(office);
     PostgresServer server = cluster.getOffice(office).getServer();
     ProcessBuilder builder =
         new ProcessBuilder(

@@ -3,6 +3,7 @@ package org.rowship.replication.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,12 @@ class DamagedChunkIT {
           SnapshotFixtures.OFFICES,
           "item: {}",
           "CREATE TABLE item (id bigint PRIMARY KEY, body text)");
+
+  /** A test can end with changes in transit, which the next one must not count or damage. */
+  @BeforeEach
+  void waitUntilConverged() {
+    cluster.waitUntilConverged();
+  }
 
   @Test
   void sendsSnapshotInsteadOfDamagedTransaction() throws Exception {

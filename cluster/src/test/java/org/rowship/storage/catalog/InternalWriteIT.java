@@ -46,6 +46,7 @@ class InternalWriteIT {
 
   @BeforeEach
   void clearTables() throws SQLException {
+    cluster.waitUntilConverged();
     cluster.execute("head", "DELETE FROM parcel");
     clearAudits();
   }
@@ -181,8 +182,11 @@ class InternalWriteIT {
         """);
     try {
       cluster.execute("head", "INSERT INTO parcel VALUES (43)");
+      // The log has only a blocked channel's first cause, which can be a lock timeout.
       Waits.waitUntilAsserted(
-          () -> assertThat(cluster.readAgentLog("depot")).contains("TRUNCATE on the replicated"));
+          () ->
+              assertThat(cluster.runCommand("status", "--office", "depot").stdout())
+                  .contains("TRUNCATE on the replicated"));
     } finally {
       cluster.execute("depot", "DROP TRIGGER truncate_rates ON parcel");
     }
