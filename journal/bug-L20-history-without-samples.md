@@ -99,8 +99,17 @@ arrived; and a restored head office's neighbor had deleted its segments. Neither
 With `StagedRowProof`, two more runs of seed 4 had no unproven edit and no violation, at 500 edits/s and at 1,000 with wipes. A seed does not
 fix the timing, so they do not prove that both causes are gone.
 
-## An edit is missing after the recovery below a restored hub (open)
+## A refused handshake hid the contradiction
 
-`RestoredParentHistoryIT.haltsOnceTheHubHasCountersThatTheDepotHasYetToDraw` failed in one of two full runs: after `office recover` and
-`office adopt`, an office's conflict log had no entry for the row that both histories had edited. The cause is not traced, and it counts as a
-lost edit. The test's steps and assertion are unchanged, but that assertion is an expected failure until the cause is fixed.
+**Found by** an intermittent failure of `RestoredParentHistoryIT.haltsOnceTheHubHasCountersThatTheDepotHasYetToDraw`: after `office recover`
+and `office adopt`, the second history's edit was in no conflict log.
+
+**Cause.** If the hub cannot check the head office's newest samples, the head office closes the link to send older ones. But the hub had
+accepted the first hello, and put its relayed IDs into the head office's mark. The second handshake compares only what the mark lacks, so it
+found nothing. The depot's recovery stages only unacknowledged edits, which often hid the loss.
+
+**Fix.** A hello adds only the peer's own changes to its mark. All others wait for the peer's first acknowledgement, as this office's own did.
+
+**Test.** The same one. It now writes the first history in one transaction, and waits for the hub's acknowledgement.
+
+**Cost.** The mark advances one round trip later.

@@ -87,6 +87,11 @@ record FakeSnapshotSource(Server server, FakeLogStorage storage)
   }
 
   @Override
+  public VersionVector readMembershipChange(int officeId) {
+    return VersionVector.EMPTY;
+  }
+
+  @Override
   public void updateStore(SnapshotSource.StoreUpdate update) throws SQLException {
     update.run(storage);
   }

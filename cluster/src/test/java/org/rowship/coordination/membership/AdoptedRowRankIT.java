@@ -29,9 +29,15 @@ class AdoptedRowRankIT {
 
   @Test
   void adoptedRowsStayInTheTable() throws Exception {
+    retainOutgoingSnapshots();
     adoptRows(3, "(1, 'first'), (2, 'first'), (3, 'first')", "SELECT count(*) = 3 FROM item");
     adoptRows(4, "(1, 'second')", "SELECT count(*) = 1 FROM rowship.conflict");
     cluster.waitUntilValue("depot", CONFLICT_COUNT, 1);
+    assertThat(
+            cluster.queryStrings(
+                "head", "SELECT DISTINCT parcel_id FROM rowship.outgoing_state WHERE peer_id > 2"))
+        .as("the snapshots of office3 and of office4, which was invited after the first was built")
+        .hasSize(2);
 
     cluster.kill("depot", ProcessKind.AGENT);
     cluster.runCommand("office", "retire", "depot").assertSuccess();
@@ -55,6 +61,17 @@ class AdoptedRowRankIT {
         "office3", "SELECT count(*) = 2 FROM rowship.conflict WHERE losing_office = 'office3'");
     assertThat(cluster.queryStrings("head", "SELECT name FROM item WHERE id <= 3"))
         .containsExactly("first", "first", "first");
+  }
+
+  /** The head office keeps a snapshot for as long as its receiver has not acknowledged it. */
+  private static void retainOutgoingSnapshots() throws Exception {
+    cluster.executeAsAdmin(
+        "head",
+        """
+        CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER skip_delete BEFORE DELETE ON rowship.outgoing_state FOR EACH ROW EXECUTE FUNCTION skip_row();
+        ALTER TABLE rowship.outgoing_state ENABLE ALWAYS TRIGGER skip_delete
+        """);
   }
 
   private static String getUrl(String name) {

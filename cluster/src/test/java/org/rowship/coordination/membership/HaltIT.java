@@ -209,6 +209,8 @@ class HaltIT {
   /** The second run has no link, so only the stored halt can stop it. */
   private static void assertStaysHalted(String expectedCause) throws Exception {
     cluster.runCommand("run", "--office", DEPOT).assertFailure(expectedCause);
+    assertThat(cluster.runCommand("doctor", "--office", DEPOT).assertFailure("error").stdout())
+        .contains(expectedCause, "rowship office recover");
     cluster.cutLink(DEPOT);
     Waits.waitUntilAsserted(
         () -> cluster.runCommand("run", "--office", DEPOT).assertFailure(expectedCause));

@@ -47,6 +47,19 @@ class OutdatedTreeIT {
     }
   }
 
+  /** A parent with release 0.2.0 can send a first copy that is older than the invitation. */
+  @Test
+  void officeWithoutItsOwnRowDialsTheConfiguredParent() throws Exception {
+    try (TestCluster cluster = startCluster(PAIR)) {
+      cluster.kill("hub-1", ProcessKind.AGENT);
+      cluster.executeAsAdmin(
+          "hub-1",
+          "SET session_replication_role = replica; DELETE FROM rowship.office WHERE id = 2");
+      cluster.start("hub-1", ProcessKind.AGENT);
+      assertReplicates(cluster, "hub-1", "head");
+    }
+  }
+
   @Test
   void hubFindsItsFormerChildAndTheRestoredHeadOfficeAdmitsThatChild() throws Exception {
     try (TestCluster cluster = startCluster(TestCluster.CHAIN)) {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.Connection;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.core.version.ChangeId;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.log.Marks;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** A rolled-back depot ships its second history to a hub that has lost the first. */
 class RestoredParentHistoryIT {
@@ -77,6 +79,7 @@ class RestoredParentHistoryIT {
     reuseChangeId(4, 100, /* replacesFirstEdit= */ true);
     cluster.start(DEPOT, ProcessKind.AGENT);
     cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = 4", "second");
+    waitUntilAcknowledged(4);
     cluster.healLink(HUB);
     cluster.waitUntilValue(DEPOT, "SELECT max(kind) FROM rowship.halt", "ROLLBACK");
     cluster.executeAsAdmin(DEPOT, originDefinition);
@@ -87,21 +90,24 @@ class RestoredParentHistoryIT {
     cluster.waitUntilConverged();
     cluster.runCommand("office", "adopt", "--office", DEPOT).assertSuccess();
     cluster.waitUntilConverged();
-    try {
-      assertSecondEditIsLoser();
-    } catch (AssertionError e) {
-      Assumptions.abort("expected failure, known issue L20: " + e.getMessage());
-    }
-  }
-
-  private static void assertSecondEditIsLoser() throws Exception {
     for (String office : cluster.getOfficeNames()) {
-      // The depot adopts the edit too if the hub's acknowledgement had not arrived.
       assertThat(
               cluster.queryStrings(
                   office,
                   "SELECT losing_row ->> 'name' FROM rowship.conflict WHERE row_key ->> 'id' = '4'"))
           .containsOnly("second");
+    }
+  }
+
+  /** A recovery does not stage an edit that the hub has acknowledged, so the hub must keep it. */
+  private static void waitUntilAcknowledged(int id) throws Exception {
+    ChangeId changeId =
+        new ChangeId(
+            cluster.queryLong(DEPOT, "SELECT _origin FROM item WHERE id = ?", id),
+            cluster.queryLong(DEPOT, "SELECT _origin_counter FROM item WHERE id = ?", id));
+    try (Connection depot = cluster.connectAsAdmin(DEPOT)) {
+      Waits.waitUntilAsserted(
+          () -> assertThat(new Marks(depot).get(2).versionVector().contains(changeId)).isTrue());
     }
   }
 
@@ -124,8 +130,11 @@ class RestoredParentHistoryIT {
     Path depotDisk = cluster.copyDisk(DEPOT);
     Path hubDisk = cluster.copyDisk(HUB);
     HaltIT.rollBackDatabase(cluster, DEPOT, depotDisk, counter);
-    cluster.execute(DEPOT, "UPDATE item SET name = 'first' WHERE id = " + id);
-    cluster.execute(DEPOT, "INSERT INTO item SELECT -generate_series(1, " + insertCount + ")");
+    // The sample of this transaction is its last insert, so the hub needs a second handshake.
+    cluster.execute(
+        DEPOT,
+        "UPDATE item SET name = 'first' WHERE id = %d; INSERT INTO item SELECT -generate_series(1, %d)"
+            .formatted(id, insertCount));
     cluster.start(HUB, ProcessKind.BOTH);
     cluster.start(DEPOT, ProcessKind.AGENT);
     cluster.waitUntilConverged();

@@ -128,6 +128,12 @@ final class TopologyCache implements Supplier<Topology> {
   private void updateTopology() {
     Map<Integer, Office> offices = new LinkedHashMap<>();
     stored.offices().forEach(office -> offices.put(office.id(), office));
+    if (!offices.containsKey(officeId)) {
+      // A first copy can be older than this office's invitation.
+      for (int id : MembershipRules.getPathToRoot(configured, officeId)) {
+        offices.computeIfAbsent(id, configured::findOffice);
+      }
+    }
     for (Office child : returnedChildren) {
       offices.merge(child.id(), child, (row, unused) -> row.retired() ? row : child);
     }

@@ -35,7 +35,7 @@ public record Halt(
     }
   }
 
-  static Optional<Halt> read(Connection connection) throws SQLException {
+  public static Optional<Halt> read(Connection connection) throws SQLException {
     // Of several halts, a rollback needs the more thorough recovery.
     return Sql.queryFirst(
         connection,

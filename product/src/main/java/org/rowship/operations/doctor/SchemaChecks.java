@@ -1,5 +1,6 @@
 package org.rowship.operations.doctor;
 
+import org.rowship.coordination.recovery.Halt;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class SchemaChecks {
       if (upgrade.level() == Check.Level.ERROR) {
         return checks;
       }
+      checks.add(checkHalt(connection));
       checks.addAll(checkTables(connection));
       checks.addAll(MergeChecks.checkFunctions(connection));
       checks.add(checkEventTriggers(connection));
@@ -113,6 +115,16 @@ final class SchemaChecks {
                 "a logged table with its triggers enabled",
                 row.getString(3),
                 row.getString(4)));
+  }
+
+  private static Check checkHalt(Connection connection) throws SQLException {
+    Optional<Halt> halt = Halt.read(connection);
+    return Check.require(
+        "halt",
+        halt.isEmpty(),
+        "none",
+        halt.map(Halt::message).orElse("none"),
+        "see 'rowship office recover --help'");
   }
 
   private static Check checkUnadoptedRows(Connection connection) throws SQLException {

@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.SendWindow;
-import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
 
 /**
@@ -40,11 +39,11 @@ final class MarkTracker {
     // crash.
     VersionVector stated = hello.logged().union(logged.filterOrigin(hello.origin()));
     Mark resumePoint = local.marks().get(peerId).getResumePoint(stated);
-    // The peer can still dispute this office's history, which is then checked against the old mark.
-    // The peer's first acknowledgement replaces that mark.
+    // The peer can still dispute the changes that this office has made or relays, which are then
+    // checked against the old mark. The peer's first acknowledgement replaces that mark.
     VersionVector disputable =
         stated
-            .filterOffice(ChangeId.getOfficeId(local.origin()))
+            .filterOffices(officeId -> officeId != peerId)
             .subtract(local.marks().get(peerId).versionVector());
     local.marks().set(peerId, resumePoint.withVersionVector(stated.subtract(disputable)));
     peer.acknowledged = resumePoint;

@@ -1,5 +1,7 @@
 package org.rowship.replication.snapshot;
 
+import org.rowship.core.version.ChangeId;
+import org.rowship.platform.database.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.function.Consumer;
@@ -48,6 +50,20 @@ public record PostgresSnapshotSource(SnapshotContext context, LogWriter writer)
             connection ->
                 SnapshotEstimator.estimateSnapshotRowCount(
                     connection, CatalogReader.readCatalog(connection), since));
+  }
+
+  @Override
+  public VersionVector readMembershipChange(int officeId) throws SQLException {
+    return context
+        .pool()
+        .call(
+            connection ->
+                Sql.queryFirst(
+                    connection,
+                    "SELECT _origin, _origin_counter FROM rowship.office WHERE id = ?",
+                    row -> VersionVector.of(new ChangeId(row.getLong(1), row.getLong(2))),
+                    officeId))
+        .orElse(VersionVector.EMPTY);
   }
 
   @Override

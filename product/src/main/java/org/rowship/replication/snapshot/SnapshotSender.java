@@ -194,6 +194,9 @@ public final class SnapshotSender {
       return;
     }
     long rowCount = applied.isEmpty() ? 0 : source.estimateSnapshotRowCount(applied);
+    // Adopted rows are ranked against the first copy, so it must not precede the invitation.
+    VersionVector invitation =
+        applied.isEmpty() ? source.readMembershipChange(peerId) : VersionVector.EMPTY;
     Predicate<SnapshotHeader> isSuitable =
         header ->
             (relay != null
@@ -201,6 +204,7 @@ public final class SnapshotSender {
                         .chunkedPayload()
                         .equals(relay.snapshot().getHeader().chunkedPayload()))
                 || (isUseful(header, applied)
+                    && header.covered().containsAll(invitation)
                     && header.covered().union(applied).containsAll(context.log().getLogStart())
                     && (header.since().equals(applied)
                         || header.estimatedRowCount() <= MAX_SHARED_GROWTH * rowCount));

@@ -28,6 +28,9 @@ public interface SnapshotSource {
 
   long estimateSnapshotRowCount(VersionVector since) throws SQLException;
 
+  /** Returns the change that has written the membership row of {@code officeId}, if it has one. */
+  VersionVector readMembershipChange(int officeId) throws SQLException;
+
   /** Runs a few statements without opening a connection. */
   void updateStore(StoreUpdate update) throws SQLException;
 
