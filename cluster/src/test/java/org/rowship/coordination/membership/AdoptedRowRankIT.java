@@ -15,6 +15,7 @@ import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** A row that entered the network by adoption outranks later adoptions and late edits. */
 class AdoptedRowRankIT {
@@ -115,6 +116,13 @@ class AdoptedRowRankIT {
     Process agent = CommandResult.startAgent(directory, directory.resolve("agent.log"));
     try {
       cluster.waitUntilValue("head", completionQuery, "t");
+      // An office applies its adopted rows independently of shipping them.
+      try (Connection connection = new Database(getUrl(name)).connectWithDefaults()) {
+        Waits.waitUntilAsserted(
+            () ->
+                assertThat(Sql.queryLong(connection, "SELECT count(*) FROM item WHERE id = 3"))
+                    .isOne());
+      }
     } finally {
       agent.destroyForcibly().waitFor();
     }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.rowship.cluster.PortRange;
@@ -16,12 +17,15 @@ import org.rowship.core.topology.Office;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
 /** An office reconnects although its database has an outdated tree. */
 class OutdatedTreeIT {
   private static final String PAIR = "head: {id: 1}\nhub-1: {id: 2, parent: head}";
+  private static final String DELETE_HUB_ROW =
+      "SET session_replication_role = replica; DELETE FROM rowship.office WHERE id = 2";
 
   @Test
   void oldDiskFindsItsParentsNewAddressThroughAnotherOffice() throws Exception {
@@ -52,11 +56,30 @@ class OutdatedTreeIT {
   void officeWithoutItsOwnRowDialsTheConfiguredParent() throws Exception {
     try (TestCluster cluster = startCluster(PAIR)) {
       cluster.kill("hub-1", ProcessKind.AGENT);
-      cluster.executeAsAdmin(
-          "hub-1",
-          "SET session_replication_role = replica; DELETE FROM rowship.office WHERE id = 2");
+      cluster.executeAsAdmin("hub-1", DELETE_HUB_ROW);
       cluster.start("hub-1", ProcessKind.AGENT);
       assertReplicates(cluster, "hub-1", "head");
+    }
+  }
+
+  @Test
+  void waitAndVerifyFailAtHeadOfficeThatHasLostItsOnlyChild() throws Exception {
+    try (TestCluster cluster = startCluster(PAIR)) {
+      cluster.kill("head", ProcessKind.AGENT);
+      cluster.executeAsAdmin("head", DELETE_HUB_ROW);
+      Files.deleteIfExists(
+          OfficeDirectory.open(cluster.getOffice("head").getDirectory()).getTreeFile());
+      cluster.start("head", ProcessKind.AGENT);
+      String remedy = "rowship office invite NAME --id 2 --parent head";
+      Waits.waitUntilAsserted(
+          () -> assertThat(cluster.runCommand("status").stdout()).contains(remedy));
+
+      for (String command : List.of("wait", "verify")) {
+        CommandResult result =
+            cluster.runCommand(command, "--timeout", command.equals("wait") ? "1s" : "2m");
+        assertThat(result.exitCode()).as(command).isEqualTo(1);
+        assertThat(result.stdout() + result.stderr()).contains(remedy);
+      }
     }
   }
 

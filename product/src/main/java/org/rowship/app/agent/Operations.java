@@ -78,7 +78,8 @@ final class Operations implements AutoCloseable {
             tokens::getSuspendingIds,
             tokens::getWaitingCalls,
             releases::getReleases,
-            antiEntropy::getStatus);
+            antiEntropy::getStatus,
+            office.topology::getUnknownDialerIds);
     Merger merger = ConflictWiring.startMerger(office, replication);
     status.start(pool, office.directory.getTlsDirectory(), merger::getFailures, tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
@@ -93,6 +94,7 @@ final class Operations implements AutoCloseable {
             merger::requestDrain,
             () -> antiEntropy.expediteUrgentWork() || tokens.isRestoringEdits(),
             () -> pool.call(DatabaseProbes::hasUnadoptedRows),
+            office.topology::getUnknownDialerIds,
             tasks);
     tasks.start("loss-detector", tasks.isolateFailures(() -> lossDetector.run(pool, probes)));
     session.startLateEdits(changes -> LossDetector.findLostChanges(probes, changes));

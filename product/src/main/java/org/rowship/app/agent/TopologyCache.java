@@ -2,6 +2,8 @@ package org.rowship.app.agent;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +20,7 @@ import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.task.Deadline;
 
 /**
  * The tree in {@code rowship.office}, or the configured one until that table has rows. A parent
@@ -25,10 +28,14 @@ import org.rowship.core.version.VersionVector;
  * arrive.
  */
 final class TopologyCache implements Supplier<Topology> {
+  /** A refused child dials again much sooner. */
+  private static final Duration UNKNOWN_DIALER_TIMEOUT = Duration.ofMinutes(1);
+
   private final int officeId;
   private final Topology configured;
   private final TreeFile treeFile;
   private final Set<Office> returnedChildren = new HashSet<>();
+  private final Map<Integer, Deadline> unknownDialerDeadlines = new HashMap<>();
   private Topology stored;
   private List<Office> lostRows = List.of();
   private @Nullable Office foundParent;
@@ -72,6 +79,23 @@ final class TopologyCache implements Supplier<Topology> {
         updateTopology();
       }
     }
+    if (topology.findOffice(peerId) == null) {
+      unknownDialerDeadlines.put(peerId, Deadline.after(UNKNOWN_DIALER_TIMEOUT));
+    }
+  }
+
+  /**
+   * Returns the offices that dial with a valid certificate, but whose rows this office lacks and
+   * has no neighbor to get from.
+   */
+  synchronized Set<Integer> getUnknownDialerIds() {
+    unknownDialerDeadlines
+        .entrySet()
+        .removeIf(
+            entry -> entry.getValue().isExpired() || topology.findOffice(entry.getKey()) != null);
+    return topology.getNeighborIds(officeId).isEmpty()
+        ? Set.copyOf(unknownDialerDeadlines.keySet())
+        : Set.of();
   }
 
   /**

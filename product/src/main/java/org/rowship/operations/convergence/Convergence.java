@@ -227,6 +227,9 @@ public final class Convergence {
         otherDelays.add(new Delay(office.name(), cause));
       }
     }
+    status
+        .listNonMemberProblems()
+        .forEach(problem -> delays.add(new Delay(problem.office(), problem.message())));
     if (delays.isEmpty() || !isCaptured()) {
       delays.addAll(otherDelays);
     }

@@ -32,6 +32,7 @@ public final class ProbeService {
   private final Supplier<CompletableFuture<Boolean>> lossChecks;
   private final RepairCheck repairCheck;
   private final AdoptionCheck adoptionCheck;
+  private final Supplier<Set<Integer>> unknownDialerIds;
   private volatile boolean closed;
 
   /** Tells whether anti-entropy is likely to change this office's rows or a neighbor's. */
@@ -57,7 +58,9 @@ public final class ProbeService {
       Supplier<CompletableFuture<VersionVector>> mergeDrains,
       RepairCheck repairCheck,
       AdoptionCheck adoptionCheck,
+      Supplier<Set<Integer>> unknownDialerIds,
       TaskGroup tasks) {
+    this.unknownDialerIds = unknownDialerIds;
     this.adoptionCheck = adoptionCheck;
     this.mergeDrains = mergeDrains;
     this.repairCheck = repairCheck;
@@ -233,6 +236,7 @@ public final class ProbeService {
       }
       activeIds.add(replication.getOfficeId());
       activeIds.addAll(replication.getNeighborIds());
+      activeIds.addAll(unknownDialerIds.get());
       if (probe.visitedIds().isEmpty()) {
         replication.getTopology().getActiveOffices().forEach(office -> activeIds.add(office.id()));
       }

@@ -1,12 +1,12 @@
 package org.rowship.operations.doctor;
 
-import org.rowship.coordination.recovery.Halt;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.rowship.coordination.recovery.Halt;
 import org.rowship.coordination.upgrade.SuperuserUpgrade;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.operations.status.DatabaseProbes;

@@ -26,6 +26,14 @@ public record NetworkStatus(
     @Nullable Double secondsToConverge,
     List<OfficeStatus> offices) {
 
+  /** Returns the problems of the offices that are not in the tree. */
+  public List<Problem> listNonMemberProblems() {
+    return problems.stream()
+        .filter(
+            problem -> offices.stream().noneMatch(member -> member.name().equals(problem.office())))
+        .toList();
+  }
+
   /** The exit codes are those of the Nagios plugin convention. */
   public enum Severity {
     OK(0),

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.upgrade.SuperuserUpgrade;
 import org.rowship.core.topology.OfficeRelease;
+import org.rowship.core.topology.Topology;
 import org.rowship.operations.merge.MergeStatus;
 import org.rowship.operations.status.NetworkStatus.Problem;
 import org.rowship.operations.status.NetworkStatus.Severity;
@@ -53,6 +54,14 @@ final class ProblemFinder {
               .formatted(SuperuserUpgrade.COMMAND, String.join("; ", release.missingFeatures())));
     }
     return finder.problems;
+  }
+
+  static Problem describeUnknownDialer(Topology topology, int officeId) {
+    return new Problem(
+        Severity.CRITICAL,
+        topology.getName(officeId),
+        "it dials with a valid certificate, but is not a member; if the head office was restored to before its invitation, run 'rowship office invite NAME --id %d --parent %s', or else stop its agent"
+            .formatted(officeId, topology.getHead().name()));
   }
 
   private void checkDelay(StatusRequest thresholds) {

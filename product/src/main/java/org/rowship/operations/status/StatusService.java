@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class StatusService {
 
   private final Replication replication;
   private final Supplier<Map<Integer, OfficeRelease>> releases;
+  private final Supplier<Set<Integer>> unknownDialerIds;
   private final HealthMonitor health;
   private final ReportSampler sampler;
   private final ReportExchange exchange;
@@ -47,7 +49,9 @@ public final class StatusService {
       Supplier<List<Integer>> suspendingIds,
       Supplier<List<TokenCall>> tokenCalls,
       Supplier<Map<Integer, OfficeRelease>> releases,
-      Supplier<@Nullable AntiEntropyStatus> antiEntropy) {
+      Supplier<@Nullable AntiEntropyStatus> antiEntropy,
+      Supplier<Set<Integer>> unknownDialerIds) {
+    this.unknownDialerIds = unknownDialerIds;
     this.releases = releases;
     this.replication = replication;
     health = new HealthMonitor(replication);
@@ -131,6 +135,9 @@ public final class StatusService {
       problems.addAll(ProblemFinder.findProblems(office, request));
       problems.addAll(ProblemFinder.findIncompleteUpgrade(office, releases.get().get(office.id())));
     }
+    unknownDialerIds
+        .get()
+        .forEach(id -> problems.add(ProblemFinder.describeUnknownDialer(topology, id)));
     StatusStore.ConflictCounts conflicts =
         isDatabaseResponding() ? store.getConflictCounts() : null;
     problems.sort(Comparator.comparing(Problem::severity).reversed());

@@ -19,6 +19,8 @@ import org.rowship.operations.comparison.SchemaComparison;
 import org.rowship.operations.comparison.SnapshotSet;
 import org.rowship.operations.comparison.TableComparison;
 import org.rowship.operations.comparison.Transport;
+import org.rowship.operations.status.StatusRequest;
+import org.rowship.operations.status.StatusService;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
@@ -112,10 +114,19 @@ public final class Verifier {
               .filter(other -> snapshots.getSnapshot(other).extension() == null)
               .map(Office::name)
               .toList();
+      List<SnapshotSet.Problem> problems = new ArrayList<>(snapshots.getProblems());
+      if (problems.isEmpty() && snapshots.getOffices().size() == 1) {
+        new AdminClient(office)
+            .call(StatusService.GET, StatusRequest.ONCE)
+            .listNonMemberProblems()
+            .forEach(
+                problem ->
+                    problems.add(new SnapshotSet.Problem(problem.office(), problem.message())));
+      }
       return new VerifyReport(
           verifier.differingRowCount == 0
               && officesWithUncomparedSchema.isEmpty()
-              && snapshots.getProblems().isEmpty()
+              && problems.isEmpty()
               && schemaDifferences.isEmpty(),
           (System.nanoTime() - startNanos) / 1e9,
           snapshots.getOffices().stream().map(Office::name).toList(),
@@ -123,7 +134,7 @@ public final class Verifier {
           verifier.namedDifferences,
           repairer == null ? 0 : repairer.getRepairedCopyCount(),
           options != null && options.isDryRun(),
-          snapshots.getProblems(),
+          problems,
           schemaDifferences,
           officesWithUncomparedSchema);
     } finally {

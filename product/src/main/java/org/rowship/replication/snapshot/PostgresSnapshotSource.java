@@ -1,12 +1,12 @@
 package org.rowship.replication.snapshot;
 
-import org.rowship.core.version.ChangeId;
-import org.rowship.platform.database.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.function.Consumer;
 import org.rowship.core.segment.SnapshotHeader;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.log.ChunkWriter;
 import org.rowship.storage.log.LogWriter;

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +54,13 @@ class ConvergenceTest {
       Rpc rpc = new Rpc(network.createRouter(office.id()), tasks);
       StatusService status =
           new StatusService(
-              replication, rpc, replication::getUnmergedNeighborIds, List::of, Map::of, () -> null);
+              replication,
+              rpc,
+              replication::getUnmergedNeighborIds,
+              List::of,
+              Map::of,
+              () -> null,
+              Set::of);
       ProbeService probes =
           new ProbeService(
               replication,
@@ -62,6 +69,7 @@ class ConvergenceTest {
               () -> CompletableFuture.completedFuture(VersionVector.EMPTY),
               () -> false,
               () -> false,
+              Set::of,
               tasks);
       if (office.id() == 4) {
         probes.registerEndpoint(admin);
