@@ -24,3 +24,20 @@ tables or operations alternate still take statements of their own, to keep the t
 **Tests.** The last four of `CollisionRecoveryIT`. Three count rows read, statements or subtransactions; one imports 40,000 colliding rows.
 
 **Cost.** Not measured. A batch with a real collision and a repeated key makes one more attempt.
+
+## Comparisons, tokens and foreign keys probed the same index
+
+**Found by** CI: `StalePlanIT` once read 506,015 index entries.
+
+**Cause.** Only `RowStore` had the condition above. A comparison looks up each key whose change is in transit by plain equality, and anti-entropy
+ran during that test. The CI run has no plan, but its count fits 500 lookups of 1,000 entries and one range scan. Range scans alone read 9,573 entries
+in another run, close to the test's limit of 10,000.
+
+**Fix.** `KeyProbe` gives that condition to comparisons, token transfers and the checks of foreign keys too.
+
+**Test.** `StalePlanIT` now stops anti-entropy, and itself compares while a row lock holds the changes in transit. It also transfers tokens and updates a referenced
+table, and reads the counters after the agent's backends have ended. Its limit now covers five tables together. Without the fix, each read 391,245 to 3,110,594 entries.
+
+**Open.** By reading, the SQL routines that merge or resolve a conflict, the capture triggers and the search for an orphan's parent still use plain equality.
+
+**Cost.** For a composite key, planning these statements reads the table's indexes. Not measured.

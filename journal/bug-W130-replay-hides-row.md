@@ -14,7 +14,8 @@ too, because the lock was taken before the attempt had raised its timeout.
 
 **The second fix made a cycle.** The attempt held the table while it awaited an earlier batch that needed it. In the next tester's
 load of colliding upserts, a writer waited 36 s. Such an attempt now awaits all earlier batches first. In one run of that load, the longest
-of 5,671 transactions then took 1.1 s, and no cycle was seen. No integration test covers this order.
+of 5,671 transactions then took 1.1 s, and no cycle was seen. `RepeatedTableLockIT` holds the earlier batch in a trigger; without that wait,
+its writer meets a lock timeout of 30 s.
 
 **Open.** While another writer's transaction is open, one that reaches the row between that check and the commit still misses it.
 A deferred replica trigger lengthens that interval, as in the case `writer_during_commit`.

@@ -1,4 +1,4 @@
--- Lets apply keep the planner on a table's primary key. See RowSql.
+-- Lets the agent keep the planner on a table's primary key. See KeyProbe.
 
 -- Returns whether an index has only a part of the primary key, with one of indexed_names, and a range on the last key column
 -- prunes partitions like an equality. IMMUTABLE lets a plan evaluate it once, and a new index invalidates that plan.

@@ -1,27 +1,37 @@
 package org.rowship.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rowship.testing.Comparisons.findDifferences;
+import static org.rowship.testing.ServerStatistics.readHeadCounter;
 
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
 /** Tables that the planner believes to be empty grow within one applied transaction. */
 class StalePlanIT {
   private static final int ROW_COUNT = 50_000;
+  private static final String BATCH_INDEXES =
+      "FROM pg_stat_user_indexes WHERE indexrelname LIKE 'batch%batch_idx'";
 
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
               "head: {id: 1}\ndepot: {id: 2, parent: head}",
-              "item: {}\nscan: {}\nbatch_first: {}\nbatch_middle: {}\nbatch_last: {}",
+              "item: {}\nscan: {}\nbatch_first: {}\nbatch_middle: {}\nbatch_last: {}\nbatch_token: {token: true}\nbatch_tree: {}",
               """
               CREATE TABLE item (id int PRIMARY KEY, name text); CREATE TABLE scan (id int PRIMARY KEY, name text);
               CREATE TABLE batch_first (id int, batch text, name text, PRIMARY KEY (batch, id)); CREATE INDEX ON batch_first (batch);
               CREATE TABLE batch_middle (id int, batch text, name text, gate int DEFAULT 0, PRIMARY KEY (id, batch, gate)); CREATE INDEX ON batch_middle (batch);
-              CREATE TABLE batch_last (id int, batch text, name text, PRIMARY KEY (id, batch)); CREATE INDEX ON batch_last (batch)
+              CREATE TABLE batch_last (id int, batch text, name text, PRIMARY KEY (id, batch)); CREATE INDEX ON batch_last (batch);
+              CREATE TABLE batch_token (LIKE batch_last INCLUDING INDEXES);
+              CREATE TABLE batch_tree (LIKE batch_last INCLUDING INDEXES, code int UNIQUE, parent_code int REFERENCES batch_tree (code))
               """)
           .withSeed(
               "INSERT INTO item SELECT i, 'seed' FROM generate_series(1, " + ROW_COUNT + ") i")
@@ -47,30 +57,43 @@ class StalePlanIT {
   }
 
   /** The statistics say that no two rows share a batch. */
-  @ParameterizedTest
-  @ValueSource(strings = {"batch_first", "batch_middle", "batch_last"})
-  void probesThePrimaryKeyBesideAnIndexOnPartOfIt(String table) throws Exception {
-    cluster.execute(
-        "depot", "INSERT INTO %s SELECT n, n FROM generate_series(1, 5000) n".formatted(table));
-    cluster.waitUntilConverged();
-    cluster.executeAsAdmin("head", "ANALYZE " + table);
-    cluster.execute(
-        "depot", "INSERT INTO %s SELECT -n, 'new' FROM generate_series(1, 500) n".formatted(table));
+  @Test
+  void probesThePrimaryKeyBesideAnIndexOnPartOfIt() throws Exception {
+    // Anti-entropy's range scans may use these indexes, at any time.
+    for (String office : cluster.getOfficeNames()) {
+      cluster.executeAsAdmin(office, "UPDATE rowship.anti_entropy SET run_interval = NULL");
+      cluster.kill(office, ProcessKind.AGENT);
+    }
+    cluster.getCluster().startAll();
+    executeForBatchTables("head", "INSERT INTO %s SELECT n, n FROM generate_series(1, 5000) n");
+    executeForBatchTables("head", "ANALYZE %s");
+    executeForBatchTables("head", "INSERT INTO %s SELECT -n, 'new' FROM generate_series(1, 500) n");
     cluster.waitUntilConverged();
 
-    cluster.execute("depot", "UPDATE %s SET name = 'updated' WHERE id < 0".formatted(table));
-    cluster.waitUntilValue("head", "SELECT count(name) FROM " + table, 500);
-    cluster.waitUntilValue(
-        "head",
-        "SELECT n_tup_upd >= 500 FROM pg_stat_user_tables WHERE relname = '%s'".formatted(table),
-        "t");
+    String acquireTokens = "CALL rowship.acquire_table_tokens('batch_token', 'id < 0', '2 min')";
+    cluster.execute("depot", acquireTokens);
+    executeForBatchTables("depot", "UPDATE %s SET name = 'updated' WHERE id < 0");
+    cluster.execute("head", acquireTokens);
+    cluster.waitUntilConverged();
+    try (Connection holder = cluster.connect("depot")) {
+      // A comparison looks up each key whose change is in transit.
+      Sql.execute(holder, "BEGIN; SELECT FROM batch_first WHERE id = -1 FOR UPDATE");
+      executeForBatchTables("head", "UPDATE %s SET name = 'in transit' WHERE id < 0");
+      assertThat(findDifferences(cluster)).isEmpty();
+    }
 
-    assertThat(
-            cluster.queryLong(
-                "head",
-                "SELECT idx_tup_read FROM pg_stat_user_indexes WHERE indexrelname = ?",
-                table + "_batch_idx"))
+    long entryCount = readHeadCounter(cluster, "SELECT sum(idx_tup_read) " + BATCH_INDEXES);
+    assertThat(entryCount)
+        .as("%s", cluster.queryStrings("head", "SELECT (relname, idx_tup_read) " + BATCH_INDEXES))
         .isLessThan(10_000);
+  }
+
+  private static void executeForBatchTables(String office, String format) throws SQLException {
+    cluster.execute(
+        office,
+        Stream.of("batch_first", "batch_middle", "batch_last", "batch_token", "batch_tree")
+            .map(format::formatted)
+            .collect(Collectors.joining("; ")));
   }
 
   @Test

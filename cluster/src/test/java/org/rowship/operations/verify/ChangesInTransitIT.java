@@ -1,20 +1,13 @@
 package org.rowship.operations.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rowship.testing.Comparisons.findDifferences;
 
 import java.sql.Connection;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.rowship.operations.comparison.ComparisonProtocol;
-import org.rowship.operations.comparison.RowDifference;
 import org.rowship.operations.comparison.SnapshotSet;
-import org.rowship.operations.comparison.TableComparison;
-import org.rowship.operations.comparison.Transport;
-import org.rowship.platform.admin.AdminClient;
-import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
@@ -46,7 +39,7 @@ class ChangesInTransitIT {
         atEast.rollback();
       }
       deliverMarker("east");
-      assertThat(findDifferences()).isEmpty();
+      assertThat(findDifferences(cluster)).isEmpty();
       atHead.rollback();
     }
   }
@@ -69,7 +62,7 @@ class ChangesInTransitIT {
       cluster.execute("head", RESOLVE);
       deliverMarker("east");
       deliverMarker("west");
-      assertThat(findDifferences()).isEmpty();
+      assertThat(findDifferences(cluster)).isEmpty();
       atEast.rollback();
     }
   }
@@ -82,7 +75,7 @@ class ChangesInTransitIT {
       // As retention does with resolved_conflict_age = 0.
       cluster.executeAsAdmin(
           "head", "DELETE FROM rowship.conflict_entry WHERE row_key -> 'id' = '3'");
-      assertThat(findDifferences()).isEmpty();
+      assertThat(findDifferences(cluster)).isEmpty();
       atEast.rollback();
     }
   }
@@ -149,30 +142,5 @@ class ChangesInTransitIT {
 
   private static OfficeDirectory openOffice(String office) throws Exception {
     return OfficeDirectory.open(cluster.getOffice(office).getDirectory());
-  }
-
-  /** Unlike {@code verify}, it does not wait for the changes that were saved before the call. */
-  private static List<RowDifference> findDifferences() throws Exception {
-    AdminClient client = new AdminClient(openOffice("head"));
-    List<RowDifference> differences = new ArrayList<>();
-    try (SnapshotSet snapshots =
-        new SnapshotSet(
-            Transport.createForCommand(client),
-            client.call(ComparisonProtocol.GET_NETWORK, new Json.Empty()).offices(),
-            ComparisonProtocol.Mode.FOREGROUND,
-            TestCluster.TIMEOUT)) {
-      snapshots.openSnapshots(TestCluster.TIMEOUT);
-      for (var table : snapshots.getSnapshot(snapshots.getOffices().get(0)).tables()) {
-        new TableComparison(snapshots, null)
-            .compareRows(
-                table.id(),
-                page -> {
-                  differences.addAll(page);
-                  return true;
-                });
-      }
-      snapshots.requireAllOffices();
-    }
-    return differences;
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertRefused;
 import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
+import static org.rowship.testing.ServerStatistics.readHeadCounter;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -49,19 +50,6 @@ class CollisionRecoveryIT {
           ALTER TABLE scan ENABLE REPLICA TRIGGER observe_scan
           """)
           .withPostgresSetting("timezone", "Europe/Ljubljana");
-
-  /** A backend publishes its counters at the latest when it ends. */
-  private static long readHeadCounter(String query) throws Exception {
-    cluster.waitUntilConverged();
-    cluster.kill("head", ProcessKind.AGENT);
-    cluster.waitUntilValue(
-        "head",
-        "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()",
-        0);
-    long count = cluster.queryLong("head", query);
-    cluster.start("head", ProcessKind.AGENT);
-    return count;
-  }
 
   private static void assertParcels(int minId, String... expectedIds) throws SQLException {
     assertEverywhere(
@@ -293,6 +281,7 @@ class CollisionRecoveryIT {
     cluster.execute("depot", "DELETE FROM rate");
     assertThat(
             readHeadCounter(
+                cluster,
                 "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_user_tables WHERE relname = 'rate'"))
         .isLessThan(3000 * 300);
     assertEverywhere(cluster, "SELECT count(*) || ' ' || max(id) FROM rate", "3000 3000");

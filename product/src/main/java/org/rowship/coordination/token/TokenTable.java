@@ -16,6 +16,7 @@ import org.rowship.core.token.Token;
 import org.rowship.core.token.Transfer;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
+import org.rowship.storage.catalog.KeyProbe;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TokenSql;
@@ -79,10 +80,12 @@ final class TokenTable {
 
   private final Connection connection;
   private final SchemaVersion schemaVersion;
+  private final String keyMatch;
 
   TokenTable(Connection connection, SchemaVersion schemaVersion) {
     this.connection = connection;
     this.schemaVersion = schemaVersion;
+    keyMatch = KeyProbe.forAlias(schemaVersion, "k").getCondition(false);
   }
 
   /** Omits the keys that no row can have, which an office of format 2 can request. */
@@ -93,7 +96,7 @@ final class TokenTable {
     Sql.forEachRow(
         connection,
         "SELECT u.n, s.* FROM %s, LATERAL (%s) s"
-            .formatted(getKeySource(relation), TokenSql.getTokenQuery(schemaVersion)),
+            .formatted(getKeySource(relation), TokenSql.getTokenQuery(schemaVersion, keyMatch)),
         row ->
             tokens.put(
                 keys.get(row.getInt(1)),
@@ -140,7 +143,7 @@ final class TokenTable {
         ROW_TRANSFER.formatted(
             getKeySource(relation),
             schemaVersion.tableName(),
-            schemaVersion.getKeyMatch("k"),
+            keyMatch,
             waitsForLocks ? "" : "SKIP LOCKED",
             schemaVersion.getKeyImage("t"),
             schemaVersion.getValuesImage("t"),
@@ -171,7 +174,7 @@ final class TokenTable {
     String sql =
         TOMBSTONE_TRANSFER.formatted(
             getKeySource(relation),
-            TokenSql.getTokenQuery(schemaVersion),
+            TokenSql.getTokenQuery(schemaVersion, keyMatch),
             schemaVersion.tableId(),
             LocalState.readOutboxIndex(connection),
             OUTBOX_COLUMNS,

@@ -16,7 +16,7 @@ import org.rowship.core.change.RowKey;
 import org.rowship.core.verify.HeadDigest;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
-import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.KeyProbe;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.StampColumns;
 import org.rowship.storage.catalog.TextFormGuard;
@@ -179,11 +179,6 @@ final class HeadQueries {
       throws SQLException {
     ChangeRelation relation =
         new ChangeRelation(toChanges(keys)).withRowKey().withKeyColumns(schemaVersion.keyColumns());
-    List<String> comparisons = new ArrayList<>();
-    for (Column column : schemaVersion.keyColumns()) {
-      comparisons.add(
-          "t." + column.getQuotedName() + " = " + column.keyFromWire("u.k" + comparisons.size()));
-    }
     Sql.forEachRow(
         connection,
         "SELECT x.* FROM %s, LATERAL (SELECT %s FROM %s WHERE h.key = u.key OFFSET 0) x"
@@ -191,7 +186,7 @@ final class HeadQueries {
                 relation.toSql(),
                 DIGEST_COLUMNS,
                 getRelation(
-                    String.join(" AND ", comparisons),
+                    KeyProbe.forWireKey(schemaVersion).getCondition(false),
                     "t.key = u.key",
                     "t.compact_key = " + new TombstoneTable(schemaVersion).compactImage("u.key"))),
         consumer,

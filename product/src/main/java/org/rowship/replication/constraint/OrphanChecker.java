@@ -140,7 +140,7 @@ final class OrphanChecker {
                 relation.toSql(),
                 table.selectKey(),
                 table.schemaVersion().tableName(),
-                table.matchKey(),
+                table.probeKey(),
                 matchAnyKey(true)),
         row ->
             (row.getBoolean(2) ? result.orphans() : result.undecided())

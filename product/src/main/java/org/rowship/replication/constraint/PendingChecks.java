@@ -67,7 +67,7 @@ final class PendingChecks {
     for (ForeignKey key : parent.incomingKeys()) {
       boolean referencesKey =
           key.references().stream().map(Reference::parentColumn).allMatch(keyNames::contains);
-      String stored = " JOIN " + schemaVersion.tableName() + " t ON " + parent.matchKey();
+      String stored = " JOIN " + schemaVersion.tableName() + " t ON " + parent.probeKey();
       if (!deletes.isEmpty()) {
         ChangeRelation relation = ChangeRelation.ofKeys(schemaVersion, deletes);
         addReferences(

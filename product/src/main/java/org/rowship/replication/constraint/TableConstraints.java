@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.KeyProbe;
 import org.rowship.storage.catalog.SchemaVersion;
 
 /**
@@ -112,6 +113,11 @@ record TableConstraints(
   /** Returns the condition that {@code t} has the key of {@code c}. */
   String matchKey() {
     return schemaVersion.getKeyMatch("c");
+  }
+
+  /** Like {@link #matchKey}, for a statement that finds {@code t} by that key. */
+  String probeKey() {
+    return KeyProbe.forAlias(schemaVersion, "c").getCondition(false);
   }
 
   private List<String> selectTyped(List<Column> columns, String prefix) {

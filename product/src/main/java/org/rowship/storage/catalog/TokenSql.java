@@ -62,13 +62,15 @@ public final class TokenSql {
    * Returns a lateral subquery over the key columns of the alias {@code k}. Its one row has holder,
    * epoch, version, author_id, is_live and is_usable. An evicted row without a token counts as
    * live.
+   *
+   * @param keyMatch the condition that the row {@code t} has the key of {@code k}
    */
-  public static String getTokenQuery(SchemaVersion schemaVersion) {
+  public static String getTokenQuery(SchemaVersion schemaVersion, String keyMatch) {
     TombstoneTable tombstones = new TombstoneTable(schemaVersion);
     return TOKEN_QUERY.formatted(
         getHomeKey(schemaVersion, "k"),
         schemaVersion.tableName(),
-        schemaVersion.getKeyMatch("k"),
+        keyMatch,
         tombstones.getName(),
         tombstones.getCompactKey("k"),
         schemaVersion.tableId(),
@@ -212,7 +214,7 @@ public final class TokenSql {
                 .formatted(new TombstoneTable(schemaVersion).compactImage("h.key"))
             : "NULL");
     variables.put("old_compact_key", new TombstoneTable(schemaVersion).getCompactKey("OLD"));
-    variables.put("token_query", getTokenQuery(schemaVersion));
+    variables.put("token_query", getTokenQuery(schemaVersion, schemaVersion.getKeyMatch("k")));
     variables.put(
         "key_declarations",
         joinKeyColumns(

@@ -5,11 +5,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
-import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.KeyProbe;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 
@@ -39,73 +38,7 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
 
   /** Returns the condition that joins {@code t} to the key columns of {@code u}. */
   String getKeyMatch() {
-    return getKeyMatch(true);
-  }
-
-  private String getKeyMatch(boolean isJoin) {
-    List<String> comparisons = new ArrayList<>();
-    for (Column column : schemaVersion.keyColumns()) {
-      String value = column.keyFromWire("u.k" + comparisons.size());
-      // ANY forces an index probe for each change, as in ChangeRelation.KEY_MATCH.
-      String operand =
-          isJoin && comparisons.isEmpty() && column.isScalar()
-              ? "ANY (ARRAY[" + value + "])"
-              : value;
-      comparisons.add("t." + column.getQuotedName() + " = " + operand);
-    }
-    String equality = String.join(" AND ", comparisons);
-    return comparisons.size() == 1
-        ? equality
-        : chooseIfIndexed(schemaVersion.keyColumns(), getKeyRange(), equality);
-  }
-
-  /**
-   * The planner keeps {@code condition} if an index on part of the key has one of {@code columns}.
-   */
-  private String chooseIfIndexed(List<Column> columns, String condition, String equality) {
-    return "CASE WHEN rowship.needs_key_range(%s, %s, %s) THEN %s ELSE %s END"
-        .formatted(
-            Sql.quoteLiteral(schemaVersion.tableName()),
-            formatNames(schemaVersion.keyColumns()),
-            formatNames(columns),
-            condition,
-            equality);
-  }
-
-  private static String formatNames(List<Column> columns) {
-    return columns.stream()
-        .map(column -> Sql.quoteLiteral(column.name()))
-        .collect(Collectors.joining(", ", "ARRAY[", "]"));
-  }
-
-  /**
-   * Returns an equivalent of the key's equality. Statistics can promise one row from an index on
-   * part of the key, and each probe then reads all rows that share that part. Here the planner
-   * expects several rows from any one column, and a high cost to filter each.
-   */
-  private String getKeyRange() {
-    List<String> comparisons = new ArrayList<>();
-    for (Column column : schemaVersion.keyColumns()) {
-      int index = comparisons.size();
-      String format = "t.%1$s = %3$s";
-      if (index == schemaVersion.keyColumns().size() - 1) {
-        format = "t.%1$s BETWEEN %2$s AND %3$s";
-      } else if (column.isScalar()) {
-        format = "t.%1$s = ANY (ARRAY[%2$s, %3$s])";
-      }
-      String value = column.keyFromWire("u.k" + index);
-      String costlyValue = "coalesce(%1$s, rowship.add_planner_cost(%1$s))".formatted(value);
-      String comparison = format.formatted(column.getQuotedName(), value, costlyValue);
-      // Before PostgreSQL 17, the planner may not probe a later column for an array.
-      comparisons.add(
-          index == 0 || index == schemaVersion.keyColumns().size() - 1
-              ? comparison
-              : chooseIfIndexed(
-                  List.of(column),
-                  comparison,
-                  "t." + column.getQuotedName() + " = " + costlyValue));
-    }
-    return String.join(" AND ", comparisons);
+    return KeyProbe.forWireKey(schemaVersion).getCondition(true);
   }
 
   /**
@@ -158,7 +91,8 @@ record RowSql(SchemaVersion schemaVersion, UniqueColumns uniqueColumns, boolean 
   /** Returns an unconditional write of {@code relation}, or else of a PL/pgSQL record {@code u}. */
   String getWrite(RowWrite.Operation operation, @Nullable ChangeRelation relation) {
     String table = schemaVersion.tableName() + " t";
-    String condition = " WHERE " + getKeyMatch(relation != null);
+    String condition =
+        " WHERE " + KeyProbe.forWireKey(schemaVersion).getCondition(relation != null);
     return switch (operation) {
       case INSERT -> getInsert(relation);
       case DELETE -> "DELETE FROM " + table + formatSource(" USING ", relation) + condition;
