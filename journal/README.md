@@ -260,3 +260,4 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [X160](bug-X160-migration-test-dependencies.md): two migration tests depended on timing and on test order.
 - [X161](bug-X161-first-logged-cause.md): a test awaited a cause that the log need not have.
 - [X230](bug-X230-test-races.md): integration tests acted before their preconditions held.
+- [W231](bug-W231-verify-cached-topology.md): `verify` omitted an office whose membership had just arrived.

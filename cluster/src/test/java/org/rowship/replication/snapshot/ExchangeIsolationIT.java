@@ -8,6 +8,8 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
@@ -63,12 +65,7 @@ class ExchangeIsolationIT {
       try (AccountClients clients = new AccountClients(cluster)) {
         cluster.start("depot", ProcessKind.AGENT);
         waitUntilStatusContains("exchanging", "waiting for client backend", "monthly report");
-        Waits.waitUntilAsserted(
-            () ->
-                assertThat(cluster.sendGet("depot", "/metrics").body())
-                    .containsPattern("state_transfer_phase.*phase=.exchanging.*} 1")
-                    .containsPattern("state_transfer_waiting.*} 1")
-                    .containsPattern("state_transfer_merged_rows.*} 3[0-9]{4}"));
+        Waits.waitUntilAsserted(ExchangeIsolationIT::assertMetricsOfDelayedExchange);
         assertThat(clients.getWrongReadCount()).isZero();
       }
       assertThat(SnapshotFixtures.waitUntilMerged(cluster))
@@ -78,6 +75,18 @@ class ExchangeIsolationIT {
                   report, AccountClients.IS_CONSISTENT.formatted(AccountClients.ACCOUNT_SUM)))
           .isTrue();
     }
+  }
+
+  /** The snapshot has 37,600 rows, and as many losers as the earlier tests' clients have left. */
+  private static void assertMetricsOfDelayedExchange() throws Exception {
+    String metrics = cluster.sendGet("depot", "/metrics").body();
+    assertThat(metrics)
+        .containsPattern("state_transfer_phase.*phase=.exchanging.*} 1")
+        .containsPattern("state_transfer_waiting.*} 1");
+    Matcher mergedRows = Pattern.compile("state_transfer_merged_rows.*} ([0-9]+)").matcher(metrics);
+    assertThat(mergedRows.find()).isTrue();
+    long loserCount = cluster.queryLong("head", "SELECT count(*) FROM rowship.conflict_entry");
+    assertThat(Long.parseLong(mergedRows.group(1))).isBetween(37_600L, 38_000 + loserCount);
   }
 
   /** The test replays the delete itself, so that it certainly falls into the exchange. */

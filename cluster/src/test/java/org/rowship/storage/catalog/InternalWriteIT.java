@@ -64,6 +64,8 @@ class InternalWriteIT {
     assertThat(cluster.queryStrings("depot", "TABLE note")).containsExactly("1");
     assertThat(cluster.queryString("depot", AUDIT))
         .isEqualTo("INSERT INSERT DELETE UPDATE UPDATE INSERT");
+    // Row 1 can return at the head office later than at the depot.
+    cluster.waitUntilConverged();
     cluster.execute("head", "DELETE FROM parcel");
     cluster.waitUntilValue("depot", "SELECT count(*) FROM note", 0);
   }

@@ -41,6 +41,7 @@ final class EntropyWiring {
     engine.historyGuard.startSampleExchange(rpc);
     new ComparisonService(
             office.database,
+            office.pool,
             engine,
             office.catalogs::get,
             engine.getApplier(),

@@ -1,11 +1,17 @@
 package org.rowship.operations.comparison;
 
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.rowship.coordination.membership.OfficeTable;
+import org.rowship.core.topology.Office;
+import org.rowship.core.topology.Topology;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.config.Json;
+import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
@@ -19,6 +25,7 @@ import org.rowship.storage.catalog.Catalog;
 public final class ComparisonService {
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(1);
 
+  private final ConnectionPool pool;
   private final Replication replication;
   private final OpenSnapshots snapshots;
   private final RepairService repairs;
@@ -28,12 +35,14 @@ public final class ComparisonService {
 
   public ComparisonService(
       Database database,
+      ConnectionPool pool,
       Replication replication,
       Supplier<Catalog> catalogs,
       Applier applier,
       Rpc rpc,
       AdminServer admin,
       TaskGroup tasks) {
+    this.pool = pool;
     this.replication = replication;
     snapshots = new OpenSnapshots(database, replication, catalogs);
     repairs = new RepairService(rpc, applier);
@@ -47,8 +56,7 @@ public final class ComparisonService {
     tasks.register(
         admin.register(
             ComparisonProtocol.GET_NETWORK,
-            request ->
-                new ComparisonProtocol.Network(replication.getTopology().getActiveOffices())));
+            request -> new ComparisonProtocol.Network(readActiveOffices())));
     serveEndpoint(ComparisonProtocol.OPEN, (senderId, target) -> snapshots.openSnapshot(target));
     serveEndpoint(
         ComparisonProtocol.CLOSE,
@@ -68,6 +76,16 @@ public final class ComparisonService {
     }
     tasks.startPeriodic(
         "verify-expiry", EXPIRY_INTERVAL, tasks.isolateFailures(snapshots::closeExpiredSnapshots));
+  }
+
+  /** The cached topology can lack an office whose row a snapshot already has. */
+  private List<Office> readActiveOffices() throws SQLException {
+    Topology cached = replication.getTopology();
+    return Stream.concat(
+            cached.getActiveOffices().stream(),
+            pool.call(OfficeTable::readOffices).stream()
+                .filter(office -> !office.retired() && cached.findOffice(office.id()) == null))
+        .toList();
   }
 
   private void serveReads() {
