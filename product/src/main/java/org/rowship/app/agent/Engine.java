@@ -187,6 +187,10 @@ final class Engine implements Replication {
     return apply.applier.isCatchingUp();
   }
 
+  @Nullable VersionVector getStatedVersionVector(int peerId) {
+    return peers.getStatedVersionVector(peerId);
+  }
+
   Router getRouter() {
     return peers.getRouter();
   }

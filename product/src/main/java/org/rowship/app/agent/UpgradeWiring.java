@@ -2,6 +2,7 @@ package org.rowship.app.agent;
 
 import org.rowship.coordination.migration.MigrationRecovery;
 import org.rowship.coordination.migration.MigrationService;
+import org.rowship.coordination.migration.PublicationCheck;
 import org.rowship.platform.routing.Rpc;
 
 /** Starts the services for schema migrations. */
@@ -17,6 +18,7 @@ final class UpgradeWiring {
             engine,
             engine.snapshots.maintenance::isMergeFinishing,
             lossProbe,
+            new PublicationCheck(engine, engine::getStatedVersionVector, office.log, office.marks),
             office.tasks)
         .start(rpc, office.scheduler, new MigrationRecovery(engine, office.log, office.marks));
   }

@@ -9,10 +9,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
-import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.SchemaDescription;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
@@ -84,22 +82,7 @@ final class AddedTables {
     }
   }
 
-  /**
-   * An office that has run migration {@code version} before a restore has published these rows
-   * already, in a later state. They are set aside, since some may have been saved after the
-   * restore. So are those of an office without its first copy, which needs empty tables.
-   */
-  static void addTable(Connection connection, TableConfig config, int version, int migrationId)
-      throws SQLException {
-    Table table = TableInstaller.addTable(connection, config, migrationId);
-    boolean isReplay = MigrationStore.readLastVersion(connection) >= version;
-    int runVersion =
-        MigrationStore.readRunVersions(connection)
-            .getOrDefault(LocalState.readOfficeId(connection), 0);
-    if ((isReplay && runVersion >= version) || !LocalState.hasRows(connection)) {
-      RowStaging.moveRows(connection, table);
-    } else {
-      TableInstaller.publishRows(connection, table.schemaVersion());
-    }
+  static boolean hasRows(Connection connection, Table table) throws SQLException {
+    return Sql.queryBoolean(connection, "SELECT EXISTS (SELECT FROM " + table.name() + ")");
   }
 }

@@ -49,6 +49,7 @@ public final class MigrationService {
   private final Replication replication;
   private final BooleanSupplier isMergeFinishing;
   private final LossProbe lossProbe;
+  private final PublicationCheck publicationCheck;
   private final TaskGroup tasks;
 
   /** Whether the last attempt that got its locks failed for rows that a change can correct. */
@@ -72,7 +73,9 @@ public final class MigrationService {
       Replication replication,
       BooleanSupplier isMergeFinishing,
       LossProbe lossProbe,
+      PublicationCheck publicationCheck,
       TaskGroup tasks) {
+    this.publicationCheck = publicationCheck;
     this.lossProbe = lossProbe;
     this.isMergeFinishing = isMergeFinishing;
     this.database = database;
@@ -121,7 +124,7 @@ public final class MigrationService {
     Retries retries = new Retries(name);
     Attempt attempt =
         (connection, transaction) ->
-            transaction.replayMigration(migration, mustDeferConstraints(connection));
+            transaction.replayMigration(migration, mustDeferConstraints(connection), publicationCheck);
     while (!retries.tryAttempt(attempt)) {
       retries.waitForRetry();
     }

@@ -32,6 +32,7 @@ import org.rowship.storage.catalog.SchemaVersionHistory;
 import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.catalog.SerialColumns;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.catalog.TableReader;
 import org.rowship.storage.catalog.TableRemover;
 import org.rowship.storage.store.VisibleVersionVector;
@@ -45,6 +46,7 @@ final class MigrationTransaction {
   private final LockBackoff backoff;
   private final Catalog catalog;
   private final RewriteGuard rewriteGuard;
+  private final List<Table> addedTables = new ArrayList<>();
 
   /** {@code seen} has the changes that the head office had applied or saved before the change. */
   record Effect(List<SchemaVersionStep> steps, VersionVector seen) {}
@@ -78,7 +80,7 @@ final class MigrationTransaction {
    * Runs a migration that the head office has committed. With {@code defersConstraints}, rows that
    * violate its constraints stay, and those become {@link DeferredConstraints}.
    */
-  void replayMigration(Migration migration, boolean defersConstraints) throws SQLException {
+  void replayMigration(Migration migration, boolean defersConstraints, PublicationCheck publicationCheck) throws SQLException {
     DiscardedValues.saveUnseenValues(connection, migration, catalog, officeId);
     Sql.Action reproduction = () -> reproduceChange(migration);
     List<TableCopy> copies = List.of();
@@ -88,6 +90,16 @@ final class MigrationTransaction {
       copies = TableCopy.runOnEmptiedTables(connection, catalog, "", reproduction);
     } else {
       copies = TableCopy.runOnEmptiedDefaultPartitions(connection, catalog, reproduction);
+    }
+    for (Table table : addedTables) {
+      if (!LocalState.hasRows(connection)
+          || (AddedTables.hasRows(connection, table)
+              && publicationCheck.mayHavePublished(connection, migration))) {
+        // A first copy needs empty tables. After a restore, some rows may be new and others stale.
+        RowStaging.moveRows(connection, table);
+      } else {
+        TableInstaller.publishRows(connection, table.schemaVersion());
+      }
     }
     DeferredConstraints.deferConstraints(connection, copies, migration.version());
     for (SchemaVersionStep step : migration.steps()) {
@@ -128,6 +140,9 @@ final class MigrationTransaction {
       AddedColumns.correctValues(connection, step);
     }
     changeTableSet(change, version, migrationId);
+    for (Table table : addedTables) {
+      TableInstaller.publishRows(connection, table.schemaVersion());
+    }
     return new Effect(steps, seen);
   }
 
@@ -282,7 +297,7 @@ final class MigrationTransaction {
       TableRemover.removeTable(connection, table);
     }
     for (TableConfig config : change.addedTables()) {
-      AddedTables.addTable(connection, config, version, migrationId);
+      addedTables.add(TableInstaller.addTable(connection, config, migrationId));
     }
   }
 

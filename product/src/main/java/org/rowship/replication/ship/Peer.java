@@ -25,6 +25,9 @@ final class Peer {
   /** What the peer had logged when it first stated that it has rows and is caught up. */
   volatile @Nullable VersionVector firstVersionVector;
 
+  /** What the peer has logged, by its last report. */
+  volatile @Nullable VersionVector logged;
+
   /** What the peer has applied, by its last report. */
   volatile VersionVector applied = VersionVector.EMPTY;
 

@@ -263,6 +263,7 @@ public final class PeerSession implements LinkListener {
     snapshots = new SnapshotProtocol(local, hello, started, frames, this::runInSession);
     peer.applied = VersionVector.EMPTY;
     peerLogged = hello.logged();
+    peer.logged = peerLogged;
     peerHasRows = hello.hasRows();
     return started;
   }
@@ -304,6 +305,7 @@ public final class PeerSession implements LinkListener {
       checkOwnCounters(progress.logged().getCounters(local.origin()), shipper);
     }
     peerLogged = peerLogged.union(progress.logged());
+    peer.logged = peerLogged;
     shipper.recordStated(progress.logged());
     markTracker.recordFlushed(peerLogged.subtract(progress.unflushed()));
     if (progress.unapplied() != null) {

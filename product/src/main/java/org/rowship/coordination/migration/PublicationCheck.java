@@ -1,0 +1,123 @@
+package org.rowship.coordination.migration;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.change.Change;
+import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.version.VersionVector;
+import org.rowship.platform.task.Deadline;
+import org.rowship.replication.progress.Replication;
+import org.rowship.replication.ship.PeerStatus;
+import org.rowship.storage.catalog.TokenResumption;
+import org.rowship.storage.log.ChannelCursor;
+import org.rowship.storage.log.ChunkReader;
+import org.rowship.storage.log.LogEntry;
+import org.rowship.storage.log.Marks;
+import org.rowship.storage.log.SegmentLog;
+
+/**
+ * Determines whether this office ran a {@code table add} before a restore. The transaction that
+ * published the rows also recorded the migration, and neighbors return it to this office's log
+ * whether or not they have applied it. This class is not thread-safe.
+ */
+public final class PublicationCheck {
+  /** A child may be offline for days, so it is awaited only until it could have reconnected. */
+  private static final Duration CHILD_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Replication replication;
+  private final IntFunction<@Nullable VersionVector> statedVersionVectors;
+  private final SegmentLog log;
+  private final Marks marks;
+  private final Set<Integer> loggedSchemaVersionIds = new HashSet<>();
+  private final Deadline childDeadline = Deadline.after(CHILD_TIMEOUT);
+  private ChannelPosition scannedPosition = ChannelPosition.START;
+
+  /** {@code statedVersionVectors} returns what a neighbor has logged, or null before its hello. */
+  public PublicationCheck(
+      Replication replication,
+      IntFunction<@Nullable VersionVector> statedVersionVectors,
+      SegmentLog log,
+      Marks marks) {
+    this.replication = replication;
+    this.statedVersionVectors = statedVersionVectors;
+    this.log = log;
+    this.marks = marks;
+  }
+
+  /**
+   * Returns whether an earlier incarnation may have published the rows of the tables that the
+   * received {@code migration} adds.
+   *
+   * @throws SQLException if a neighbor must first return this office's changes
+   */
+  boolean mayHavePublished(Connection connection, Migration migration) throws SQLException {
+    int officeId = replication.getOfficeId();
+    // It is read before the scan, so that the scan covers it.
+    VersionVector logged = replication.getLoggedVersionVector().filterOffice(officeId);
+    if (replication.isHeadOffice()
+        || MigrationStore.readRunVersions(connection).getOrDefault(officeId, 0)
+            >= migration.version()
+        || hasLoggedRecord(migration)) {
+      return true;
+    }
+    return !TokenResumption.areTokensResumed(connection) && hasChangesInSnapshot(logged);
+  }
+
+  /**
+   * Returns whether own changes outside {@code logged} arrive in a snapshot, whose merge needs the
+   * migration. Throws {@link SQLException} while such changes can still arrive in the log.
+   */
+  private boolean hasChangesInSnapshot(VersionVector logged) throws SQLException {
+    for (PeerStatus peer : replication.getPeerStatuses()) {
+      VersionVector stated = statedVersionVectors.apply(peer.peerId());
+      boolean isAwaited =
+          stated == null
+              ? peer.peerId() == replication.getParentId() || !childDeadline.isExpired()
+              : !logged.containsAll(
+                  stated
+                      .filterOffice(replication.getOfficeId())
+                      .filterOrigins(origin -> origin != replication.getOrigin()));
+      if (isAwaited && peer.snapshotTransfer() != null) {
+        return true;
+      } else if (isAwaited) {
+        throw createWaitException(peer.peerId());
+      }
+    }
+    return false;
+  }
+
+  private SQLException createWaitException(int neighborId) {
+    return new SQLException(
+        "it waits for %s, which may have a later state of this office's rows; if this database was not restored from a backup, run 'rowship office vouch'"
+            .formatted(replication.getTopology().getName(neighborId)));
+  }
+
+  /** Reads each unapplied segment of this office's own channel once. */
+  private boolean hasLoggedRecord(Migration migration) throws SQLException {
+    int officeId = replication.getOfficeId();
+    ChannelPosition mark = marks.get(officeId).getPosition(officeId);
+    ChannelCursor cursor =
+        new ChannelCursor(
+            log, officeId, mark.position() > scannedPosition.position() ? mark : scannedPosition);
+    for (LogEntry entry; (entry = cursor.peek()) != null; cursor.advance()) {
+      if (!replication.getAppliedVersionVector().containsAll(entry.segment().getVersionVector())) {
+        ChunkReader.forEachBlock(log.getStore(), entry.segment(), this::recordSchemaVersionIds);
+      }
+      scannedPosition = entry.end();
+    }
+    return migration.steps().stream()
+        .anyMatch(step -> loggedSchemaVersionIds.contains(step.toSchemaVersionId()));
+  }
+
+  private void recordSchemaVersionIds(List<Change> changes) {
+    changes.stream()
+        .filter(change -> change.key().tableId() == Change.MIGRATION_TABLE_ID)
+        .forEach(change -> loggedSchemaVersionIds.add(change.schemaVersionId()));
+  }
+}
