@@ -19,5 +19,7 @@ but only 44 bits of an office's range are free, and a million entries would coll
 **Cost.** Usually two entries for a loser, and one for each level of the tree for an unseen value. A migration that drops a column
 scans the table and its tombstones once more at each office. The view groups its rows. An office of 0.2.0 shows the duplicates.
 
-**Open.** A value is still lost if its change reaches the parent only after the parent's migration, and the origin loses its disk
-before it runs that migration. The case is `late_value_of_dropped_column`.
+**Late values.** A value was still lost if its change reached the parent after the migration, and the origin lost its disk before it ran
+that. The fix of [L165](bug-L165-retired-edit-of-removed-table.md) keeps it.
+
+**Open.** That fix needs a record that 0.2.0 did not write. The case is `late_value_after_upgrade`.

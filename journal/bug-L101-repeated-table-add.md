@@ -15,6 +15,25 @@ an operator would bring back the deleted ones.
 
 **Cost.** The table is empty at that office until its rows return, and `wait` fails until the operator has decided.
 
-**Limit.** The rows are still published again if the neighbor has not applied the first publication (case `restore_before_table_add`)
-or, by reading, has an earlier release.
-The tester of this fix found a third cause: a migration that is pending in the backup runs before any neighbor is connected.
+## A publication that no neighbor has stated
+
+**Found by** the tester of the first fix. The rows were still published again if the neighbor had only logged the first publication or had
+an earlier release, and if the migration was pending in the backup and ran before any neighbor was connected.
+
+**Cause.** The statement of run versions came from a neighbor's applied rows, and a pending migration did not wait for it.
+
+**Fix.** `PublicationCheck` uses what every release sends. Unless its tokens are resumed, which proves a current disk, an office with rows
+in the table waits until its log has all of its own changes that its neighbors state. If those include the record of the migration, it sets
+the rows aside. So it does if they come in a snapshot, which cannot be merged before the migration, and so does a head office, which
+receives a migration only after a restore.
+
+**Rejected.** Waiting for those changes to be applied, since the publication needs the migration. Waiting for every child, since one
+offline depot would stop its rebooted hub.
+
+**Tests.** `RepeatedTableAddIT`. The former case `restore_before_table_add` passed. The variant with an earlier release was not run.
+
+**Cost.** After a database start, a `table add` of a table with rows waits for the parent or `office vouch`, and for an offline child
+during the agent's first 30 s. An office whose own changes return in a snapshot sets its rows aside even if it never published them.
+
+**Open.** The first publication may have reached only an office that is unreachable or no longer a neighbor. With the migration pending in
+the backup, nothing that the office can reach tells that from a reboot. The case is `publication_at_offline_child`.

@@ -1,11 +1,25 @@
-# L165: a retired office's late edits of a removed table are dropped (open)
+# L165: a retired office's late edits of a removed table were dropped
 
 **Found by** the tester of operator tools.
 
 **Symptom.** An offline office inserted a row, the table was removed with `--allow-offline`, and the office was retired. Its handover
 delivered a later edit of another table, but `rowship.discarded_value` at the head office stayed empty. Without the retirement, it has an entry.
 
-**Cause.** `LateEditSession.demoteChanges` keeps only the changes of current user tables, to exclude those of internal tables. The
-handover still acknowledges the others.
+**Cause.** `LateEditSession.demoteChanges` kept only the changes of current user tables, to exclude those of internal tables. The
+handover still acknowledged the others.
 
-**No fix was tried.** The case is `retired_edit_of_removed_table`.
+The same filter dropped the edits of an added table that the parent did not know yet, and apply dropped the values of dropped columns.
+
+**Fix.** The handover logs the changes of removed tables too, and closes the link at a table that it does not know. A migration records
+the columns that it discards in `rowship.earlier_shape`, which a joining office receives. With those, `LateValues` decodes each change that
+the head office had not seen, and saves it in the apply transaction, at the origin's parent and at the head office.
+
+**Rejected.** Saving in the handover misses a change that is logged before the migration and applied after it, and does not fix
+[L10](bug-L10-dropped-loser-values.md). Saving at every office writes 40 copies in a network of 40.
+
+**Tests.** `DiscardedValuesIT.keepsTheLateValuesOfARetiredOffice` and `keepsALateValueWhoseOriginHasNotRunTheMigration`.
+
+**Cost.** Up to two more entries for each late change, also for one that a later change replaced. Those two offices merge a snapshot or a
+large transaction with such values in place.
+
+**Open.** Release 0.2.0 recorded no columns, so late changes for its migrations cannot be decoded. That is listed under L10.

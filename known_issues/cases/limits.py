@@ -5,8 +5,7 @@ import sys
 import psycopg2
 
 from harness import ITEM_SCHEMA, assert_equal, assert_true, register_case, run_cases
-from known import require_condition
-from operator_tools import SmallCluster, poll_condition
+from operator_tools import SmallCluster
 
 HUB = "hub-1"
 PAIR = ["head", HUB]
@@ -67,33 +66,6 @@ def check_removed_table_keeps_offline_edit():
         cluster.run_command("cluster", "start", HUB)
         cluster.assert_converged()
         cluster.assert_rows("SELECT id FROM note", [(1,)])
-
-
-def run_late_edit_of_removed_table(is_retired):
-    with SmallCluster(PAIR, ITEM_SCHEMA + "CREATE TABLE note (id int PRIMARY KEY, value text);", ["item", "note"]) as cluster:
-        cluster.assert_converged()
-        cluster.run_command("cluster", "kill", HUB, "--process", "agent")
-        cluster.run_sql(HUB, "INSERT INTO note VALUES (1, 'late')", "INSERT INTO item VALUES (1)")
-        cluster.run_command("table", "remove", "note", "--allow-offline", "--assume-current")
-        if is_retired:
-            cluster.run_command("office", "retire", HUB)
-        cluster.added_directories[HUB] = cluster.directory / HUB
-        cluster.start_added_agent(HUB)
-        require_condition(lambda: cluster.run_sql("head", "SELECT id FROM item"), "the last edit of hub-1 at head")
-        assert_true(poll_condition(lambda: cluster.run_sql("head", "TABLE rowship.discarded_value", is_admin=True), 10),
-                    "head has the last edit of hub-1, but its earlier insert into note is not in rowship.discarded_value")
-
-
-@register_case
-def check_retired_edit_of_removed_table():
-    """`rowship.discarded_value` lists a retired office's late edit of a removed table."""
-    run_late_edit_of_removed_table(is_retired=True)
-
-
-@register_case
-def check_retired_edit_of_removed_table_control():
-    """The same for an active office."""
-    run_late_edit_of_removed_table(is_retired=False)
 
 
 if __name__ == "__main__":

@@ -4,10 +4,8 @@ import sys
 
 import psycopg2
 
-from harness import ITEM_SCHEMA, CheckFailed, assert_equal, register_case, run_cases
-from known import HUB_A, require_condition
+from harness import CheckFailed, assert_equal, register_case, run_cases
 from operator_tools import BRANCH, SmallCluster
-from recovery import rebuild_office
 
 SCAN_SCHEMA = """
 CREATE TABLE scan (id bigint, year int, PRIMARY KEY (id, year)) PARTITION BY LIST (year);
@@ -66,34 +64,6 @@ def check_condition_branch_reads_renamed_column():
 def check_condition_branch_reads_renamed_column_control():
     """The same if the first row takes that branch."""
     run_column_rename("annual")
-
-
-def run_late_value_of_dropped_column(is_disk_lost):
-    with SmallCluster(BRANCH[:2], ITEM_SCHEMA, ["item"]) as cluster:
-        cluster.cut_link(HUB_A)
-        # The view makes the migration fail at hub-1.
-        cluster.run_sql(HUB_A, "CREATE VIEW item_value AS SELECT value FROM item", "INSERT INTO item VALUES (1, 'late')")
-        cluster.run_command("schema", "apply", "--assume-current", cluster.write_file("migration.sql", "ALTER TABLE item DROP value"))
-        cluster.heal_link(HUB_A)
-        require_condition(lambda: cluster.get_value(HUB_A, "SELECT rowship.wait_until_reached('head', '5s')"), "the insert at head")
-        if is_disk_lost:
-            rebuild_office(cluster, HUB_A)
-        else:
-            cluster.run_sql(HUB_A, "DROP VIEW IF EXISTS item_value")
-        cluster.assert_converged()
-        cluster.assert_rows("SELECT count(*) FROM rowship.discarded_value", [(1,)])
-
-
-@register_case
-def check_late_value_of_dropped_column():
-    """A late value of a dropped column that has reached the head office is kept if its origin loses its disk before the migration."""
-    run_late_value_of_dropped_column(is_disk_lost=True)
-
-
-@register_case
-def check_late_value_of_dropped_column_control():
-    """The same if the origin runs the migration."""
-    run_late_value_of_dropped_column(is_disk_lost=False)
 
 
 if __name__ == "__main__":

@@ -118,46 +118,40 @@ def check_head_older_than_children():
             assert_true(False, "the head office got its edit back only after a new invitation")
 
 
-def count_logged_changes(cluster):
-    return cluster.get_value("head", "SELECT coalesce(max(row_total), 0) FROM rowship.segment WHERE lane = 2", is_admin=True)
-
-
-def run_restore_before_table_add(is_apply_blocked):
+def run_publication_at_child(is_child_offline):
     schema = ITEM_SCHEMA + "CREATE TABLE customer (id int PRIMARY KEY, name text);"
-    with SmallCluster(TWO_OFFICES, schema, ["item"], build_seed_sql(1)) as cluster, cluster.open_connection("head") as blocker:
+    with SmallCluster(THREE_OFFICES, schema, ["item"]) as cluster:
         cluster.run_sql(HUB_A, "INSERT INTO customer VALUES (1, 'in backup'), (2, 'deleted')")
         backup_directory = create_base_backup(cluster, HUB_A, "backup")
-        stop_agent(cluster, HUB_A)
-        cluster.run_sql(HUB_A, "UPDATE customer SET name = 'current'; DELETE FROM customer WHERE id = 2")
-        cluster.run_command("table", "add", "customer", "--assume-current")
-        if is_apply_blocked:
-            blocker.cursor().execute("BEGIN; SELECT FROM item FOR UPDATE")
-        update_items(cluster, HUB_A, "before the publication", [1])
-        # The changes are that update, the published row and the record of the migration.
-        expected_count = count_logged_changes(cluster) + 3
-        start_agent(cluster, HUB_A)
-        require_condition(lambda: count_logged_changes(cluster) >= expected_count, "the publication in the log of head")
-        if not is_apply_blocked:
-            cluster.assert_converged()
+        with cluster.open_connection(HUB_A) as blocker:
+            blocker.cursor().execute("BEGIN; UPDATE customer SET name = 'current'; DELETE FROM customer WHERE id = 2")
+            cluster.run_command("table", "add", "customer", "--assume-current")
+            require_condition(lambda: cluster.run_sql(HUB_A, "SELECT 1 FROM rowship.migration", is_admin=True), "the migration at hub-1")
+            cluster.cut_link(HUB_A)
+            blocker.cursor().execute("COMMIT")
+        require_condition(lambda: cluster.run_sql(DEPOT_A, "SELECT id FROM customer"), "the publication at depot-1")
+        if is_child_offline:
+            cluster.cut_link(DEPOT_A)
         restore_data_directory(cluster, HUB_A, backup_directory)
+        cluster.heal_link(HUB_A)
         cluster.run_command("cluster", "start", HUB_A)
-        require_condition(lambda: cluster.run_sql(HUB_A, "SELECT 1 FROM rowship.replicated_table WHERE relation = 'customer'::regclass", is_admin=True),
-                          "the repeated `table add` at hub-1")
-        blocker.cursor().execute("ROLLBACK")
+        require_condition(lambda: cluster.run_sql(HUB_A, "SELECT 1 FROM rowship.migration WHERE applied_at IS NOT NULL", is_admin=True),
+                          "the repeated `table add` at hub-1", 120)
+        cluster.heal_link(DEPOT_A)
         cluster.run_command("wait", "--allow-unadopted", "--timeout", "90s")
         cluster.assert_rows("SELECT id, name FROM customer ORDER BY id", [(1, "current")])
 
 
 @register_case
-def check_restore_before_table_add():
-    """A backup from before `table add` reverts no row, although the neighbor has only logged the first publication."""
-    run_restore_before_table_add(is_apply_blocked=True)
+def check_publication_at_offline_child():
+    """A hub's backup from before `table add` reverts no row, although only an offline child has the first publication."""
+    run_publication_at_child(is_child_offline=True)
 
 
 @register_case
-def check_restore_before_table_add_control():
-    """The same if the neighbor has applied it."""
-    run_restore_before_table_add(is_apply_blocked=False)
+def check_publication_at_offline_child_control():
+    """The same if the child is online."""
+    run_publication_at_child(is_child_offline=False)
 
 
 if __name__ == "__main__":

@@ -31,6 +31,24 @@ def run_head_command(cluster, *arguments):
 
 
 @register_case
+def check_late_value_after_upgrade():
+    """`rowship.discarded_value` lists a retired office's late edit of a table that release 0.2.0 has removed."""
+    with create_previous_head(ITEM_SCHEMA + "CREATE TABLE note (id int PRIMARY KEY);", build_seed_sql(1)) as cluster:
+        cluster.run_command("table", "add", "note")
+        cluster.join_office(HUB_A)
+        cluster.start_added_agent(HUB_A)
+        require_condition(lambda: has_first_copy(cluster, HUB_A), "the first copy at hub-1", 90)
+        cluster.kill_added_agent(HUB_A)
+        cluster.run_sql(HUB_A, "INSERT INTO note VALUES (1)", "INSERT INTO item VALUES (2)")
+        cluster.run_command("table", "remove", "note", "--allow-offline", "--assume-current")
+        cluster.run_command("office", "retire", HUB_A)
+        upgrade_head(cluster)
+        cluster.start_added_agent(HUB_A)
+        require_condition(lambda: cluster.run_sql("head", "SELECT id FROM item WHERE id = 2"), "the last edit of hub-1 at head", 90)
+        assert_equal(cluster.get_value("head", "SELECT count(*) FROM rowship.discarded_value", is_admin=True), 1, "the discarded values")
+
+
+@register_case
 def check_uninstall_after_upgrade():
     """After `uninstall`, a sequence that release 0.2.0 has set up does not repeat the key of a deleted row."""
     with create_previous_head("CREATE TABLE item (id bigserial PRIMARY KEY)", "INSERT INTO item DEFAULT VALUES; DELETE FROM item") as cluster:

@@ -2,6 +2,7 @@ package org.rowship.coordination.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.Connection;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
 /** Each test drops other columns of one table, or removes another table. */
@@ -23,9 +25,11 @@ final class DiscardedValuesIT {
   static final TestCluster cluster =
       new TestCluster(
               TestCluster.CHAIN,
-              "parcel: {}\nform: {}",
+              "parcel: {}\nform: {}\nnote: {}",
               """
-              CREATE TABLE parcel (id int PRIMARY KEY, status text, a text, b text, c text, d text, photo bytea);
+              CREATE TABLE parcel (id int PRIMARY KEY, status text, a text, b text, c text, d text, e text, f text, photo bytea);
+              CREATE TYPE priority AS ENUM ('high');
+              CREATE TABLE note (id int PRIMARY KEY, priorities priority[], amount numeric);
               CREATE TABLE form (id int PRIMARY KEY, %s);
               """
                   .formatted(
@@ -107,7 +111,27 @@ final class DiscardedValuesIT {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE)
+  void keepsALateValueWhoseOriginHasNotRunTheMigration() throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute("depot-1", "UPDATE parcel SET e = 'late', status = 'late' WHERE id = 8");
+    cluster.applyMigration("ALTER TABLE parcel RENAME e TO renamed").assertSuccess();
+    cluster.applyMigration("ALTER TABLE parcel DROP renamed").assertSuccess();
+    waitUntilMigrated("hub-1");
+    try (Connection blocker = cluster.connect("depot-1")) {
+      Sql.execute(blocker, "BEGIN; LOCK TABLE parcel IN ACCESS SHARE MODE");
+      cluster.healLink("depot-1");
+      cluster.waitUntilValue("hub-1", "SELECT status FROM parcel WHERE id = 8", "late");
+      assertThat(
+              cluster.queryStrings(
+                  "hub-1",
+                  "SELECT row_values ->> 'renamed' FROM rowship.discarded_value WHERE row_key ->> 'id' = '8'"))
+          .containsExactly("late");
+    }
+    assertDiscarded(8, "depot-1 {\"renamed\": \"late\"}");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
   void removesATableWithHundredsOfColumns() throws Exception {
     cluster.kill("depot-1", ProcessKind.AGENT);
     cluster.execute("depot-1", "INSERT INTO form (id, field_300) VALUES (6, 7)");
@@ -119,6 +143,36 @@ final class DiscardedValuesIT {
                 "head",
                 "SELECT row_values ->> 'field_300' FROM rowship.discarded_value WHERE table_name = 'public.form'"))
         .containsExactly("7");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void keepsTheLateValuesOfARetiredOffice() throws Exception {
+    cluster.execute("head", "INSERT INTO note (id) VALUES (101)");
+    cluster.runCommand("wait").assertSuccess();
+    cluster.cutLink("depot-1");
+    cluster.execute(
+        "depot-1",
+        """
+        DELETE FROM note; INSERT INTO note VALUES (102, '{high}', 1.50);
+        INSERT INTO parcel (id, f) VALUES (103, 'late')""");
+    cluster.runCommand("table", "remove", "note", "--allow-offline").assertSuccess();
+    cluster
+        .applyMigration("DROP TABLE note; DROP TYPE priority; ALTER TABLE parcel DROP f")
+        .assertSuccess();
+    cluster.runCommand("office", "retire", "depot-1").assertSuccess();
+    waitUntilMigrated("hub-1");
+    cluster.waitUntilValue("hub-1", "SELECT count(*) FROM rowship.office WHERE retired", 1);
+    cluster.healLink("depot-1");
+    cluster.waitUntilValue("head", "SELECT count(*) FROM parcel WHERE id = 103", 1);
+    assertThat(
+            cluster.queryStrings(
+                "head",
+                "SELECT office || ' ' || row_values::text FROM rowship.discarded_value WHERE (row_key -> 'id')::int > 100 ORDER BY row_key"))
+        .containsExactly(
+            "depot-1 null",
+            "depot-1 {\"id\": 102, \"amount\": 1.50, \"priorities\": \"{high}\"}",
+            "depot-1 {\"f\": \"late\"}");
   }
 
   private static void waitUntilMigrated(String office) throws Exception {

@@ -34,7 +34,11 @@ public final class DemotedRank {
       throws SQLException {
     Map<RowKey, Stamp> storedStamps = new HashMap<>();
     for (List<Change> group : Change.groupByTable(demoted)) {
-      SchemaVersion schemaVersion = catalog.getTable(group.get(0).key().tableId()).schemaVersion();
+      int tableId = group.get(0).key().tableId();
+      if (catalog.isRemoved(tableId)) {
+        continue;
+      }
+      SchemaVersion schemaVersion = catalog.getTable(tableId).schemaVersion();
       for (Change stored :
           Iterables.concat(
               new RowStore(connection, schemaVersion).readStamps(group, false),

@@ -35,6 +35,7 @@ import org.rowship.platform.link.LinkListener;
 import org.rowship.platform.task.Deadline;
 import org.rowship.replication.ship.LinkException;
 import org.rowship.replication.ship.LocalOffice;
+import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.log.ChunkReader;
 
@@ -218,10 +219,7 @@ public final class LateEditSession implements LinkListener {
     Handover handover = new Handover(header.covered().subtract(header.since()));
     for (ChunkReader reader = new ChunkReader(local.log().getStore(), header.chunkedPayload());
         reader.hasNextBlock(); ) {
-      handover.addBlock(
-          reader.readBlock().stream()
-              .filter(change -> SnapshotRole.of(change) != SnapshotRole.MISSING_BASE)
-              .toList());
+      handover.addBlock(SnapshotRole.removeMissingBases(reader.readBlock()));
     }
     handover.appendToLog();
     pool.run(
@@ -283,11 +281,10 @@ public final class LateEditSession implements LinkListener {
 
   /** Drops changes of internal tables, through which a retired office could change the network. */
   private List<Change> demoteChanges(long demotedOrigin, List<Change> changes) throws SQLException {
-    List<Integer> tableIds =
-        local.catalogs().get().getUserTables().stream().map(Table::id).toList();
+    Catalog catalog = local.catalogs().get();
     List<Change> demotedChanges =
         changes.stream()
-            .filter(change -> tableIds.contains(change.key().tableId()))
+            .filter(change -> isUserTable(catalog, change.key().tableId()))
             .map(order::dateAfterBase)
             .map(
                 change ->
@@ -298,7 +295,17 @@ public final class LateEditSession implements LinkListener {
     return pool.call(
         connection ->
             DemotedRank.rankBelowStoredRows(
-                connection, local.catalogs().get(), demotedChanges, peerLogged));
+                connection, catalog, demotedChanges, peerLogged));
+  }
+
+  /** Includes a removed table, whose changes reach {@code rowship.discarded_value} when applied. */
+  private static boolean isUserTable(Catalog catalog, int tableId) {
+    Table table = catalog.findTable(tableId);
+    if (table == null && !catalog.isRemoved(tableId)) {
+      throw new LinkException(
+          "a late edit is for table ID " + tableId + ", whose migration has not run here yet");
+    }
+    return table == null || !table.isInternal();
   }
 
   /** States each demoted change under its original ID too, so that it is not sent again. */

@@ -8,6 +8,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
+import org.rowship.storage.store.DiscardedEntries;
 import org.rowship.storage.store.StoredChanges;
 
 /**
@@ -86,7 +87,7 @@ final class DiscardedLosers {
    */
   static void saveRows(Connection connection, int version, Table table) throws SQLException {
     Sql.execute(connection, "LOCK TABLE " + table.name());
-    DiscardedValues.insertEntries(
+    DiscardedEntries.insertEntries(
         connection,
         version,
         table.schemaVersion(),
@@ -100,7 +101,7 @@ final class DiscardedLosers {
       List<String> droppedColumns,
       String condition)
       throws SQLException {
-    DiscardedValues.insertEntries(
+    DiscardedEntries.insertEntries(
         connection,
         version,
         table,

@@ -1,19 +1,22 @@
 package org.rowship.coordination.migration;
 
-import com.google.common.collect.ObjectArrays;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.Column;
+import org.rowship.storage.catalog.DiscardedColumns;
 import org.rowship.storage.catalog.SchemaVersion;
+import org.rowship.storage.catalog.SchemaVersionHistory;
 import org.rowship.storage.catalog.SchemaVersionStep;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TombstoneTable;
 import org.rowship.storage.store.ChangeRelation;
+import org.rowship.storage.store.DiscardedEntries;
 import org.rowship.storage.store.RowJson;
 import org.rowship.storage.store.StoredChanges;
 
@@ -22,15 +25,6 @@ import org.rowship.storage.store.StoredChanges;
  * values and its descendants', since those may be retired or lose their disks.
  */
 final class DiscardedValues {
-  /** The view {@code rowship.discarded_value} explains the additions to {@code row_key}. */
-  private static final String INSERT =
-      """
-      INSERT INTO rowship.discarded_entry (version, table_id, table_name, row_key, row_values, edited_at)
-      SELECT ?, ?, ?, row_key || marker || jsonb_strip_nulls(jsonb_build_object('_origin', nullif(origin >> 48, rowship.get_office_id()))),
-        part, edited_at
-      FROM (%s) entry (row_key, row_values, edited_at, origin), rowship.split_discarded_values(row_values)
-      """;
-
   private static final String SUBTREE_IDS =
       """
       WITH RECURSIVE subtree (id) AS (SELECT ?::int UNION SELECT o.id FROM subtree s JOIN rowship.office o ON o.parent_id = s.id)
@@ -55,15 +49,33 @@ final class DiscardedValues {
     }
   }
 
-  /** {@code query} selects each entry's key, values, edit time and origin. */
-  static void insertEntries(
-      Connection connection, int version, SchemaVersion table, String query, Object... parameters)
+  /** Records what {@code LateValues} needs for the changes that arrive after the migration. */
+  static void recordDiscardedColumns(Connection connection, Migration migration, Catalog catalog)
       throws SQLException {
-    Sql.update(
+    for (SchemaVersionStep step : migration.steps()) {
+      if (!step.droppedColumns().isEmpty()) {
+        recordColumns(connection, migration, catalog.getTable(step.tableId()), step.droppedColumns());
+      }
+    }
+    for (Table table : migration.change().findRemovedTables(connection, catalog)) {
+      recordColumns(connection, migration, table, null);
+    }
+  }
+
+  private static void recordColumns(
+      Connection connection, Migration migration, Table table, @Nullable List<String> droppedNames)
+      throws SQLException {
+    SchemaVersion schemaVersion = table.schemaVersion();
+    SchemaVersionHistory.recordDiscardedColumns(
         connection,
-        INSERT.formatted(query),
-        ObjectArrays.concat(
-            new Object[] {version, table.tableId(), table.tableName()}, parameters, Object.class));
+        schemaVersion.id(),
+        new DiscardedColumns(
+            migration.version(),
+            table.name(),
+            schemaVersion.keyColumns(),
+            schemaVersion.valueColumns(),
+            droppedNames,
+            migration.headVersionVector()));
   }
 
   private static void saveDeletes(
@@ -85,7 +97,7 @@ final class DiscardedValues {
                 new ChangeRelation(List.of(change))
                     .withStamp()
                     .withKeyColumns(schemaVersion.keyColumns());
-            insertEntries(
+            DiscardedEntries.insertEntries(
                 connection,
                 migration.version(),
                 schemaVersion,
@@ -113,7 +125,7 @@ final class DiscardedValues {
         names.stream()
             .map(name -> "num_nonnulls(t.%s) = 1".formatted(Sql.quoteIdentifier(name)))
             .collect(Collectors.joining(" OR "));
-    insertEntries(
+    DiscardedEntries.insertEntries(
         connection,
         migration.version(),
         table.schemaVersion(),

@@ -110,8 +110,7 @@ public final class MigrationIssuer {
       obstacles.removeAll(earlierObstacles);
       throw new IllegalArgumentException(String.join("\n", obstacles));
     }
-    MigrationStore.insertMigration(
-        connection,
+    Migration migration =
         new Migration(
             version,
             id,
@@ -122,7 +121,9 @@ public final class MigrationIssuer {
             effect.seen(),
             options.allowsConstraints() || !change.removedTables().isEmpty(),
             AddedTables.readDigests(connection, change.addedTables()),
-            NewPartitions.readPartitions(connection)));
+            NewPartitions.readPartitions(connection));
+    MigrationStore.insertMigration(connection, migration);
+    DiscardedValues.recordDiscardedColumns(connection, migration, transaction.getCatalog());
     MigrationStore.markApplied(connection, version);
     MigrationRecovery.publishCopy(connection, version);
 

@@ -115,6 +115,7 @@ final class MigrationTransaction {
     if (!hasRows || !copies.isEmpty()) {
       MaterializedViews.refreshViews(connection, hasRows);
     }
+    DiscardedValues.recordDiscardedColumns(connection, migration, catalog);
     finishChange();
     MigrationStore.markApplied(connection, migration.version());
   }

@@ -118,7 +118,12 @@ public record Change(
 
   /** Returns whether this moves the token of a key that no row can have, which format 2 allowed. */
   public boolean isInvalidTransfer() {
-    return stamp.editedAtMicros() == NEVER_EDITED_MICROS && isDelete() && !key.isInsertable();
+    return isNeverEdited() && !key.isInsertable();
+  }
+
+  /** Returns whether this moves the token of a key that never had a row. */
+  public boolean isNeverEdited() {
+    return stamp.editedAtMicros() == NEVER_EDITED_MICROS && isDelete();
   }
 
   /** Returns the size by which segments and batches are limited. */

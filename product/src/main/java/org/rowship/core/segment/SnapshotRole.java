@@ -49,4 +49,9 @@ public enum SnapshotRole {
   public Change assignTo(Change change) {
     return change.withBase(new ChangeId(0, number));
   }
+
+  /** Omits the entries of a snapshot's {@code changes} that only name a missing base. */
+  public static List<Change> removeMissingBases(List<Change> changes) {
+    return changes.stream().filter(change -> of(change) != MISSING_BASE).toList();
+  }
 }

@@ -18,6 +18,7 @@ import org.rowship.replication.constraint.TransactionChecks;
 import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.store.Arrival;
+import org.rowship.storage.store.LateValues;
 import org.rowship.storage.store.RowStore;
 import org.rowship.storage.store.TombstoneStore;
 
@@ -80,6 +81,11 @@ public final class ApplyTransaction {
 
   public Catalog getCatalog() {
     return catalog;
+  }
+
+  /** Keeps the values that {@link Catalog#upgradeChanges} discards from {@code changes}. */
+  public void saveLateValues(List<Change> changes) throws SQLException {
+    new LateValues(this::getConnection, catalog, changes).saveValues();
   }
 
   public TransactionChecks getChecks() {

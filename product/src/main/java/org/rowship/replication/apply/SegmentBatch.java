@@ -105,9 +105,11 @@ final class SegmentBatch implements ApplyJob {
       if (!scheduled.isLive() && transaction.getCatalog().observesEachChange()) {
         order.setCommitLock(CommitLock.acquire(transaction.getConnection()));
       }
+      List<Change> changes = scheduled.readChanges(store, alreadyKnown);
+      transaction.saveLateValues(changes);
       ApplyPipeline.applyChanges(
           transaction,
-          transaction.getCatalog().upgradeChanges(scheduled.readChanges(store, alreadyKnown)),
+          transaction.getCatalog().upgradeChanges(changes),
           order);
     }
   }
@@ -133,7 +135,9 @@ final class SegmentBatch implements ApplyJob {
         List<Change> upgraded = transaction.getCatalog().upgradeChanges(chunk);
         pipeline.submit(
             byteCount,
-            step -> ApplyPipeline.applyChanges(step, upgraded, ApplyPipeline.RowOrder.EXCLUSIVE));
+            step -> {
+step.saveLateValues(chunk);
+ApplyPipeline.applyChanges(step, upgraded, ApplyPipeline.RowOrder.EXCLUSIVE);});
       }
       pipeline.finish();
     }

@@ -27,6 +27,7 @@ import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.log.AppliedVersionVector;
+import org.rowship.storage.store.LateValues;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -176,6 +177,9 @@ public final class TableExchange implements AutoCloseable {
   }
 
   private void loadChanges(List<Change> changes) throws SQLException, InterruptedException {
+    if (!new LateValues(() -> control, catalog, changes).isEmpty()) {
+      throw new ExchangeRefusedException("it has values of a dropped column or a removed table");
+    }
     List<Change> upgraded = catalog.upgradeChanges(changes);
     if (source.isTransaction()) {
       workers.submit(connection -> new TransactionBases(connection).appendBases(upgraded));

@@ -62,7 +62,10 @@ final class InPlaceMerge {
     try (ChunkPipeline pipeline = new ChunkPipeline(transaction)) {
       for (List<Change> batch = reader.readBatch(); !batch.isEmpty(); batch = reader.readBatch()) {
         List<Change> chunk = transaction.getCatalog().upgradeChanges(batch);
-        pipeline.submit(Change.sumByteCounts(chunk), step -> mergeChunk(step, chunk, isApplied));
+        List<Change> edits = SnapshotRole.removeMissingBases(batch);
+        pipeline.submit(Change.sumByteCounts(chunk), step -> {
+step.saveLateValues(edits);
+mergeChunk(step, chunk, isApplied);});
       }
       pipeline.finish();
     }

@@ -5,8 +5,10 @@ import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.platform.database.SqlStates;
 
@@ -73,6 +75,22 @@ public final class Catalog {
             .map(history::upgradeChange)
             .filter(Objects::nonNull)
             .toList();
+  }
+
+  /**
+   * Returns those of {@code changes} from which a migration discards values that the head office had
+   * not seen, each in the schema version before that migration.
+   */
+  public Map<DiscardedColumns, List<Change>> groupByDiscardedColumns(List<Change> changes) {
+    return history.groupByDiscardedColumns(changes);
+  }
+
+  public boolean isRemoved(int tableId) {
+    return history.isRemoved(tableId);
+  }
+
+  public @Nullable Table findTable(int tableId) {
+    return tablesById.get(tableId);
   }
 
   public Table getTable(int tableId) throws SQLException {

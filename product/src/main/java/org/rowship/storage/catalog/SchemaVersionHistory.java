@@ -1,11 +1,16 @@
 package org.rowship.storage.catalog;
 
+import com.google.common.base.Suppliers;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.platform.config.Json;
@@ -18,12 +23,19 @@ import org.rowship.platform.database.Sql;
 public final class SchemaVersionHistory {
   private final Map<Integer, SchemaVersionStep> stepsBySchemaVersionId = new HashMap<>();
   private final Set<Integer> removedSchemaVersionIds = new HashSet<>();
+  private final Map<Integer, Supplier<DiscardedColumns>> discardedBySchemaVersionId = new HashMap<>();
 
   SchemaVersionHistory(Connection connection) throws SQLException {
     Sql.forEachRow(
         connection,
-        "SELECT shape_id, step FROM rowship.earlier_shape",
+        // An upgrade reads the catalog before it adds the column discarded_columns.
+        "SELECT shape_id, step, (to_jsonb(s) ->> 'discarded_columns')::bytea FROM rowship.earlier_shape s",
         row -> {
+          byte[] discarded = row.getBytes(3);
+          if (discarded != null) {
+            discardedBySchemaVersionId.put(
+                row.getInt(1), Suppliers.memoize(() -> Json.decode(discarded, DiscardedColumns.class)));
+          }
           byte[] step = row.getBytes(2);
           if (step == null) {
             removedSchemaVersionIds.add(row.getInt(1));
@@ -51,6 +63,45 @@ public final class SchemaVersionHistory {
         schemaVersion.tableId());
   }
 
+  /** The step or the removal of {@code schemaVersionId} must already be recorded. */
+  public static void recordDiscardedColumns(
+      Connection connection, int schemaVersionId, DiscardedColumns columns) throws SQLException {
+    Sql.update(
+        connection,
+        "UPDATE rowship.earlier_shape SET discarded_columns = ? WHERE shape_id = ?",
+        Json.encode(columns),
+        schemaVersionId);
+  }
+
+  /** See {@link Catalog#groupByDiscardedColumns}. */
+  Map<DiscardedColumns, List<Change>> groupByDiscardedColumns(List<Change> changes) {
+    if (discardedBySchemaVersionId.isEmpty()) {
+      return Map.of();
+    }
+    Map<Integer, List<Change>> groups = new HashMap<>();
+    for (Change received : changes) {
+      for (Change change = received; change != null; ) {
+        int id = change.schemaVersionId();
+        Supplier<DiscardedColumns> discarded = discardedBySchemaVersionId.get(id);
+        if (discarded != null
+            && !change.isNeverEdited()
+            && !discarded.get().headVersionVector().contains(change.id())) {
+          groups.computeIfAbsent(id, unused -> new ArrayList<>()).add(change);
+        }
+        SchemaVersionStep step = stepsBySchemaVersionId.get(id);
+        change = step == null ? null : step.convertChange(change);
+      }
+    }
+    Map<DiscardedColumns, List<Change>> changesByColumns = new HashMap<>();
+    groups.forEach(
+        (id, group) -> changesByColumns.put(Objects.requireNonNull(discardedBySchemaVersionId.get(id)).get(), group));
+    return changesByColumns;
+  }
+
+  boolean isRemoved(int tableId) {
+    return removedSchemaVersionIds.contains(tableId);
+  }
+
   boolean isEmpty() {
     return stepsBySchemaVersionId.isEmpty() && removedSchemaVersionIds.isEmpty();
   }
@@ -67,7 +118,7 @@ public final class SchemaVersionHistory {
       upgraded = step.convertChange(upgraded);
     }
     return removedSchemaVersionIds.contains(upgraded.schemaVersionId())
-            || removedSchemaVersionIds.contains(change.key().tableId())
+            || isRemoved(change.key().tableId())
         ? null
         : upgraded;
   }
