@@ -161,6 +161,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [C9](bug-C9-set-aside.md): `conflict set-aside` failed or removed valid rows.
 - [C10](bug-C10-long-history.md): no office could join after 4 MB of migrations.
 - [C80](bug-C80-offline-row-violates-migration.md): an offline office's row violates a new constraint.
+- [W210](bug-W210-refused-words.md): three checks refused harmless migrations that 0.2.0 accepts.
 - [C111](bug-C111-attached-identity.md): an attached partition with an identity blocked newer servers.
 - [C110](bug-C110-version-dependent-schema-text.md): equal schemas differed across PostgreSQL versions.
 - [C11](bug-C11-broken-token-condition.md): a migration could break a token_condition.

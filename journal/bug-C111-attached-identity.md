@@ -9,7 +9,11 @@ office with version 17 or 18.
 
 **Not built.** A refusal at the head office would also hit networks without a newer server, and free no office that is already blocked.
 
-**Open.** The correction cannot reach inside a `DO` block or function. The case is `block_attaches_identity`.
+**In a `DO` block.** The table does not exist before the block, so `BlockCorrections` inserts the correction before each statement of the block
+that can attach it. The block runs once more for each partition, up to 200. The test is `MigrationReplayIT.correctsObjectsThatABlockCreates`.
+
+**Open.** The correction cannot reach inside a function. An event trigger could, but every DDL statement would then run code that executes
+generated SQL. The case is `function_attaches_identity`.
 
 **Test.** `MigrationReplayIT.attachesAPartitionThatHasCopiedAnIdentity`, with the second PostgreSQL version.
 

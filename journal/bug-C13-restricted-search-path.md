@@ -16,8 +16,11 @@ networks without version 17.
 
 **Cost.** Such a function keeps the setting at that office, so it is no longer inlined.
 
-**Open.** One `DO` block that creates both the function and the index, and a function that the script's role does not own.
-The case `block_creates_function_and_index` shows the first.
+**In a `DO` block.** A block that creates both the function and the index gets the correction inserted, as for
+[C111](bug-C111-attached-identity.md), and has the same test.
+
+**Open.** A function that creates both, and a function that the script's role does not own.
+The case `function_creates_function_and_index` shows the first.
 
 **At the head office.** A run of that test with PostgreSQL 18 at every office failed, because only the other offices gave a function the
 search path. The head office now does too.

@@ -9,6 +9,7 @@ from known import HUB_A, TWO_OFFICES, SmallCluster, build_seed_sql, has_first_co
 
 # The upgrade tests extract this release.
 PREVIOUS_ROWSHIP = Path("target/release-0.2.0/bin/rowship").absolute()
+FUNCTION_TEMPLATE = "CREATE FUNCTION run_migration() RETURNS void LANGUAGE plpgsql AS $$ BEGIN {} END $$; SELECT run_migration()"
 
 
 def create_previous_head(schema, seed):
@@ -107,14 +108,14 @@ def run_partition_attachment(migration_template):
 
 
 @register_case
-def check_block_attaches_identity():
-    """A `DO` block that attaches a partition with an identity column on PostgreSQL 15 also runs on version 17 or later."""
-    run_partition_attachment("DO $$ BEGIN {} END $$")
+def check_function_attaches_identity():
+    """A function that attaches a partition with an identity column on PostgreSQL 15 also runs on version 17 or later."""
+    run_partition_attachment(FUNCTION_TEMPLATE)
 
 
 @register_case
-def check_block_attaches_identity_control():
-    """The same without the block."""
+def check_function_attaches_identity_control():
+    """The same as separate statements."""
     run_partition_attachment("{}")
 
 
@@ -128,14 +129,14 @@ def run_index_creation(migration_template):
 
 
 @register_case
-def check_block_creates_function_and_index():
-    """A `DO` block that indexes its own function with an unqualified name on PostgreSQL 15 also runs on version 17 or later."""
-    run_index_creation("DO $$ BEGIN {} END $$")
+def check_function_creates_function_and_index():
+    """A function that indexes its own function with an unqualified name on PostgreSQL 15 also runs on version 17 or later."""
+    run_index_creation(FUNCTION_TEMPLATE)
 
 
 @register_case
-def check_block_creates_function_and_index_control():
-    """The same without the block."""
+def check_function_creates_function_and_index_control():
+    """The same as separate statements."""
     run_index_creation("{}")
 
 

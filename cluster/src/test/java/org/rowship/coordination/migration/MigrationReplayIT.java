@@ -97,6 +97,8 @@ final class MigrationReplayIT {
           INSERT INTO archive SELECT id, weight FROM item WHERE id = 1 | reads replicated rows
           DO 'BEGIN INSERT INTO archive SELECT max(id) FROM item; END' | reads replicated rows
           CREATE MATERIALIZED VIEW keys AS SELECT id FROM item; CREATE UNIQUE INDEX ON keys (id); REFRESH MATERIALIZED VIEW CONCURRENTLY keys | CONCURRENTLY
+          CREATE MATERIALIZED VIEW keys AS SELECT 1 AS id; CREATE UNIQUE INDEX ON keys (id); CREATE PROCEDURE refresh_keys() LANGUAGE sql AS 'REFRESH MATERIALIZED VIEW CONCURRENTLY keys'; CALL refresh_keys() | CONCURRENTLY
+          ALTER TABLE item ADD days date[] DEFAULT '{today}'; ALTER TABLE archive ADD CHECK (id > 0) NOT VALID | must be a constant
           ALTER FUNCTION is_contract RENAME TO is_contract_kind | token_condition
           ALTER TABLE pickup_0 ADD CHECK (id > 0) | --allow-constraints
           ALTER DOMAIN amount SET NOT NULL | --allow-constraints
@@ -404,6 +406,43 @@ final class MigrationReplayIT {
     assertThat(cluster.queryStrings("hub-1", "DELETE FROM \"Scan 90\" RETURNING id"))
         .containsExactly("95");
     cluster.waitUntilConverged();
+  }
+
+  @Test
+  void correctsObjectsThatABlockCreates() throws Exception {
+    issueScript(
+        """
+        DO $$ DECLARE attname text; BEGIN
+          CREATE FUNCTION get_ratio() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 2';
+          CREATE FUNCTION to_pounds(bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT $1 * get_ratio()';
+          IF true THEN CREATE INDEX item_pounds ON item (to_pounds(weight)); END IF;
+          FOR bound IN 900..920 BY 10 LOOP
+            attname := 'Scan''s ' || bound;
+            EXECUTE format('CREATE TABLE %I (LIKE scan INCLUDING ALL)', attname);
+            EXECUTE format('ALTER TABLE scan ATTACH PARTITION %I FOR VALUES FROM (%s) TO (%s)', attname, bound, bound + 10);
+          END LOOP;
+        END $$""");
+    cluster.waitUntilValue("hub-1", "SELECT to_regclass('public.item_pounds') IS NOT NULL", "t");
+    assertThat(
+            cluster.queryLong(
+                "hub-1", "SELECT count(*) FROM pg_class WHERE relispartition AND relkind = 'r' AND relname LIKE 'Scan''s%'"))
+        .isEqualTo(3);
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void acceptsRefusedWordsWhereTheyHaveNoEffect() throws Exception {
+    issueScript(
+        """
+        CREATE FUNCTION refresh_report() RETURNS void LANGUAGE plpgsql AS 'BEGIN REFRESH MATERIALIZED VIEW CONCURRENTLY report; END';
+        COMMENT ON FUNCTION refresh_report IS 'Runs REFRESH MATERIALIZED VIEW CONCURRENTLY';
+        CREATE TABLE item_archive AS TABLE item WITH NO DATA;
+        ALTER TABLE item_archive ADD due text DEFAULT 'later' CHECK (due IN ('today', 'later'));
+        ALTER TABLE item ADD pickup_time time DEFAULT '09:00'""");
+    issueScript("ALTER TABLE item ADD filter jsonb DEFAULT '[\"today\", \"09:00:00\"]'");
+    waitUntilEqual("item");
+    assertThat(cluster.queryStrings("hub-1", "SELECT filter ->> 0 FROM item WHERE id = 1"))
+        .containsExactly("today");
   }
 
   @Test

@@ -37,6 +37,10 @@ final class AddedColumns {
   /** A date or a time of day, as PostgreSQL prints it in any {@code DateStyle}. */
   private static final Pattern PRINTED_TIME = Pattern.compile("\\d\\d([-/.:])\\d\\d\\1\\d\\d");
 
+  /** A printed constant whose type interprets no date. */
+  private static final Pattern TEXT_CONSTANT =
+      Pattern.compile("(?:'[^']*+')++::(?:jsonb?|text|bpchar|character varying)(?:\\[])?");
+
   /** Compares the value that each partition supplies for rows which precede the column. */
   private static final String HAS_OTHER_MISSING_VALUE =
       """
@@ -133,7 +137,7 @@ final class AddedColumns {
   private static boolean hasRelativeTime(
       Connection connection, Column column, String expression, String script) throws SQLException {
     return (column.baseType().matches("date|time.*") && RELATIVE_DEFAULT.matcher(script).find())
-        || (PRINTED_TIME.matcher(expression).find() && hasRelativeLiteral(connection, script));
+        || (PRINTED_TIME.matcher(expression).find() && !TEXT_CONSTANT.matcher(expression).matches() && hasRelativeLiteral(connection, script));
   }
 
   /** Searches the statements that can set a default, also the elements of their literals. */
@@ -142,7 +146,7 @@ final class AddedColumns {
     List<String> elements =
         new ScriptText(script)
             .getStatements().stream()
-                .map(statement -> new ScriptText(statement.text()))
+                .map(statement -> new ScriptText(removeChecks(statement.text())))
                 .filter(statement -> statement.containsCode(DEFAULT_KEYWORD))
                 .flatMap(statement -> statement.listLiterals().stream())
                 .flatMap(ELEMENT_DELIMITER::splitAsStream)
@@ -154,6 +158,19 @@ final class AddedColumns {
       }
     }
     return false;
+  }
+
+  /** Omits the expressions of CHECK constraints, whose literals are part of no default. */
+  private static String removeChecks(String statement) {
+    Tokens tokens = new Tokens(statement);
+    StringBuilder remainder = new StringBuilder(statement);
+    for (int index = tokens.size() - 1; index >= 0; index--) {
+      if (tokens.matches(index, "check", "(")) {
+        remainder.delete(
+            tokens.getOffset(index + 2), tokens.getOffset(tokens.skipParentheses(index + 1) - 1));
+      }
+    }
+    return remainder.toString();
   }
 
   private static boolean isTimestamp(Connection connection, String text) throws SQLException {

@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.postgresql.util.ServerErrorMessage;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
@@ -16,6 +17,9 @@ import org.rowship.platform.database.SqlStates;
  */
 final class RestrictedSearchPath {
   private static final int FIRST_MAJOR_VERSION = 17;
+  private static final Pattern ANY_STATEMENT = Pattern.compile("^");
+  private static final String PATH_FIXES =
+      "SELECT rowship.list_search_path_fixes(%s::pg_catalog.text, pg_catalog.current_setting('search_path'))";
 
   private RestrictedSearchPath() {}
 
@@ -43,17 +47,18 @@ final class RestrictedSearchPath {
 
   /**
    * Each retry gives the script's search path to the functions in the error's context, or removes
-   * {@link AttachedIdentities}.
+   * {@link AttachedIdentities}. Objects that the statement creates get {@link BlockCorrections}.
    */
   static void runStatement(Connection connection, String statement) throws SQLException {
     if (!isRestricted(connection)) {
       ScriptRunner.executeSql(connection, statement);
       return;
     }
+    BlockCorrections corrections = new BlockCorrections();
     for (boolean isDone = false; !isDone; ) {
       Savepoint start = connection.setSavepoint();
       try {
-        ScriptRunner.executeSql(connection, statement);
+        ScriptRunner.executeSql(connection, corrections.rewriteStatement(connection, statement));
         isDone = true;
       } catch (SQLException e) {
         ServerErrorMessage error = SqlStates.getServerError(Throwables.getRootCause(e));
@@ -61,17 +66,19 @@ final class RestrictedSearchPath {
           throw e;
         }
         connection.rollback(start);
-        List<String> alterations =
-            AttachedIdentities.isRefusal(e)
-                ? AttachedIdentities.listRemovals(connection, statement)
-                : Sql.queryStrings(
-                    connection,
-                    "SELECT rowship.list_search_path_fixes(?::pg_catalog.text, pg_catalog.current_setting('search_path'))",
-                    error.getWhere());
-        if (alterations.isEmpty()) {
+        String context = String.valueOf(error.getWhere());
+        boolean isAttachment = AttachedIdentities.isRefusal(e);
+        String query =
+            isAttachment
+                ? AttachedIdentities.buildRemovalQuery(statement, context)
+                : PATH_FIXES.formatted(Sql.quoteLiteral(context));
+        List<String> alterations = Sql.queryStrings(connection, query);
+        if (!alterations.isEmpty()) {
+          Sql.execute(connection, String.join(";", alterations));
+        } else if (!corrections.addCorrection(
+            query, isAttachment ? AttachedIdentities.BLOCK_STATEMENT : ANY_STATEMENT)) {
           throw e;
         }
-        Sql.execute(connection, String.join(";", alterations));
       }
       connection.releaseSavepoint(start);
     }

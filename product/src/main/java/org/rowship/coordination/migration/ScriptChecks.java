@@ -13,6 +13,7 @@ final class ScriptChecks {
   private static final Pattern CREATE_TABLE_AS =
       Pattern.compile(
           "(?is)CREATE(\\s+\\w+){0,2}\\s+TABLE\\b.*\\bAS[\\s(]+(SELECT|WITH|TABLE)\\b.*");
+  private static final Pattern WITH_NO_DATA = Pattern.compile("(?is)CREATE\\b.*\\bWITH\\s+NO\\s+DATA");
   private static final Pattern SELECT_INTO = Pattern.compile("(?is)SELECT\\b.*\\bINTO\\b.*");
 
   /** Other statements scan a replicated table only to index or validate it, or to fill a view. */
@@ -21,6 +22,13 @@ final class ScriptChecks {
 
   private static final Pattern ROW_WRITE =
       Pattern.compile("(?is)\\s*(WITH|INSERT|UPDATE|DELETE|MERGE)\\b.*");
+
+  /** Only a concurrent refresh takes this lock on a materialized view. */
+  private static final String HAS_REFRESHED_CONCURRENTLY =
+      """
+      SELECT EXISTS (SELECT FROM pg_catalog.pg_locks l JOIN pg_catalog.pg_class c ON c.oid OPERATOR(pg_catalog.=) l.relation
+        WHERE l.pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND l.mode OPERATOR(pg_catalog.=) 'ExclusiveLock'
+          AND c.relkind OPERATOR(pg_catalog.=) 'm')""";
 
   private final Connection connection;
 
@@ -41,14 +49,13 @@ final class ScriptChecks {
   }
 
   void runStatements(String script) throws SQLException {
-    ScriptText text = new ScriptText(script);
-    if (text.containsCode(CONCURRENT_REFRESH)) {
-      throw new IllegalArgumentException(
-          "CONCURRENTLY fails at an office whose materialized view is not populated; refresh the view without it");
-    }
-    List<ScriptText.Statement> statements = text.getStatements();
+    List<ScriptText.Statement> statements = new ScriptText(script).getStatements();
     for (int index = 0; index < statements.size(); index++) {
       ScriptText.Statement statement = statements.get(index);
+      refuseConcurrentRefresh(
+          CONCURRENT_REFRESH.matcher(statement.code()).lookingAt()
+              || (new Tokens(statement.code()).matches(0, "do")
+                  && new ScriptText(statement.text()).containsCode(CONCURRENT_REFRESH)));
       boolean isInnerSelectInto =
           SELECT_INTO.matcher(statement.code()).matches()
               && statements.stream().skip(index + 1L).anyMatch(later -> !later.code().isEmpty());
@@ -60,6 +67,14 @@ final class ScriptChecks {
             "a statement reads replicated rows and writes a local table, but an office can run a migration while it lacks those rows; run it as ordinary SQL where the table is needed: "
                 + statement.code().replaceAll("\\s+", " "));
       }
+    }
+    refuseConcurrentRefresh(Sql.queryBoolean(connection, HAS_REFRESHED_CONCURRENTLY));
+  }
+
+  private static void refuseConcurrentRefresh(boolean isConcurrentRefresh) {
+    if (isConcurrentRefresh) {
+      throw new IllegalArgumentException(
+          "CONCURRENTLY fails at an office whose materialized view is not populated; refresh the view without it, or after the migration");
     }
   }
 
@@ -85,7 +100,7 @@ final class ScriptChecks {
     boolean createsTable =
         SELECT_INTO.matcher(statement.code()).matches()
             || CREATE_TABLE_AS.matcher(statement.code()).matches();
-    if (!createsTable && !QUERY.matcher(statement.code()).matches()) {
+    if ((!createsTable && !QUERY.matcher(statement.code()).matches()) || WITH_NO_DATA.matcher(statement.code()).matches()) {
       RestrictedSearchPath.runStatement(connection, sql);
       return new Execution(false, false);
     }

@@ -66,6 +66,11 @@ final class Tokens {
     return tokens.get(index).value();
   }
 
+  /** Returns the position in the code at which the token starts. */
+  int getOffset(int index) {
+    return tokens.get(index).start();
+  }
+
   /** Returns true for a keyword too. */
   boolean isName(int index) {
     return hasKind(index, Kind.WORD) || hasKind(index, Kind.NAME);
