@@ -17,20 +17,21 @@ BEGIN
   END IF;
 END $$;
 
--- Several offices can save one value. Two reserved column names can extend an entry's row_key: _origin is the office
+-- Several offices can save one value, and several edits can have it; it is listed once, with the last edit time.
+-- Two reserved column names can extend an entry's row_key: _origin is the office
 -- of the edit if another one saved it, and _version identifies a part.
 CREATE OR REPLACE VIEW rowship.discarded_value WITH (security_barrier) AS
 SELECT e.version AS migration, e.table_name, e.row_key, e.row_values, rowship.get_office_name(e.office_id) AS office, e.edited_at
 FROM (
-  SELECT version, table_id, table_name, row_key, office_id, edited_at,
+  SELECT version, table_id, table_name, row_key, office_id, max(edited_at) AS edited_at,
     coalesce(whole, string_agg(part, '' ORDER BY marker -> 1)::jsonb) AS row_values
   FROM (
-    SELECT DISTINCT version, table_id, table_name, row_key - '{_origin,_version}'::text[] AS row_key, edited_at,
+    SELECT version, table_id, table_name, row_key - '{_origin,_version}'::text[] AS row_key, max(edited_at) AS edited_at,
       coalesce((row_key ->> '_origin')::int8, id >> 51) AS office_id, row_key -> '_version' AS marker,
       CASE WHEN row_key -> '_version' IS NULL THEN row_values END AS whole,
       CASE WHEN row_key -> '_version' IS NOT NULL THEN row_values #>> '{}' END COLLATE "C" AS part
-    FROM rowship.discarded_entry) entry
-  GROUP BY version, table_id, table_name, row_key, office_id, edited_at, whole, marker -> 0) e
+    FROM rowship.discarded_entry GROUP BY 1, 2, 3, 4, 6, 7, 8, 9) entry
+  GROUP BY version, table_id, table_name, row_key, office_id, whole, marker -> 0) e
   LEFT JOIN rowship.replicated_table t USING (table_id)
   LEFT JOIN pg_class c ON c.oid = t.relation
 WHERE e.table_id <> 1 AND CASE WHEN c.oid IS NULL THEN has_table_privilege('rowship.discarded_entry', 'SELECT')

@@ -163,8 +163,12 @@ final class DiscardedValuesIT {
     cluster.runCommand("office", "retire", "depot-1").assertSuccess();
     waitUntilMigrated("hub-1");
     cluster.waitUntilValue("hub-1", "SELECT count(*) FROM rowship.office WHERE retired", 1);
-    cluster.healLink("depot-1");
-    cluster.waitUntilValue("head", "SELECT count(*) FROM parcel WHERE id = 103", 1);
+    // The lock keeps depot-1 from running the migrations and saving the values itself.
+    try (Connection blocker = cluster.connect("depot-1")) {
+      Sql.execute(blocker, "BEGIN; LOCK TABLE note IN ACCESS SHARE MODE");
+      cluster.healLink("depot-1");
+      cluster.waitUntilValue("head", "SELECT count(*) FROM parcel WHERE id = 103", 1);
+    }
     assertThat(
             cluster.queryStrings(
                 "head",

@@ -425,7 +425,8 @@ final class MigrationReplayIT {
     cluster.waitUntilValue("hub-1", "SELECT to_regclass('public.item_pounds') IS NOT NULL", "t");
     assertThat(
             cluster.queryLong(
-                "hub-1", "SELECT count(*) FROM pg_class WHERE relispartition AND relkind = 'r' AND relname LIKE 'Scan''s%'"))
+                "hub-1",
+                "SELECT count(*) FROM pg_class WHERE relispartition AND relkind = 'r' AND relname LIKE 'Scan''s%'"))
         .isEqualTo(3);
     cluster.waitUntilConverged();
   }

@@ -294,8 +294,7 @@ public final class LateEditSession implements LinkListener {
             .toList();
     return pool.call(
         connection ->
-            DemotedRank.rankBelowStoredRows(
-                connection, catalog, demotedChanges, peerLogged));
+            DemotedRank.rankBelowStoredRows(connection, catalog, demotedChanges, peerLogged));
   }
 
   /** Includes a removed table, whose changes reach {@code rowship.discarded_value} when applied. */

@@ -137,7 +137,9 @@ final class AddedColumns {
   private static boolean hasRelativeTime(
       Connection connection, Column column, String expression, String script) throws SQLException {
     return (column.baseType().matches("date|time.*") && RELATIVE_DEFAULT.matcher(script).find())
-        || (PRINTED_TIME.matcher(expression).find() && !TEXT_CONSTANT.matcher(expression).matches() && hasRelativeLiteral(connection, script));
+        || (PRINTED_TIME.matcher(expression).find()
+            && !TEXT_CONSTANT.matcher(expression).matches()
+            && hasRelativeLiteral(connection, script));
   }
 
   /** Searches the statements that can set a default, also the elements of their literals. */

@@ -14,7 +14,8 @@ import org.rowship.platform.database.SqlStates;
  */
 final class AttachedIdentities {
   /** Finds the statements of a block that can attach a partition. */
-  static final Pattern BLOCK_STATEMENT = Pattern.compile("(?i)^(EXECUTE|PERFORM|CALL)|\\bATTACH\\b");
+  static final Pattern BLOCK_STATEMENT =
+      Pattern.compile("(?i)^(EXECUTE|PERFORM|CALL)|\\bATTACH\\b");
 
   private static final Pattern ATTACH_PARTITION = Pattern.compile("(?i)\\bATTACH\\s+PARTITION\\b");
   private static final String REMOVALS =

@@ -19,11 +19,11 @@ final class BlockCorrections {
    * {@code target} is found. Returns false if they were already scheduled, or exceed the limit.
    */
   boolean addCorrection(String query, Pattern target) {
-    String body =
-        "BEGIN EXECUTE pg_catalog.array_to_string(ARRAY(%s), ';'); END".formatted(query);
+    String body = "BEGIN EXECUTE pg_catalog.array_to_string(ARRAY(%s), ';'); END".formatted(query);
     // A dynamic block cannot see the variables. One line keeps the line numbers of error contexts.
     String correction = "EXECUTE " + Sql.quoteLiteral("DO " + Sql.quoteLiteral(body)) + ";";
-    return targetsByCorrection.size() < MAX_CORRECTION_COUNT && targetsByCorrection.put(correction.replace('\n', ' '), target) == null;
+    return targetsByCorrection.size() < MAX_CORRECTION_COUNT
+        && targetsByCorrection.put(correction.replace('\n', ' '), target) == null;
   }
 
   /** Returns {@code statement} unchanged unless it is a {@code DO} block. */

@@ -54,7 +54,8 @@ final class DiscardedValues {
       throws SQLException {
     for (SchemaVersionStep step : migration.steps()) {
       if (!step.droppedColumns().isEmpty()) {
-        recordColumns(connection, migration, catalog.getTable(step.tableId()), step.droppedColumns());
+        recordColumns(
+            connection, migration, catalog.getTable(step.tableId()), step.droppedColumns());
       }
     }
     for (Table table : migration.change().findRemovedTables(connection, catalog)) {

@@ -124,7 +124,8 @@ public final class MigrationService {
     Retries retries = new Retries(name);
     Attempt attempt =
         (connection, transaction) ->
-            transaction.replayMigration(migration, mustDeferConstraints(connection), publicationCheck);
+            transaction.replayMigration(
+                migration, mustDeferConstraints(connection), publicationCheck);
     while (!retries.tryAttempt(attempt)) {
       retries.waitForRetry();
     }

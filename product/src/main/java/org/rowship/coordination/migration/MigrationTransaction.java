@@ -80,7 +80,9 @@ final class MigrationTransaction {
    * Runs a migration that the head office has committed. With {@code defersConstraints}, rows that
    * violate its constraints stay, and those become {@link DeferredConstraints}.
    */
-  void replayMigration(Migration migration, boolean defersConstraints, PublicationCheck publicationCheck) throws SQLException {
+  void replayMigration(
+      Migration migration, boolean defersConstraints, PublicationCheck publicationCheck)
+      throws SQLException {
     DiscardedValues.saveUnseenValues(connection, migration, catalog, officeId);
     Sql.Action reproduction = () -> reproduceChange(migration);
     List<TableCopy> copies = List.of();

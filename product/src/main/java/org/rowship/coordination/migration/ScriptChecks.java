@@ -13,7 +13,8 @@ final class ScriptChecks {
   private static final Pattern CREATE_TABLE_AS =
       Pattern.compile(
           "(?is)CREATE(\\s+\\w+){0,2}\\s+TABLE\\b.*\\bAS[\\s(]+(SELECT|WITH|TABLE)\\b.*");
-  private static final Pattern WITH_NO_DATA = Pattern.compile("(?is)CREATE\\b.*\\bWITH\\s+NO\\s+DATA");
+  private static final Pattern WITH_NO_DATA =
+      Pattern.compile("(?is)CREATE\\b.*\\bWITH\\s+NO\\s+DATA");
   private static final Pattern SELECT_INTO = Pattern.compile("(?is)SELECT\\b.*\\bINTO\\b.*");
 
   /** Other statements scan a replicated table only to index or validate it, or to fill a view. */
@@ -100,7 +101,8 @@ final class ScriptChecks {
     boolean createsTable =
         SELECT_INTO.matcher(statement.code()).matches()
             || CREATE_TABLE_AS.matcher(statement.code()).matches();
-    if ((!createsTable && !QUERY.matcher(statement.code()).matches()) || WITH_NO_DATA.matcher(statement.code()).matches()) {
+    if ((!createsTable && !QUERY.matcher(statement.code()).matches())
+        || WITH_NO_DATA.matcher(statement.code()).matches()) {
       RestrictedSearchPath.runStatement(connection, sql);
       return new Execution(false, false);
     }

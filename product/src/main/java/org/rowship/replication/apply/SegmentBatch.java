@@ -108,9 +108,7 @@ final class SegmentBatch implements ApplyJob {
       List<Change> changes = scheduled.readChanges(store, alreadyKnown);
       transaction.saveLateValues(changes);
       ApplyPipeline.applyChanges(
-          transaction,
-          transaction.getCatalog().upgradeChanges(changes),
-          order);
+          transaction, transaction.getCatalog().upgradeChanges(changes), order);
     }
   }
 
@@ -136,8 +134,9 @@ final class SegmentBatch implements ApplyJob {
         pipeline.submit(
             byteCount,
             step -> {
-step.saveLateValues(chunk);
-ApplyPipeline.applyChanges(step, upgraded, ApplyPipeline.RowOrder.EXCLUSIVE);});
+              step.saveLateValues(chunk);
+              ApplyPipeline.applyChanges(step, upgraded, ApplyPipeline.RowOrder.EXCLUSIVE);
+            });
       }
       pipeline.finish();
     }

@@ -63,9 +63,12 @@ final class InPlaceMerge {
       for (List<Change> batch = reader.readBatch(); !batch.isEmpty(); batch = reader.readBatch()) {
         List<Change> chunk = transaction.getCatalog().upgradeChanges(batch);
         List<Change> edits = SnapshotRole.removeMissingBases(batch);
-        pipeline.submit(Change.sumByteCounts(chunk), step -> {
-step.saveLateValues(edits);
-mergeChunk(step, chunk, isApplied);});
+        pipeline.submit(
+            Change.sumByteCounts(chunk),
+            step -> {
+              step.saveLateValues(edits);
+              mergeChunk(step, chunk, isApplied);
+            });
       }
       pipeline.finish();
     }

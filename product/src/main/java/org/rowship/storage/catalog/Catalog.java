@@ -78,8 +78,8 @@ public final class Catalog {
   }
 
   /**
-   * Returns those of {@code changes} from which a migration discards values that the head office had
-   * not seen, each in the schema version before that migration.
+   * Returns those of {@code changes} from which a migration discards values that the head office
+   * had not seen, each in the schema version before that migration.
    */
   public Map<DiscardedColumns, List<Change>> groupByDiscardedColumns(List<Change> changes) {
     return history.groupByDiscardedColumns(changes);

@@ -23,7 +23,8 @@ import org.rowship.platform.database.Sql;
 public final class SchemaVersionHistory {
   private final Map<Integer, SchemaVersionStep> stepsBySchemaVersionId = new HashMap<>();
   private final Set<Integer> removedSchemaVersionIds = new HashSet<>();
-  private final Map<Integer, Supplier<DiscardedColumns>> discardedBySchemaVersionId = new HashMap<>();
+  private final Map<Integer, Supplier<DiscardedColumns>> discardedBySchemaVersionId =
+      new HashMap<>();
 
   SchemaVersionHistory(Connection connection) throws SQLException {
     Sql.forEachRow(
@@ -34,7 +35,8 @@ public final class SchemaVersionHistory {
           byte[] discarded = row.getBytes(3);
           if (discarded != null) {
             discardedBySchemaVersionId.put(
-                row.getInt(1), Suppliers.memoize(() -> Json.decode(discarded, DiscardedColumns.class)));
+                row.getInt(1),
+                Suppliers.memoize(() -> Json.decode(discarded, DiscardedColumns.class)));
           }
           byte[] step = row.getBytes(2);
           if (step == null) {
@@ -94,7 +96,9 @@ public final class SchemaVersionHistory {
     }
     Map<DiscardedColumns, List<Change>> changesByColumns = new HashMap<>();
     groups.forEach(
-        (id, group) -> changesByColumns.put(Objects.requireNonNull(discardedBySchemaVersionId.get(id)).get(), group));
+        (id, group) ->
+            changesByColumns.put(
+                Objects.requireNonNull(discardedBySchemaVersionId.get(id)).get(), group));
     return changesByColumns;
   }
 
