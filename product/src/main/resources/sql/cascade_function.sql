@@ -2,7 +2,7 @@
 -- Performs the actions of the foreign key from the table in the trigger's FROM clause, under its current names.
 DECLARE
   constraint_name name := TG_ARGV[0];
-  was_only_constraint boolean := TG_ARGV[1];
+  constraint_comment text := TG_ARGV[1];
   action text := CASE TG_OP WHEN 'DELETE' THEN TG_ARGV[2] ELSE TG_ARGV[3] END;
   reset_positions int[] := TG_ARGV[4];
   child regclass := (SELECT max(g.tgconstrrelid) FROM pg_trigger own JOIN pg_trigger g USING (tgrelid, tgfoid)
@@ -23,14 +23,15 @@ BEGIN
       || ' WHERE ' || string_agg(format('($1).%I OPERATOR(%s.%s) t.%I', p.attname, oprnamespace::regnamespace, oprname, c.attname), ' AND ') AS statement,
     format('pg_catalog, %s, pg_temp', max(connamespace)::regnamespace) AS search_path
   INTO generated
-  FROM (SELECT *, count(*) OVER () AS constraint_count FROM pg_constraint WHERE contype = 'f' AND conrelid = child AND conparentid = 0
-      AND confrelid IN (SELECT TG_RELID UNION SELECT relid::oid FROM pg_partition_ancestors(TG_RELID))) k,
+  FROM (SELECT f.* FROM pg_constraint f LEFT JOIN pg_description d ON (objoid, classoid) = (f.oid, 'pg_constraint'::regclass) AND strpos(description, constraint_comment) > 0
+    WHERE contype = 'f' AND conrelid = child AND conparentid = 0
+      AND (description IS NOT NULL OR conname = constraint_name AND CASE TG_OP WHEN 'DELETE' THEN confdeltype ELSE confupdtype END <> 'r')
+      AND confrelid IN (SELECT TG_RELID UNION SELECT relid::oid FROM pg_partition_ancestors(TG_RELID)) ORDER BY description LIMIT 1) k,
     unnest(conkey, confkey, conpfeqop) WITH ORDINALITY n (child_number, parent_number, operator, key_position), pg_operator o, pg_attribute c, pg_attribute p
-  WHERE (conname = constraint_name OR was_only_constraint AND constraint_count = 1) AND o.oid = operator
-    AND (c.attrelid, c.attnum, p.attrelid, p.attnum) = (conrelid, child_number, confrelid, parent_number);
+  WHERE o.oid = operator AND (c.attrelid, c.attnum, p.attrelid, p.attnum) = (conrelid, child_number, confrelid, parent_number);
   IF generated.statement IS NULL THEN
-    RAISE undefined_object USING MESSAGE = format('the trigger %I on %s needs the foreign key %I on %s; restore that name, or drop the trigger',
-      TG_NAME, TG_RELID::regclass, constraint_name, child);
+    -- The foreign key was dropped, and its actions with it.
+    RETURN NEW;
   END IF;
   IF TG_OP = 'UPDATE' THEN
     EXECUTE generated.comparison INTO is_changed USING OLD, NEW;

@@ -15,15 +15,18 @@ RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
 ALTER FUNCTION %1$s OWNER TO %3$s;
 CREATE CONSTRAINT TRIGGER %4$I AFTER %5$s ON %6$s FROM %7$s FOR EACH ROW EXECUTE FUNCTION %8$s;%9$s
 REVOKE ALL ON FUNCTION %1$s FROM PUBLIC;
-ALTER TABLE %6$s ENABLE ALWAYS TRIGGER %4$I;$script$,
+ALTER TABLE %6$s ENABLE ALWAYS TRIGGER %4$I;
+COMMENT ON CONSTRAINT %10$I ON %7$s IS %11$L;$script$,
     function_name, '$' || 'body$' || $cascade$${cascade_function}$cascade$ || '$' || 'body$', relowner::regrole, trigger_name,
     concat_ws(' OR ', CASE WHEN delete_action IN ('c', 'n', 'd') THEN 'DELETE' END, CASE WHEN update_action IN ('c', 'n', 'd') THEN 'UPDATE' END),
     k.confrelid::regclass, k.conrelid::regclass, function_call,
     (SELECT format(E'\nCREATE TRIGGER %I BEFORE UPDATE ON %s FOR EACH ROW EXECUTE FUNCTION %s;', 'Move_' || trigger_name, partrelid::regclass, function_call)
-      FROM pg_partitioned_table WHERE partrelid = k.confrelid))
+      FROM pg_partitioned_table WHERE partrelid = k.confrelid),
+    k.conname, concat_ws(' ', obj_description(k.oid, 'pg_constraint'), constraint_comment))
   FROM pg_class, rowship.get_cascade_name(k) trigger_name, format('%s.%I', relnamespace::regnamespace, trigger_name) function_name,
-    LATERAL (SELECT count(*) = 1 FROM pg_constraint WHERE (conrelid, confrelid, conparentid) = (k.conrelid, k.confrelid, 0) AND contype = 'f') o (is_only),
-    format('%s(%L, %L, %L, %L, %L)', function_name, k.conname, is_only, delete_action, update_action, reset_positions) function_call
+    -- The comment identifies the foreign key after a rename, and in a restored dump.
+    format('rowship: %s', trigger_name) constraint_comment,
+    format('%s(%L, %L, %L, %L, %L)', function_name, k.conname, constraint_comment, delete_action, update_action, reset_positions) function_call
   WHERE oid = k.conrelid;
 $$;
 

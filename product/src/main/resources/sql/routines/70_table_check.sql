@@ -70,7 +70,7 @@ RETURN (SELECT problem FROM pg_constraint k
 -- one key, and different rows get different keys. It is negative, unlike any key from a sequence or next_key().
 -- ALTER TYPE sets it without firing triggers.
 CREATE OR REPLACE FUNCTION rowship.format_surrogate_key(relation regclass) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT format($script$ALTER TABLE %1$s ADD %2$I bigserial;
+  SELECT format($script$ALTER TABLE %1$s ADD %2$I bigserial%5$s;
 CREATE FUNCTION pg_temp.hash_row(record) RETURNS text LANGUAGE plpgsql SET DateStyle = 'ISO,MDY' SET IntervalStyle = postgres SET TimeZone = 'UTC'
   SET extra_float_digits = 3 SET bytea_output = hex SET lc_monetary = 'C' AS 'BEGIN RETURN md5($1::text); END';
 CREATE TEMPORARY TABLE row_id_map AS
@@ -78,13 +78,15 @@ CREATE TEMPORARY TABLE row_id_map AS
   FROM (SELECT %2$I AS old_id, pg_temp.hash_row(ROW(%4$s)) AS hash FROM %1$s) t;
 CREATE INDEX ON pg_temp.row_id_map (old_id);
 CREATE FUNCTION pg_temp.map_row_id(int8) RETURNS int8 LANGUAGE sql SET enable_seqscan = off AS 'SELECT new_id FROM pg_temp.row_id_map WHERE old_id = $1';
-ALTER TABLE %1$s ALTER %2$I TYPE bigint USING pg_temp.map_row_id(%2$I), ADD PRIMARY KEY (%2$I%3$s);
+ALTER TABLE %1$s ALTER %2$I TYPE bigint USING pg_temp.map_row_id(%2$I), ADD PRIMARY KEY (%2$I%3$s)%6$s;
 DROP FUNCTION pg_temp.hash_row, pg_temp.map_row_id;
 DROP TABLE pg_temp.row_id_map;$script$, relation,
     (SELECT name FROM generate_series(0, 99) n, concat('row_id', nullif(n, 0)) name
       WHERE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attname = name) ORDER BY n LIMIT 1),
     string_agg(DISTINCT ', ' || quote_ident(a.attname), ''),
-    (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped))
+    (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
+    (SELECT ', NO FORCE ROW LEVEL SECURITY' FROM pg_class WHERE oid = relation AND relforcerowsecurity),
+    (SELECT ', FORCE ROW LEVEL SECURITY' FROM pg_class WHERE oid = relation AND relforcerowsecurity))
   FROM pg_partitioned_table CROSS JOIN unnest(partattrs) number LEFT JOIN pg_attribute a ON a.attrelid = partrelid AND a.attnum = number
   WHERE partrelid IN (SELECT rowship.get_table_tree(relation)) HAVING count(*) = count(a.attname);
 $$;

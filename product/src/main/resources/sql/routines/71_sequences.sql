@@ -10,6 +10,9 @@ $$;
 CREATE OR REPLACE FUNCTION rowship.has_office_range(s pg_sequence) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN s.seqmin > 0 AND s.seqmin % (1::int8 << 51) = 0 AND s.seqmax = s.seqmin | ((1::int8 << 44) - 1);
 
+CREATE OR REPLACE FUNCTION rowship.is_local_sequence(sequence regclass) RETURNS boolean LANGUAGE sql STABLE
+RETURN (obj_description(sequence, 'pg_class') ~ 'rowship: local') IS TRUE;
+
 CREATE OR REPLACE FUNCTION rowship.draws_from(p pg_proc, sequence_name name) RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT body ~ 'nextval' AND strpos(replace(body, '"', ''), lower(sequence_name) || '''') > 0
   FROM lower(coalesce(pg_get_function_sqlbody(p.oid), p.prosrc)) body;
@@ -52,7 +55,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
     SELECT c.oid, relname, seqincrement, seqincrement > 0 AND NOT seqcycle AND pg_has_role(relowner, 'USAGE')
       AND (seqmax IN (32767, 2147483647, 9223372036854775807) OR rowship.has_office_range(s)) AS is_unbounded
     FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE rowship.is_application_object('pg_class', c.oid, relnamespace)
-      AND (obj_description(c.oid, 'pg_class') ~ 'rowship: local') IS NOT TRUE AND NOT (omits_ranged AND rowship.has_office_range(s))),
+      AND NOT rowship.is_local_sequence(c.oid) AND NOT (omits_ranged AND rowship.has_office_range(s))),
   link (oid, attrelid, attnum) AS MATERIALIZED (
     SELECT objid, refobjid, refobjsubid FROM candidate JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = oid AND deptype = 'a'
     UNION
@@ -72,26 +75,29 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
     -- A default that names its sequence as text has no dependency.
     SELECT s.oid, adrelid, adnum FROM pg_attrdef JOIN candidate s
       ON relname = substring(rowship.format_nextval_default(adbin) FROM '([^''".]+)"?''::text\)::regclass')),
+  trigger_link (oid, relation, column_name) AS MATERIALIZED (
+    SELECT s.oid, tgrelid, rowship.find_assigned_columns(prosrc, s.relname)
+    FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid AND pronamespace <> 'rowship'::regnamespace
+      JOIN candidate s ON strpos(lower(prosrc), lower(s.relname)) > 0
+    WHERE tgrelid = ANY (tables) AND tgtype & 7 = 7),
   unlinked AS (
-    SELECT s.oid, attrelid, attname, type, is_unbounded, is_bound, is_bound OR starts_with(s.relname, u.relname || '_') AS is_named,
+    SELECT s.oid, attrelid, attname, type, is_unbounded, is_bound, is_named,
       NOT is_identifier AND lower(s.relname) = lower(u.relname || '_seq') AND rowship.is_qualified_number(attrelid, attnum) AS is_local_number
-    FROM candidate s, unique_column u, LATERAL (
-      SELECT lower(s.relname) = lower(u.relname || '_' || attname || '_seq')
+    FROM candidate s, unique_column u,
+    LATERAL (SELECT (s.oid, attrelid, lower(attname)) IN (TABLE trigger_link)) a (is_assigned), LATERAL (
+      SELECT is_assigned OR lower(s.relname) = lower(u.relname || '_' || attname || '_seq')
         -- Of a composite key, only a number that is its identifier or its only one.
         OR lower(s.relname) = lower(u.relname || '_seq') AND (is_identifier OR type = ANY ('{int2,int4,int8}'::regtype[]) AND NOT EXISTS (
-          SELECT FROM unique_column o WHERE o.attrelid = u.attrelid AND o.attnum <> u.attnum AND o.type = ANY ('{int2,int4,int8}'::regtype[])))
-        OR EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-          WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND strpos(prosrc, s.relname) > 0 AND strpos(lower(prosrc), 'new.' || attname) > 0
-            AND (is_identifier OR lower(prosrc) ~ ('new[.]' || regexp_replace(attname, '[^a-z0-9_]', '.', 'g') || '[ :]*=[^;]*nextval')))) b (is_bound)
+          SELECT FROM unique_column o WHERE o.attrelid = u.attrelid AND o.attnum <> u.attnum AND o.type = ANY ('{int2,int4,int8}'::regtype[])))) b (is_bound),
+    LATERAL (SELECT is_bound OR starts_with(s.relname, u.relname || '_') OR EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+      WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND strpos(prosrc, s.relname) > 0 AND strpos(lower(prosrc), 'new.' || attname) > 0)) n (is_named)
     -- Despite a default, Hibernate draws from its own sequence, which by default has an increment of 50, and so can a trigger.
-  WHERE (lacks_default OR is_identifier AND type = 'int8'::regtype AND (
-      lower(s.relname) IN (lower(u.relname || '_' || attname || '_seq'), 'hibernate_sequence')
-      OR lower(s.relname) = lower(u.relname || '_seq') AND seqincrement > 1
-      OR is_bound AND EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid,
-          regexp_matches(lower(prosrc), 'new[.](\w+)\s*:?=([^;]*nextval[^;]*)', 'g') assignment
-        WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND assignment[1] = attname AND strpos(assignment[2], lower(s.relname)) > 0)))
-    AND (SELECT typcategory IN ('N', 'S') FROM pg_type t WHERE t.oid = type)
-      AND s.oid NOT IN (SELECT oid FROM link) AND (is_identifier OR is_bound))
+    WHERE (lacks_default OR is_identifier AND type = 'int8'::regtype AND (is_assigned
+        OR lower(s.relname) IN (lower(u.relname || '_' || attname || '_seq'), 'hibernate_sequence')
+        OR lower(s.relname) = lower(u.relname || '_seq') AND seqincrement > 1))
+      AND (SELECT typcategory IN ('N', 'S') FROM pg_type t WHERE t.oid = type) AND s.oid NOT IN (SELECT oid FROM link)
+      AND (is_bound OR is_identifier AND (s.relname = 'hibernate_sequence' OR s.oid NOT IN (SELECT oid FROM trigger_link)
+        AND (is_named OR rowship.is_qualified_number(attrelid, attnum) IS NOT TRUE))))
   SELECT oid, attrelid, attname, is_unbounded AND (type = ANY ('{int2,int4,int8}'::regtype[]) OR type = 'text'::regtype AND EXISTS (
     -- A cast or a prefix keeps all digits, unlike lpad or to_char.
     SELECT FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum

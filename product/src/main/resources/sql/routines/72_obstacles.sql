@@ -201,7 +201,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     JOIN pg_index ON indrelid = t.oid AND indisprimary AND indnkeyatts > 1
   WHERE t.oid = ANY (tables) AND t.oid NOT IN (SELECT relation FROM rowship.replicated_table)
     AND s.oid NOT IN (SELECT sequence FROM rowship.get_key_sequences(tables))
-    AND (obj_description(s.oid, 'pg_class') ~ 'rowship: local') IS NOT TRUE
+    AND NOT rowship.is_local_sequence(s.oid)
   UNION
   SELECT format('the foreign key %I on %s references the local table %s, whose rows other offices lack; replicate it too',
     conname, conrelid::regclass, confrelid::regclass)

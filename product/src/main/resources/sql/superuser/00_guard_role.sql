@@ -6,9 +6,12 @@
 CREATE OR REPLACE FUNCTION rowship.refuse_guard_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF EXISTS (SELECT FROM pg_event_trigger e JOIN pg_proc p ON p.oid = e.evtfoid JOIN pg_roles r ON r.oid = p.proowner
-      WHERE e.evtname = 'rowship_refuse_guard_ddl' AND r.rolname = current_user AND NOT r.rolsuper) THEN
-    RAISE insufficient_privilege USING MESSAGE = format('%s is refused: the role %I may run no DDL', TG_TAG, current_user);
+  IF EXISTS (SELECT FROM pg_event_trigger e JOIN pg_proc p ON p.oid = e.evtfoid
+      WHERE e.evtname = 'rowship_refuse_guard_ddl' AND pg_get_userbyid(p.proowner) = current_user) THEN
+    -- A separate statement, because other roles can lack the privilege to read pg_roles.
+    IF NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
+      RAISE insufficient_privilege USING MESSAGE = format('%s is refused: the role %I may run no DDL', TG_TAG, current_user);
+    END IF;
   END IF;
 END $$;
 ALTER FUNCTION rowship.refuse_guard_ddl() OWNER TO ${guard};

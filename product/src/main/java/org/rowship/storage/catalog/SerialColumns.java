@@ -56,8 +56,10 @@ public final class SerialColumns {
       """
       SELECT format('SELECT rowship.record_original_sequence(%3$L);'
         ' ALTER TABLE %1$s ALTER %2$I DROP IDENTITY; CREATE SEQUENCE %3$s INCREMENT %5$s; ALTER SEQUENCE %3$s OWNER TO %4$s;'
-        ' ALTER SEQUENCE %3$s OWNED BY %1$s.%2$I; %6$s SELECT rowship.assign_sequence_range(%3$L)', table_name, column_name, name, relowner::regrole, abs(seqincrement),
-        (SELECT string_agg(format('GRANT %s ON %s TO %s;', privilege_type, name, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')), '') FROM aclexplode(relacl)))
+        ' ALTER SEQUENCE %3$s OWNED BY %1$s.%2$I; %6$s COMMENT ON SEQUENCE %3$s IS %7$L;'
+        ' SELECT rowship.assign_sequence_range(%3$L) WHERE NOT rowship.is_local_sequence(%3$L)', table_name, column_name, name, relowner::regrole, abs(seqincrement),
+        (SELECT string_agg(format('GRANT %s ON %s TO %s;', privilege_type, name, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')), '') FROM aclexplode(relacl)),
+        obj_description(oid, 'pg_class'))
       FROM (VALUES (?::text, ?::text)) target (table_name, column_name), pg_get_serial_sequence(table_name, column_name) name,
         pg_class JOIN pg_sequence ON seqrelid = oid WHERE oid = name::regclass
       """;

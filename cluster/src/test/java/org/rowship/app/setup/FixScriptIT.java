@@ -1,0 +1,93 @@
+package org.rowship.app.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.testing.TestCluster;
+
+/** The objects that set-up creates work under the application's policies and later migrations. */
+final class FixScriptIT {
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+          "head: {id: 1}",
+          "item: {}",
+          """
+          CREATE TABLE item (id int PRIMARY KEY);
+          CREATE TABLE port (id int PRIMARY KEY); CREATE TABLE route (origin_id int REFERENCES port ON DELETE CASCADE);
+          CREATE TABLE dock (id int PRIMARY KEY, name text);
+          CREATE TABLE leg (origin_id int REFERENCES dock ON DELETE CASCADE ON UPDATE CASCADE, target_id int REFERENCES dock ON DELETE CASCADE);
+          CREATE TABLE tag (tenant int); INSERT INTO tag VALUES (1), (2);
+          ALTER TABLE tag ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY tenant ON tag USING (tenant = 1)
+          """);
+
+  private static void applyMigration(String script) throws Exception {
+    cluster.applyMigration(script, "--allow-constraints").assertSuccess();
+    cluster.waitUntilConverged();
+  }
+
+  private static void applyFixScript(String table, String obstacle) throws Exception {
+    Path script = cluster.getDirectory().resolve(table + ".sql");
+    cluster
+        .runCommand("table", "add", table, "--fix-script", script.toString())
+        .assertFailure(obstacle);
+    applyMigration(Files.readString(script));
+  }
+
+  @Test
+  void cascadeEndsWithItsForeignKey() throws Exception {
+    applyFixScript("port", "cascades from");
+    applyMigration(
+        "ALTER TABLE route ADD billing_id int REFERENCES port; ALTER TABLE route DROP origin_id");
+    cluster.execute("head", "INSERT INTO port VALUES (1), (2); INSERT INTO route VALUES (1)");
+    assertThatThrownBy(() -> cluster.execute("head", "DELETE FROM port WHERE id = 1"))
+        .extracting("SQLState")
+        .isEqualTo("23503");
+    cluster.execute("head", "DELETE FROM port WHERE id = 2");
+  }
+
+  @Test
+  void cascadeFollowsOneOfTwoForeignKeysThroughRenames() throws Exception {
+    applyFixScript("dock", "cascades from");
+    applyMigration(
+        """
+        ALTER TABLE leg RENAME CONSTRAINT leg_origin_id_fkey TO leg_source; ALTER TABLE leg RENAME origin_id TO source_id;
+        ALTER TABLE leg ALTER source_id TYPE bigint
+        """);
+    cluster.execute(
+        "head",
+        """
+        INSERT INTO dock VALUES (1), (2); INSERT INTO leg VALUES (1, 2), (2, 2);
+        UPDATE dock SET name = 'renamed'; DELETE FROM dock WHERE id = 1
+        """);
+    assertThat(cluster.queryStrings("head", "SELECT source_id FROM leg")).containsExactly("2");
+  }
+
+  @Test
+  void addedKeyCoversRowsThatAPolicyHides() throws Exception {
+    applyFixScript("tag", "primary key");
+    assertThat(
+            cluster.queryStrings(
+                "head", "SELECT relforcerowsecurity FROM pg_class WHERE relname = 'tag'"))
+        .containsExactly("t");
+    cluster.execute("head", "ALTER TABLE tag NO FORCE ROW LEVEL SECURITY");
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM tag WHERE row_id < 0")).isEqualTo(2);
+  }
+
+  @Test
+  void guardAllowsDdlOfARoleThatCannotListRoles() throws Exception {
+    cluster.executeAsAdmin(
+        "head",
+        """
+        CREATE ROLE restricted; REVOKE SELECT ON pg_roles FROM PUBLIC; GRANT CREATE ON SCHEMA public TO restricted;
+        DO $$ BEGIN EXECUTE (SELECT 'GRANT SELECT ON pg_roles TO ' || string_agg(quote_ident(rolname), ', ') FROM pg_roles WHERE rolname ~ '^rowship'); END $$;
+        SET ROLE restricted; CREATE TEMP TABLE staging (id int); CREATE TABLE public.report AS SELECT 7 AS id; RESET ROLE;
+        GRANT SELECT ON pg_roles, public.report TO PUBLIC
+        """);
+    assertThat(cluster.queryLong("head", "TABLE report")).isEqualTo(7);
+  }
+}
