@@ -265,3 +265,4 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [L260](bug-L260-cascade-along-another-key.md): a cascade trigger followed another foreign key.
 - [W260](bug-W260-unrelated-sequences.md): sequences that feed no key got an office's range.
 - [W261](bug-W261-refused-in-set-up.md): three valid inputs failed, unlike in 0.2.0.
+- [X240](bug-X240-test-races.md): races in the integration tests from M to Z.

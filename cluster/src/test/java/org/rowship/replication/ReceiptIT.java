@@ -114,6 +114,7 @@ class ReceiptIT {
   @Test
   void headOfficeWithoutAnAgentConfirmsBesideAnOpenTransaction() throws Exception {
     cluster.kill("head", ProcessKind.AGENT);
+    cluster.waitUntilValue("head", "SELECT rowship.is_agent_running()", "f");
     try (Connection writer = cluster.connect("head")) {
       Sql.execute(writer, "BEGIN");
       for (int id = 600; id < 605; id++) {

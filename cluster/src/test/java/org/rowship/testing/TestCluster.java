@@ -136,10 +136,16 @@ public final class TestCluster
     return this;
   }
 
-  /** Returns when every office has the seed, and has cleaned up after its first copy. */
+  /**
+   * Returns when every office replicates, has the seed, and has cleaned up after its first copy.
+   */
   public TestCluster start() throws IOException {
     start(() -> LocalCluster.create(directory, writeOptions()));
     getOfficeNames().forEach(this::waitUntilFirstCopyCleanedUp);
+    if (getOfficeNames().size() == 1) {
+      // No first copy has shown that the agent's start has finished.
+      waitUntilConverged();
+    }
     return this;
   }
 

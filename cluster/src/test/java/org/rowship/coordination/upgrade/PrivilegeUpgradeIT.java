@@ -86,16 +86,22 @@ class PrivilegeUpgradeIT {
             .formatted(cluster.queryLong(HEAD, "SELECT min(conflict_id) FROM rowship.conflict")));
   }
 
-  private static void requestHold(Connection session, String table, String keys)
+  /** Renews the request, as a waiting call does, until {@code assertion} passes. */
+  private static void requestHold(
+      Connection session, String table, String keys, Waits.Assertion assertion)
       throws SQLException {
     int holdId =
         Sql.queryInt(session, "SELECT rowship.create_token_hold(?::regclass, false, now())", table);
     Sql.call(session, "SELECT rowship.add_token_hold_keys(?, %s)".formatted(keys), holdId);
     long requestId = Sql.queryLong(session, "SELECT rowship.request_token_hold(?)", holdId);
-    Sql.execute(
-        session,
-        "UPDATE rowship.token_request SET expires_at = now() + '10 min' WHERE request_id = "
-            + requestId);
+    Waits.waitUntilAsserted(
+        () -> {
+          Sql.update(
+              session,
+              "UPDATE rowship.token_request SET expires_at = DEFAULT WHERE request_id = ?",
+              requestId);
+          assertion.run();
+        });
   }
 
   private static String countTombstones(String table) throws SQLException {
@@ -114,10 +120,13 @@ class PrivilegeUpgradeIT {
       requestHold(
           zoneSession,
           "zone",
-          "jsonb_build_array(jsonb_build_object('code', repeat('x', 20000)), '{\"code\": \"valid\"}'::jsonb)");
-      cluster.waitUntilValue(HUB, countTombstones("zone"), 2);
-      requestHold(rateSession, "rate", "'[{}]'");
-      cluster.waitUntilValue(HEAD, countTombstones("rate"), 1);
+          "jsonb_build_array(jsonb_build_object('code', repeat('x', 20000)), '{\"code\": \"valid\"}'::jsonb)",
+          () -> assertThat(cluster.queryLong(HUB, countTombstones("zone"))).isEqualTo(2));
+      requestHold(
+          rateSession,
+          "rate",
+          "'[{}]'",
+          () -> assertThat(cluster.queryLong(HEAD, countTombstones("rate"))).isOne());
       Waits.waitUntilAsserted(
           () -> assertThat(cluster.readAgentLog(HUB)).contains("replication stopped"));
     }

@@ -23,6 +23,7 @@ class RestoredDumpUpgradeIT {
   @Test
   void upgradesWithoutThePrivilegeToCreateSchemas() throws Exception {
     try (TestCluster cluster = createCluster().startReleased(ReleasedVersion.FORMAT_2)) {
+      cluster.waitUntilFirstCopyCleanedUp("depot");
       Backups backups = new Backups(cluster, "depot");
       backups.restoreDump(backups.createDump(), "postgres");
       cluster.upgradeOffice("depot");

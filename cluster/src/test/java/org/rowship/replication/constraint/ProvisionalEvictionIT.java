@@ -135,6 +135,7 @@ class ProvisionalEvictionIT {
       Thread.sleep(1000);
       assertThat(cluster.queryString("depot-1", CONFLICTS)).isNull();
     }
+    cluster.waitUntilConverged();
   }
 
   @Test

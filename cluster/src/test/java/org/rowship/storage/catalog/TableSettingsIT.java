@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,12 @@ final class TableSettingsIT {
       cluster.kill(office, ProcessKind.AGENT);
       cluster.start(office, ProcessKind.AGENT);
     }
+  }
+
+  /** An agent that is still starting would store the settings of the next test. */
+  @BeforeEach
+  void waitForAgents() {
+    cluster.waitUntilConverged();
   }
 
   private static void assertEverywhere(String query, String... expected) throws SQLException {

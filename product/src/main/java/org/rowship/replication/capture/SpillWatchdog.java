@@ -5,6 +5,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Sql;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a slot whose WAL sender spills small subtransactions one at a time. Before PostgreSQL 17
@@ -14,6 +16,7 @@ import org.rowship.platform.database.Sql;
 final class SpillWatchdog {
   static final Duration INTERVAL = Duration.ofSeconds(5);
 
+  private static final Logger LOG = LoggerFactory.getLogger(SpillWatchdog.class);
   private static final int MAX_STALLED_INTERVAL_COUNT = 3;
   private static final int MIN_SPILL_COUNT = 10;
   private static final int MAX_BYTES_PER_SPILL = 256 << 10;
@@ -59,9 +62,11 @@ final class SpillWatchdog {
     previous = sample;
     if (sample != null && stalledIntervalCount >= MAX_STALLED_INTERVAL_COUNT) {
       ReplicationSlot.invalidate(connection);
-      Sql.call(connection, "SELECT pg_terminate_backend(?)", sample.senderPid);
-      throw new SQLException(
+      // The stream's error can end the session first, and only the first failure is logged.
+      LOG.warn(
           "logical decoding is stalled by a transaction with many subtransactions; replacing the slot");
+      Sql.call(connection, "SELECT pg_terminate_backend(?)", sample.senderPid);
+      throw new SQLException("the stalled replication slot was invalidated");
     }
   }
 }
