@@ -183,6 +183,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [C32](bug-C32-upgrade-under-load.md): the upgrade never ended beside overlapping transactions.
 - [C200](bug-C200-first-copy-before-invitation.md): a new office stopped for good after a first copy from before its invitation.
 - [W201](bug-W201-doctor-at-halted-office.md): `doctor` exited with 0 at a halted office.
+- [S202](bug-S202-lost-retirement.md): a restored or rebuilt parent admitted a retired office as active.
 - [C150](bug-C150-agent-exit-beside-upgrade.md): an agent exited if it started during `rowship upgrade`.
 - [X150](bug-X150-conflict-column.md): the changelog omitted a new column of `rowship.conflict`.
 - [C33](bug-C33-upgrade-of-restored-dump.md): a restored dump of 0.2.0 could not be upgraded.

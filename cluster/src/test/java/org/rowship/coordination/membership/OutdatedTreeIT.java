@@ -2,6 +2,7 @@ package org.rowship.coordination.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +85,58 @@ class OutdatedTreeIT {
   }
 
   @Test
+  void restoredHeadOfficeRefusesTheChildThatItHadRetired() throws Exception {
+    try (TestCluster cluster = startCluster(PAIR + "\ndepot-1: {id: 3, parent: head}")) {
+      Backups backups = new Backups(cluster, "head");
+      Path backup = backups.createBaseBackup();
+      cluster.kill("depot-1", ProcessKind.AGENT);
+      cluster.runCommand("office", "retire", "depot-1", "--refuse-late-edits").assertSuccess();
+      cluster.runCommand("wait").assertSuccess();
+      Path treeFile = OfficeDirectory.open(cluster.getOffice("head").getDirectory()).getTreeFile();
+      Waits.waitUntilAsserted(() -> assertThat(readRetiredIds(treeFile)).containsExactly(3));
+      cluster.execute("depot-1", "INSERT INTO item VALUES ('late')");
+      cluster.kill("hub-1", ProcessKind.AGENT);
+      backups.restoreBaseBackup(backup);
+      cluster.start("head", ProcessKind.BOTH);
+      cluster.start("depot-1", ProcessKind.AGENT);
+
+      Waits.waitUntilAsserted(
+          () -> assertThat(cluster.readAgentLog("head")).contains("depot-1 was retired"));
+      cluster.start("hub-1", ProcessKind.AGENT);
+      cluster.waitUntilValue("head", "SELECT retired FROM rowship.office WHERE id = 3", "t");
+      assertThat(cluster.queryStrings("head", "TABLE item")).isEmpty();
+      assertThat(readRetiredIds(rebuildHeadOffice(cluster).getTreeFile())).containsExactly(3);
+    }
+  }
+
+  /** Joins the head office again, in another database and directory. */
+  private static OfficeDirectory rebuildHeadOffice(TestCluster cluster) throws Exception {
+    Path schema = cluster.getDirectory().resolve("_schema.json");
+    Path directory = cluster.getDirectory().resolve("_rebuilt");
+    Path original = cluster.getOffice("head").getDirectory();
+    cluster.runCommand("schema", "export", schema.toString(), "--office", "hub-1").assertSuccess();
+    CommandResult.runRowship(
+            "join",
+            "--config=" + original.resolve("network.yaml"),
+            "--office=head",
+            "--ca=" + original.resolve("ca"),
+            "--schema=" + schema,
+            "--directory=" + directory,
+            "--database=" + cluster.getOffice("head").getServer().getAdminUrl().replaceFirst("/\\w+(\\?|$)", "/rebuilt$1"))
+        .assertSuccess();
+    return OfficeDirectory.open(directory);
+  }
+
+  private static List<Integer> readRetiredIds(Path treeFile) throws Exception {
+    return readSavedOffices(treeFile).filter(Office::retired).map(Office::id).toList();
+  }
+
+  private static Stream<Office> readSavedOffices(Path treeFile) throws Exception {
+    return Arrays.stream(Json.decode(Files.readAllBytes(treeFile), TreeFile.Row[].class))
+        .map(TreeFile.Row::office);
+  }
+
+  @Test
   void hubFindsItsFormerChildAndTheRestoredHeadOfficeAdmitsThatChild() throws Exception {
     try (TestCluster cluster = startCluster(TestCluster.CHAIN)) {
       Backups backups = new Backups(cluster, "head");
@@ -161,8 +214,7 @@ class OutdatedTreeIT {
   /** Returns the depot's parent in the head office's {@code tree.json}, or 0 without that row. */
   private static int readSavedParentId(TestCluster cluster) throws Exception {
     Path file = OfficeDirectory.open(cluster.getOffice("head").getDirectory()).getTreeFile();
-    return Arrays.stream(Json.decode(Files.readAllBytes(file), TreeFile.Row[].class))
-        .map(TreeFile.Row::office)
+    return readSavedOffices(file)
         .filter(office -> office.id() == 3)
         .mapToInt(Office::parentId)
         .findFirst()

@@ -71,8 +71,15 @@ final class TopologyCache implements Supplier<Topology> {
     updateTopology();
   }
 
-  /** Makes {@code peerId} a child if its lost row says so. */
-  synchronized void recordDialer(int peerId) {
+  /** Makes {@code peerId} a child if its lost row says so. Returns the reason to refuse it if that row has retired it, or else null. */
+  synchronized @Nullable String recordDialer(int peerId) {
+    Office peer = topology.findOffice(peerId);
+    if (peer != null
+        && !peer.retired()
+        && lostRows.stream().anyMatch(row -> row.id() == peerId && row.retired())) {
+      return "%s was retired, but the database of %s has lost that change; if no office has it, retire it again, or delete tree.json there and restart that agent"
+          .formatted(peer.name(), topology.getName(officeId));
+    }
     for (Office row : lostRows) {
       if (row.id() == peerId && row.parentId() == officeId && !row.retired()) {
         returnedChildren.add(row);
@@ -82,6 +89,7 @@ final class TopologyCache implements Supplier<Topology> {
     if (topology.findOffice(peerId) == null) {
       unknownDialerDeadlines.put(peerId, Deadline.after(UNKNOWN_DIALER_TIMEOUT));
     }
+    return null;
   }
 
   /**

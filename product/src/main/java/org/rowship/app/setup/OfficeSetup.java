@@ -1,5 +1,6 @@
 package org.rowship.app.setup;
 
+import org.rowship.coordination.membership.TreeFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,7 +80,11 @@ public record OfficeSetup(
     }
     Database login = createInstaller().install(tables);
     credentials.issueCredentials(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    return writeDirectory(login);
+    OfficeDirectory office = writeDirectory(login);
+    if (template != null && template.retirements() != null && !template.retirements().isEmpty()) {
+      TreeFile.importRows(office.getTreeFile(), template.retirements());
+    }
+    return office;
   }
 
   /** Replaces the credentials and files of an office whose database is intact. */

@@ -1,5 +1,7 @@
 package org.rowship.coordination.enrolment;
 
+import org.rowship.coordination.membership.OfficeTable;
+import org.rowship.coordination.membership.TreeFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +28,7 @@ import org.rowship.storage.catalog.TableEntry;
  * @param history the rows, as a JSON array, of each table that records the migrations
  * @param initialDescription of the tables that {@code init} saw; null if it is not known
  * @param dump null unless it was requested
+ * @param retirements the rows of the retired offices; null from formats before 3
  */
 public record SchemaTemplate(
     List<TableConfig> initialTables,
@@ -33,7 +36,7 @@ public record SchemaTemplate(
     Map<String, String> history,
     SchemaDescription description,
     @Nullable SchemaDescription initialDescription,
-    @Nullable SchemaDump dump) {
+    @Nullable SchemaDump dump, @Nullable List<TreeFile.Row> retirements) {
   private static final String INITIAL_DESCRIPTION_FILE = "initial-schema.json";
   private static final String MIGRATION_TABLE = "rowship.migration";
   private static final List<String> HISTORY_TABLES =
@@ -75,7 +78,8 @@ public record SchemaTemplate(
           NO_ROWS.equals(history.get(MIGRATION_TABLE))
               ? description
               : readInitialDescription(office.getPath()),
-          includesDump ? SchemaDump.read(office.getDatabase(), connection) : null);
+          includesDump ? SchemaDump.read(office.getDatabase(), connection) : null,
+ OfficeTable.readStampedRows(connection).stream().filter(row -> row.office().retired()).toList());
     }
   }
 

@@ -32,7 +32,7 @@ public final class OfficeTable {
         OfficeTable::readOffice);
   }
 
-  static List<TreeFile.Row> readStampedRows(Connection connection) throws SQLException {
+  public static List<TreeFile.Row> readStampedRows(Connection connection) throws SQLException {
     return Sql.query(
         connection,
         "SELECT id, name, parent_id, address, retired, _origin, _origin_counter FROM rowship.office",

@@ -25,7 +25,7 @@ public final class TreeFile {
   private static final Logger LOG = LoggerFactory.getLogger(TreeFile.class);
 
   /** A row of {@code rowship.office}, and the change that wrote it. */
-  record Row(Office office, long origin, long counter) {
+  public record Row(Office office, long origin, long counter) {
     boolean isContainedIn(VersionVector changes) {
       return changes.contains(new ChangeId(origin, counter));
     }
@@ -73,6 +73,13 @@ public final class TreeFile {
         .filter(row -> !row.isContainedIn(applied) && !storedRows.contains(row))
         .map(Row::office)
         .toList();
+  }
+
+  /** Saves {@code rows} of another office in {@code file}, for an office without its first copy. */
+  public static void importRows(Path file, List<Row> rows) {
+    TreeFile treeFile = new TreeFile(file, Office.NONE, peerId -> VersionVector.EMPTY);
+    rows.forEach(row -> treeFile.rowsById.put(row.office().id(), row));
+    treeFile.writeFile();
   }
 
   /**

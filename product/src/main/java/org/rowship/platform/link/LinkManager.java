@@ -18,7 +18,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
@@ -81,9 +81,9 @@ public final class LinkManager implements AutoCloseable {
 
   /**
    * {@code listener} gets the ID of each office that dials this one, before its admission is
-   * decided.
+   * decided. It returns a reason to refuse that office, or null.
    */
-  public void setDialerListener(IntConsumer listener) {
+  public void setDialerListener(IntFunction<@Nullable String> listener) {
     registry.setDialerListener(listener);
   }
 

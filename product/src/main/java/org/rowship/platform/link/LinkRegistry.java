@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
@@ -34,7 +34,7 @@ final class LinkRegistry {
           CompletableFuture.failedFuture(
               new IllegalStateException("the agent is starting; try again"));
 
-  private volatile IntConsumer dialerListener = peerId -> {};
+  private volatile IntFunction<@Nullable String> dialerListener = peerId -> null;
 
   LinkRegistry(int officeId, Supplier<Topology> topology, LinkAcceptor acceptor) {
     this.officeId = officeId;
@@ -54,7 +54,7 @@ final class LinkRegistry {
     enrolmentHandler = handler;
   }
 
-  void setDialerListener(IntConsumer listener) {
+  void setDialerListener(IntFunction<@Nullable String> listener) {
     dialerListener = listener;
   }
 
@@ -86,7 +86,11 @@ final class LinkRegistry {
    */
   boolean checkAdmission(Connection connection) {
     if (!connection.isDialed() && !connection.isOpen()) {
-      dialerListener.accept(connection.getPeerId());
+      String refusal = dialerListener.apply(connection.getPeerId());
+      if (refusal != null) {
+        connection.closeNow(refusal);
+        return false;
+      }
     }
     Topology current = topology.get();
     int childId = connection.isDialed() ? officeId : connection.getPeerId();
