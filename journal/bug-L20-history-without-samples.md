@@ -113,3 +113,19 @@ found nothing. The depot's recovery stages only unacknowledged edits, which ofte
 **Test.** The same one. It now writes the first history in one transaction, and waits for the hub's acknowledgement.
 
 **Cost.** The mark advances one round trip later.
+
+## A second history that overtook the hub's catch-up
+
+**Found by** reading that fix, and shown on a slow link. The restored hub's handshake with the head office came first, and found no shared
+ID. The depot then delivered its second history, and the hub dropped the first as known.
+
+**Fix.** The hub forwards the samples of changes that it has yet to receive to the neighbor that made them (`PendingSamples`). That one
+halts if it has another change under such an ID, or lacks one of its running origin.
+
+**Test.** `RestoredParentHistoryIT.haltsWhileTheHubIsReceivingTheFirstHistory`.
+
+**Cost.** A few samples in a hello, and a read of the unacknowledged log up to them.
+
+**Remainder.** The samples are of the first history's end. They miss a depot that was restarted after a shorter second history, one that
+connected before the head office did, and a grandchild. The case is `rollback_during_hub_catch_up`. Repeating the handshake whenever two
+neighbors deliver the same ID would still race with apply, and was not built.

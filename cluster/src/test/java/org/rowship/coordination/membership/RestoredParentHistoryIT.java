@@ -81,7 +81,25 @@ class RestoredParentHistoryIT {
     cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = 4", "second");
     waitUntilAcknowledged(4);
     cluster.healLink(HUB);
+    assertRecoveryKeepsSecondEdit(4);
+  }
+
+  /** The hub would take the second edit for the missing base of the head office's edit. */
+  @Test
+  void haltsWhileTheHubIsReceivingTheFirstHistory() throws Exception {
+    reuseChangeId(6, 10_000, /* replacesFirstEdit= */ true);
+    cluster.kill(HUB, ProcessKind.AGENT);
+    cluster.healLink(HUB);
+    cluster.slowLink(HUB, 0, 0.1);
+    cluster.start(HUB, ProcessKind.AGENT);
+    cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = 6", "later");
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    assertRecoveryKeepsSecondEdit(6);
+  }
+
+  private void assertRecoveryKeepsSecondEdit(int id) throws Exception {
     cluster.waitUntilValue(DEPOT, "SELECT max(kind) FROM rowship.halt", "ROLLBACK");
+    cluster.healLink(HUB);
     cluster.executeAsAdmin(DEPOT, originDefinition);
     cluster.kill(DEPOT, ProcessKind.BOTH);
     cluster.start(DEPOT, ProcessKind.DATABASE);
@@ -94,7 +112,7 @@ class RestoredParentHistoryIT {
       assertThat(
               cluster.queryStrings(
                   office,
-                  "SELECT losing_row ->> 'name' FROM rowship.conflict WHERE row_key ->> 'id' = '4'"))
+                  "SELECT losing_row ->> 'name' FROM rowship.conflict WHERE (row_key -> 'id')::int = ?", id))
           .containsOnly("second");
     }
   }
@@ -133,7 +151,7 @@ class RestoredParentHistoryIT {
     // The sample of this transaction is its last insert, so the hub needs a second handshake.
     cluster.execute(
         DEPOT,
-        "UPDATE item SET name = 'first' WHERE id = %d; INSERT INTO item SELECT -generate_series(1, %d)"
+        "UPDATE item SET name = 'first' WHERE id = %1$d; INSERT INTO item SELECT -(%1$d * 100000 + i), md5(i::text) FROM generate_series(1, %2$d) i"
             .formatted(id, insertCount));
     cluster.start(HUB, ProcessKind.BOTH);
     cluster.start(DEPOT, ProcessKind.AGENT);

@@ -42,6 +42,8 @@ public final class HistoryGuard implements HistoryCheck {
   /** What each rebuilt neighbor had acknowledged before its empty hello reset its mark. */
   private final Map<Integer, VersionVector> formerMarks = new ConcurrentHashMap<>();
 
+  private final PendingSamples pendingSamples;
+
   public HistoryGuard(long origin, SegmentLog log, ConnectionPool pool, Replication replication) {
     this.origin = origin;
     officeId = ChangeId.getOfficeId(origin);
@@ -49,6 +51,7 @@ public final class HistoryGuard implements HistoryCheck {
     this.pool = pool;
     samples = new SampleSelector(replication, log, pool);
     this.replication = replication;
+    pendingSamples = new PendingSamples(log);
   }
 
   /** Lets this office and the others ask each other for samples. */
@@ -75,6 +78,10 @@ public final class HistoryGuard implements HistoryCheck {
   @Override
   public History readHistory(int peerId) throws SQLException {
     List<History.Sample> selected = samples.selectSamples(peerId);
+    // An office without rows gets no segments, and its first copy repeats the handshake.
+    if (replication.hasRows()) {
+      selected.addAll(pendingSamples.listSamples(peerId));
+    }
     VersionVector requested =
         pool.call(connection -> new UnprovenHistory(connection, peerId).readChanges());
     selected.addAll(History.encodeContradictedChanges(filterRelayedChanges(requested, peerId)));
@@ -96,7 +103,10 @@ public final class HistoryGuard implements HistoryCheck {
       formerMarks.merge(peerId, mark.versionVector().filterOffice(officeId), VersionVector::union);
     }
     VersionVector claimed = hello.logged().filterOffice(officeId);
-    if (!log.getLogged().containsAll(claimed.filterOrigin(origin))) {
+    pendingSamples.recordHello(peerId, hello);
+    List<History.Sample> forwarded = PendingSamples.findForwardedSamples(hello, officeId);
+    VersionVector running = claimed.union(HistorySamples.collectIds(forwarded)).filterOrigin(origin);
+    if (!log.getLogged().containsAll(running)) {
       // A snapshot transfer includes rows that are not captured yet.
       replication.captureCommitted().get();
     }
@@ -108,10 +118,10 @@ public final class HistoryGuard implements HistoryCheck {
             pool.call(
                 connection -> ComparisonRequests.findHiddenChanges(connection, peerId, claimed)));
     proof.checkSamples(
-        hello.history().samples(),
+        hello.history().samples().stream().filter(sample -> !forwarded.contains(sample)).toList(),
         pool.call(connection -> SampleArchive.readSamples(connection, officeId)),
         mark);
-    if (!log.getLogged().containsAll(claimed.filterOrigin(origin)) || proof.isContradicted()) {
+    if (!log.getLogged().containsAll(running) || proof.isContradicted() || contradictsLog(forwarded, mark)) {
       haltOffice(
           Halt.Kind.ROLLBACK,
           "office "
@@ -158,6 +168,20 @@ public final class HistoryGuard implements HistoryCheck {
           "office %d has got changes of this office's origin from another office; reconnecting to compare them"
               .formatted(peerId));
     }
+  }
+
+  /** A gap is no evidence, because a restored office can have closed it over a lost change. */
+  private boolean contradictsLog(List<History.Sample> forwarded, Mark mark) throws SQLException {
+    VersionVector ids =
+        HistorySamples.collectIds(forwarded)
+            .intersect(log.getLogged())
+            .subtract(log.getLogStart())
+            .subtract(mark.versionVector());
+    List<History.Sample> own =
+        new RelayedHistory(log, pool, samples).readLoggedSamples(officeId, ids, mark).stream()
+            .filter(History.Sample::hasEditTime)
+            .toList();
+    return !HistorySamples.findContradictedOrigins(forwarded, own).isEmpty();
   }
 
   /**

@@ -49,7 +49,7 @@ record RelayedHistory(SegmentLog log, ConnectionPool pool, SampleSelector select
         HistorySamples.findContradictedOrigins(samples, localSamples)::contains);
   }
 
-  private List<Sample> readLoggedSamples(int channel, VersionVector ids, Mark mark)
+  List<Sample> readLoggedSamples(int channel, VersionVector ids, Mark mark)
       throws SQLException {
     List<Sample> samples = new ArrayList<>();
     VersionVector remaining = ids;

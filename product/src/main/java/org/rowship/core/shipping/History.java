@@ -42,6 +42,10 @@ public record History(List<Sample> samples, List<Long> supersededOrigins, List<F
      * which the sender has found other changes than the receiver's. Formats before 3 ignore them.
      */
     private static final long CONTRADICTED_BOUND = Long.MIN_VALUE + 1;
+
+    public boolean hasEditTime() {
+      return editedAtMicros > CONTRADICTED_BOUND;
+    }
   }
 
   /** Returns the samples that {@link #getContradictedChanges} reads as {@code changes}. */
