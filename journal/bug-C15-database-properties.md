@@ -19,4 +19,5 @@ The command now keeps a table that a superuser owns. `RestoredDumpUpgradeIT.upgr
 **Third fix.** The tester of these fixes revoked `SUPERUSER` from the role that had run `rowship upgrade`. The function then failed at each
 start of the agent. That failure is now logged, and replication continues. The same test class shows it.
 
-**Limit.** A dump from before `rowship upgrade` has no record. `ALTER DATABASE ... OWNER TO` lets its migration continue.
+**Limit.** A dump from before `rowship upgrade` has no record. `ALTER DATABASE ... OWNER TO` lets its migration continue. The case is
+`dump_from_before_upgrade`.

@@ -19,4 +19,5 @@ earlier releases understand it.
 **Cost.** A duplicate is an open conflict until its original arrives. A snapshot hands over only the net effect.
 
 **Open.** A dump on a standby can still lack outbox entries, because the primary cannot see its snapshot. That can make a false
-conflict, and no longer loses a retired office's rows.
+conflict, and no longer loses a retired office's rows. The case `dump_from_standby` shows it: one neighbor lacks the changes, and a
+later one replays them.

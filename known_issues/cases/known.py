@@ -59,6 +59,15 @@ def restore_data_directory(cluster, office, backup_directory):
     backup_directory.rename(cluster.get_data_directory(office))
 
 
+def restore_dump(cluster, office, dump):
+    """Restores the script dump into an empty database, and leaves the agent of office stopped."""
+    database = cluster.get_value(office, "SELECT current_database()")
+    stop_agent(cluster, office)
+    require_condition(lambda: not cluster.run_sql(office, "SELECT 1 FROM pg_replication_slots WHERE active"), "an inactive slot")
+    cluster.run_client_program("psql", cluster.urls[office]["admin_url"], "-X", "-d", "template1", "-v", "ON_ERROR_STOP=1",
+                               input_text=f"DROP DATABASE {database} WITH (FORCE); CREATE DATABASE {database};\n\\c {database}\n{dump}")
+
+
 def update_items(cluster, office, value, keys):
     """Commits one transaction for each key."""
     cluster.run_sql(office, *[f"UPDATE item SET value = '{value}' WHERE id = {key}" for key in keys])

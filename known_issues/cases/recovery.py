@@ -1,12 +1,15 @@
 """Cases for restores and recoveries."""
 
+import re
+import secrets
 import subprocess
 import sys
 
-from harness import DEPOT_A, ITEM_SCHEMA, assert_equal, assert_true, register_case, run_cases
+from harness import DEPOT_A, ITEM_SCHEMA, assert_equal, assert_true, find_free_ports, register_case, run_cases
 from known import (
-    HUB_A, THREE_OFFICES, TWO_OFFICES, SmallCluster, build_seed_sql, create_base_backup, destroy_office, get_item_value,
-    has_first_copy, poll_condition, require_condition, restore_data_directory, start_agent, stop_agent, update_items)
+    HUB_A, HUB_B, THREE_OFFICES, TWO_OFFICES, SmallCluster, build_seed_sql, create_base_backup, destroy_office, get_item_value,
+    has_first_copy, insert_padding, poll_condition, require_condition, restore_data_directory, restore_dump, start_agent, stop_agent,
+    update_items)
 
 LOSERS_QUERY = "SELECT losing_row->>'value' FROM rowship.conflict"
 
@@ -50,18 +53,24 @@ def edit_with_counter(cluster, counter, value, key):
     update_items(cluster, DEPOT_A, value, [key])
 
 
+def back_up_hub_and_depot(cluster):
+    """Returns the depot's next counter and the backups, and leaves both offices stopped."""
+    # An origin that survives a restart stands in for a resumed memory snapshot.
+    cluster.run_sql(DEPOT_A, "CREATE OR REPLACE FUNCTION rowship.get_origin() RETURNS bigint LANGUAGE plpgsql IMMUTABLE AS "
+                             f"'BEGIN RETURN {cluster.get_value(DEPOT_A, 'SELECT rowship.get_origin()', is_admin=True)}; END'", is_admin=True)
+    update_items(cluster, DEPOT_A, "shared", [3])
+    cluster.assert_converged()
+    counter = cluster.get_value(DEPOT_A, "SELECT last_value + 1 FROM rowship.change_counter", is_admin=True)
+    backups = {office: copy_data_directory(cluster, office, f"{office}-backup") for office in (DEPOT_A, HUB_A)}
+    return counter, backups
+
+
 @register_case
 def check_rollback_below_restored_hub():
     """An edit after a memory rollback is kept, although the hub has lost the first history too, and the head office has no sample."""
     with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(3)) as cluster:
         cluster.run_sql("head", "UPDATE rowship.retention SET recent_log_bytes = 0", is_admin=True)
-        # An origin that survives a restart stands in for a resumed memory snapshot.
-        cluster.run_sql(DEPOT_A, "CREATE OR REPLACE FUNCTION rowship.get_origin() RETURNS bigint LANGUAGE plpgsql IMMUTABLE AS "
-                                 f"'BEGIN RETURN {cluster.get_value(DEPOT_A, 'SELECT rowship.get_origin()', is_admin=True)}; END'", is_admin=True)
-        update_items(cluster, DEPOT_A, "shared", [3])
-        cluster.assert_converged()
-        counter = cluster.get_value(DEPOT_A, "SELECT last_value + 1 FROM rowship.change_counter", is_admin=True)
-        backups = {office: copy_data_directory(cluster, office, f"{office}-backup") for office in (DEPOT_A, HUB_A)}
+        counter, backups = back_up_hub_and_depot(cluster)
         edit_with_counter(cluster, counter, "first", 1)
         for office in backups:
             cluster.run_command("cluster", "start", office)
@@ -77,9 +86,88 @@ def check_rollback_below_restored_hub():
             cluster.run_command("cluster", "start", office)
         require_condition(lambda: get_item_value(cluster, HUB_A, 2) == "second", "the second edit at hub-1")
         start_agent(cluster, "head")
+        assert_second_edit_is_kept(cluster)
+
+
+@register_case
+def check_rollback_during_hub_catch_up():
+    """An edit after a memory rollback is kept, although it reaches a restored hub while that is receiving the first history."""
+    with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(3)) as cluster:
+        origin_definition = cluster.get_value(DEPOT_A, "SELECT pg_get_functiondef('rowship.get_origin'::regproc)")
+        counter, backups = back_up_hub_and_depot(cluster)
+        edit_with_counter(cluster, counter, secrets.token_hex(4 << 20), 1)
+        for office in backups:
+            cluster.run_command("cluster", "start", office)
+        # A hello has samples of the last three segments.
+        for index in range(3):
+            cluster.run_command("wait")
+            update_items(cluster, DEPOT_A, f"first {index}", [2])
+        update_items(cluster, "head", "later", [1])
         cluster.assert_converged()
-        assert_true(poll_condition(lambda: ("second",) in cluster.run_sql("head", LOSERS_QUERY + " UNION SELECT value FROM item WHERE id = 2"), 10),
-                    "the second edit is in neither the table nor the conflict log")
+        for office, backup_directory in backups.items():
+            restore_data_directory(cluster, office, backup_directory)
+        edit_with_counter(cluster, counter, "second", 1)
+        cluster.run_sql(DEPOT_A, origin_definition, is_admin=True)
+        cluster.slow_link(HUB_A, 0.5)
+        cluster.run_command("cluster", "start", HUB_A)
+        require_condition(lambda: get_item_value(cluster, HUB_A, 1) == "later", "the later edit at hub-1")
+        start_agent(cluster, DEPOT_A)
+        require_condition(lambda: not cluster.run_sql(HUB_A, "TABLE rowship.missing_base", is_admin=True), "the second edit at hub-1")
+        cluster.heal_link(HUB_A)
+        assert_second_edit_is_kept(cluster)
+
+
+def assert_second_edit_is_kept(cluster):
+    cluster.assert_converged()
+    assert_true(poll_condition(lambda: ("second",) in cluster.run_sql("head", LOSERS_QUERY + " UNION SELECT value FROM item"), 10),
+                "the second edit is in neither the table nor the conflict log")
+
+
+def start_standby(cluster, office):
+    """Adds the URL of a standby of office, without hot_standby_feedback, under the name `standby`."""
+    url, (port,) = cluster.urls[office]["admin_url"], find_free_ports(1)
+    directory = create_base_backup(cluster, office, "standby")
+    cluster.run_server_program("touch", directory / "standby.signal")
+    with open(directory / "postgresql.auto.conf", "a") as configuration_file:
+        configuration_file.write(f"port = {port}\nprimary_conninfo = '{url}'\n")
+    cluster.start_server(directory, cluster.postgres_bin)
+    cluster.urls["standby"] = {"admin_url": re.sub(r":\d+/", f":{port}/", url)}
+
+
+def dump_standby_across_truncation(cluster):
+    """Starts the agent of hub-1, which truncates the outbox between the snapshot of the returned dump and its locks."""
+    files_query = "SELECT array_agg(pg_relation_filenode('rowship.outbox_' || i)) FROM generate_series(0, 2) i"
+    with cluster.open_connection(HUB_A) as reader, cluster.open_connection("standby", is_admin=True) as exporter:
+        # Without this snapshot, the replay of pruning would cancel the standby's.
+        reader.cursor().execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM item")
+        cursor = exporter.cursor()
+        cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()")
+        files = cluster.get_value("standby", files_query, is_admin=True)
+        start_agent(cluster, HUB_A)
+        require_condition(lambda: cluster.get_value("standby", files_query, is_admin=True) != files, "the truncation of the outbox", 90)
+        return cluster.run_client_program("pg_dump", cluster.urls["standby"]["admin_url"], f"--snapshot={cursor.fetchone()[0]}")
+
+
+@register_case
+def check_dump_from_standby():
+    """Two consecutive edits of a row are no conflict after the restore of a standby's dump that lacks their outbox entries."""
+    with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(1)) as cluster:
+        cluster.cut_link(DEPOT_A)
+        stop_agent(cluster, HUB_A)
+        for value in ("first", "second"):
+            update_items(cluster, HUB_A, value, [1])
+        insert_padding(cluster, HUB_A)
+        start_standby(cluster, HUB_A)
+        dump = dump_standby_across_truncation(cluster)
+        require_condition(lambda: get_item_value(cluster, "head", 1) == "second", "both edits at head")
+        restore_dump(cluster, HUB_A, dump)
+        cluster.cut_link(HUB_A)
+        cluster.heal_link(DEPOT_A)
+        start_agent(cluster, HUB_A)
+        require_condition(lambda: get_item_value(cluster, DEPOT_A, 1) == "second", "the net effect at depot-1", 90)
+        cluster.heal_link(HUB_A)
+        cluster.run_command("wait", "--timeout", "90s")
+        cluster.assert_no_conflicts()
 
 
 @register_case
@@ -116,6 +204,23 @@ def check_head_older_than_children():
             cluster.run_command("office", "invite", HUB_A, "--id", "2", "--parent", "head")
             require_condition(lambda: get_item_value(cluster, "head", 1) == "later", "the later edit after a new invitation", 120)
             assert_true(False, "the head office got its edit back only after a new invitation")
+
+
+@register_case
+def check_retirement_after_disk_restore():
+    """A retired office's late edit does not replace a row, although the head office's whole disk is older than the retirement."""
+    with SmallCluster(("head", HUB_A, HUB_B), ITEM_SCHEMA, ["item"], build_seed_sql(1)) as cluster:
+        backup_directory = create_base_backup(cluster, "head", "backup")
+        stop_agent(cluster, HUB_B)
+        cluster.run_command("office", "retire", HUB_B, "--refuse-late-edits")
+        cluster.run_command("wait")
+        update_items(cluster, HUB_B, "late", [1])
+        stop_agent(cluster, HUB_A)
+        restore_data_directory(cluster, "head", backup_directory)
+        (cluster.directory / "head" / "tree.json").unlink(missing_ok=True)
+        cluster.run_command("cluster", "start", "head")
+        start_agent(cluster, HUB_B)
+        assert_true(not poll_condition(lambda: get_item_value(cluster, "head", 1) == "late", 20), "the late edit has replaced the row")
 
 
 def run_publication_at_child(is_child_offline):

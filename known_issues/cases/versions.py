@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 from harness import ITEM_SCHEMA, ROWSHIP, assert_equal, assert_exercised, register_case, run_cases
-from known import HUB_A, TWO_OFFICES, SmallCluster, build_seed_sql, has_first_copy, require_condition, stop_agent
+from known import HUB_A, TWO_OFFICES, SmallCluster, build_seed_sql, has_first_copy, require_condition, restore_dump, stop_agent
 
 # The upgrade tests extract this release.
 PREVIOUS_ROWSHIP = Path("target/release-0.2.0/bin/rowship").absolute()
@@ -70,6 +70,17 @@ def check_wait_with_unadopted_rows():
         assert_exercised(run_head_command(cluster, "wait", "--allow-unadopted", "--timeout", "90s").returncode == 0, "no convergence")
         assert_exercised(cluster.get_value(HUB_A, "SELECT count(*) FROM rowship.adopted_row", is_admin=True), "no row is set aside")
         assert_equal(run_head_command(cluster, "wait", "--timeout", "90s").returncode, 1, "the exit code of `wait`")
+
+
+@register_case
+def check_dump_from_before_upgrade():
+    """A migration creates a table after the restore of a dump of release 0.2.0 into an empty database."""
+    with create_previous_head(ITEM_SCHEMA, build_seed_sql(1)) as cluster:
+        restore_dump(cluster, "head", cluster.run_client_program("pg_dump", cluster.urls["head"]["admin_url"]))
+        upgrade_head(cluster)
+        assert_exercised(run_head_command(cluster, "wait", "--timeout", "90s").returncode == 0, "no convergence")
+        result = run_head_command(cluster, "schema", "apply", cluster.write_file("note.sql", "CREATE TABLE note (id int PRIMARY KEY)"))
+        assert_equal(result.returncode, 0, f"the exit code of `schema apply`, which printed {result.stderr!r}")
 
 
 def create_mixed_cluster(schema, tables):

@@ -2,7 +2,6 @@ package org.rowship.coordination.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.rowship.cluster.PortRange;
 import org.rowship.cluster.ProcessKind;
@@ -122,7 +122,12 @@ class OutdatedTreeIT {
             "--ca=" + original.resolve("ca"),
             "--schema=" + schema,
             "--directory=" + directory,
-            "--database=" + cluster.getOffice("head").getServer().getAdminUrl().replaceFirst("/\\w+(\\?|$)", "/rebuilt$1"))
+            "--database="
+                + cluster
+                    .getOffice("head")
+                    .getServer()
+                    .getAdminUrl()
+                    .replaceFirst("/\\w+(\\?|$)", "/rebuilt$1"))
         .assertSuccess();
     return OfficeDirectory.open(directory);
   }

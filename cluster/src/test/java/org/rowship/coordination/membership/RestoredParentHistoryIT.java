@@ -112,7 +112,8 @@ class RestoredParentHistoryIT {
       assertThat(
               cluster.queryStrings(
                   office,
-                  "SELECT losing_row ->> 'name' FROM rowship.conflict WHERE (row_key -> 'id')::int = ?", id))
+                  "SELECT losing_row ->> 'name' FROM rowship.conflict WHERE (row_key -> 'id')::int = ?",
+                  id))
           .containsOnly("second");
     }
   }

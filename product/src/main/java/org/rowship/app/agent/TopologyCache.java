@@ -71,7 +71,10 @@ final class TopologyCache implements Supplier<Topology> {
     updateTopology();
   }
 
-  /** Makes {@code peerId} a child if its lost row says so. Returns the reason to refuse it if that row has retired it, or else null. */
+  /**
+   * Makes {@code peerId} a child if its lost row says so. Returns the reason to refuse it if that
+   * row has retired it, or else null.
+   */
   synchronized @Nullable String recordDialer(int peerId) {
     Office peer = topology.findOffice(peerId);
     if (peer != null

@@ -1,6 +1,5 @@
 package org.rowship.app.setup;
 
-import org.rowship.coordination.membership.TreeFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.coordination.enrolment.SchemaTemplate;
+import org.rowship.coordination.membership.TreeFile;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;

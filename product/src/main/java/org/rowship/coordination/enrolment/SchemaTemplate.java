@@ -1,7 +1,5 @@
 package org.rowship.coordination.enrolment;
 
-import org.rowship.coordination.membership.OfficeTable;
-import org.rowship.coordination.membership.TreeFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.membership.OfficeTable;
+import org.rowship.coordination.membership.TreeFile;
 import org.rowship.coordination.migration.CreatedRelations;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
@@ -36,7 +36,8 @@ public record SchemaTemplate(
     Map<String, String> history,
     SchemaDescription description,
     @Nullable SchemaDescription initialDescription,
-    @Nullable SchemaDump dump, @Nullable List<TreeFile.Row> retirements) {
+    @Nullable SchemaDump dump,
+    @Nullable List<TreeFile.Row> retirements) {
   private static final String INITIAL_DESCRIPTION_FILE = "initial-schema.json";
   private static final String MIGRATION_TABLE = "rowship.migration";
   private static final List<String> HISTORY_TABLES =
@@ -79,7 +80,9 @@ public record SchemaTemplate(
               ? description
               : readInitialDescription(office.getPath()),
           includesDump ? SchemaDump.read(office.getDatabase(), connection) : null,
- OfficeTable.readStampedRows(connection).stream().filter(row -> row.office().retired()).toList());
+          OfficeTable.readStampedRows(connection).stream()
+              .filter(row -> row.office().retired())
+              .toList());
     }
   }
 

@@ -105,7 +105,8 @@ public final class HistoryGuard implements HistoryCheck {
     VersionVector claimed = hello.logged().filterOffice(officeId);
     pendingSamples.recordHello(peerId, hello);
     List<History.Sample> forwarded = PendingSamples.findForwardedSamples(hello, officeId);
-    VersionVector running = claimed.union(HistorySamples.collectIds(forwarded)).filterOrigin(origin);
+    VersionVector running =
+        claimed.union(HistorySamples.collectIds(forwarded)).filterOrigin(origin);
     if (!log.getLogged().containsAll(running)) {
       // A snapshot transfer includes rows that are not captured yet.
       replication.captureCommitted().get();
@@ -121,7 +122,9 @@ public final class HistoryGuard implements HistoryCheck {
         hello.history().samples().stream().filter(sample -> !forwarded.contains(sample)).toList(),
         pool.call(connection -> SampleArchive.readSamples(connection, officeId)),
         mark);
-    if (!log.getLogged().containsAll(running) || proof.isContradicted() || contradictsLog(forwarded, mark)) {
+    if (!log.getLogged().containsAll(running)
+        || proof.isContradicted()
+        || contradictsLog(forwarded, mark)) {
       haltOffice(
           Halt.Kind.ROLLBACK,
           "office "
@@ -178,9 +181,10 @@ public final class HistoryGuard implements HistoryCheck {
             .subtract(log.getLogStart())
             .subtract(mark.versionVector());
     List<History.Sample> own =
-        new RelayedHistory(log, pool, samples).readLoggedSamples(officeId, ids, mark).stream()
-            .filter(History.Sample::hasEditTime)
-            .toList();
+        new RelayedHistory(log, pool, samples)
+            .readLoggedSamples(officeId, ids, mark).stream()
+                .filter(History.Sample::hasEditTime)
+                .toList();
     return !HistorySamples.findContradictedOrigins(forwarded, own).isEmpty();
   }
 

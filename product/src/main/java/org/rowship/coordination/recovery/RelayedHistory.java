@@ -49,8 +49,7 @@ record RelayedHistory(SegmentLog log, ConnectionPool pool, SampleSelector select
         HistorySamples.findContradictedOrigins(samples, localSamples)::contains);
   }
 
-  List<Sample> readLoggedSamples(int channel, VersionVector ids, Mark mark)
-      throws SQLException {
+  List<Sample> readLoggedSamples(int channel, VersionVector ids, Mark mark) throws SQLException {
     List<Sample> samples = new ArrayList<>();
     VersionVector remaining = ids;
     ChannelCursor cursor = new ChannelCursor(log, channel, mark.getPosition(channel));
