@@ -18,7 +18,7 @@ violation. The job wrote its replacement like any update.
   0.2.0 or no first copy.
 - The retry delay of a rejected batch grows with its size, up to a minute. A set-aside cancels it.
 
-**Limit.** Another office whose trigger refuses every update of the row refuses the replacement too.
+**Limit.** Another office whose trigger refuses every update of the row refuses the replacement too. The case is `two_offices_refuse_update`.
 
 **Tests.** `SetAsideTriggerIT`, `ApplySchedulerTest.largeRejectedBatchIsRetriedRarelyUntilItsDelayIsCancelled`.
 

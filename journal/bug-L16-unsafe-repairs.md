@@ -19,7 +19,7 @@ would be delivered again. Comparing the values too: that misses a statement that
 **Cost.** `verify --repair` without `--source` scans each table twice. Anti-entropy delivers a lost insert in a second pass over its
 table. If two neighbors have each lost another seeded row, that looks like a changed key, and it only warns.
 
-**Limit.** Once the old key is edited or deleted elsewhere, nothing distinguishes the moved row from a lost insert.
+**Limit.** Once the old key is edited or deleted elsewhere, nothing distinguishes the moved row from a lost insert. The case is `changed_key_spreads`.
 
 ## Swapped keys
 

@@ -19,7 +19,7 @@
 transaction for over 20 s also gives the warning.
 
 **Remainder.** If every compared office has either deleted a resolved loser or not yet applied it, nothing links its predecessor
-to a change in transit, and the row is reported until the loser arrives.
+to a change in transit, and the row is reported until the loser arrives. The case is `deleted_loser_in_transit`, which deletes the loser as retention would.
 
 **The exit code.** An agent of 0.1.0 has no request that describes its schema, and `verify` has no connection to its database. So
 `verify` exits with 1 and names the remedy. `UpgradeIT` requires that, and that no row differs. The cost is that `verify` fails until
