@@ -239,6 +239,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W104](bug-W104-uninstall-resets-sequences.md): `uninstall` and `table remove` set sequences back.
 - [W142](bug-W142-copied-standby-check.md): `LIKE` copied the standby guard, which blocked `uninstall`.
 - [W160](bug-W160-unnamed-key-trigger.md): the cause of a blocked channel omitted a trigger that modifies the key.
+- [W220](bug-W220-mixed-type-foreign-key.md): a foreign key between different types gave false orphans, in quadratic time.
 - [T1](bug-T1-quadratic-collisions.md): collisions took quadratic time.
 - [T2](bug-T2-migration-waits.md): a migration waited 5 minutes for changes that could not arrive.
 - [T3](bug-T3-subtransaction-spills.md): an import with savepoints stopped capture on PostgreSQL 15.

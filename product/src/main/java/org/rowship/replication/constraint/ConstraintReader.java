@@ -27,6 +27,10 @@ final class ConstraintReader {
   private static final String COLLATION =
       "coalesce((SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = #), '')";
 
+  /** Without the cast, an operator's name can select another operator than a foreign key's. */
+  private static final String OPERAND_CAST =
+      "coalesce((SELECT '::' || format_type(oid, -1) FROM pg_type WHERE oid = %s AND oid <> %s AND typtype <> 'p'), '')";
+
   /**
    * A unique index compares with the equality of its B-tree operator class, which is strategy 3. A
    * domain does not match {@code anyenum}; CASE has its base type, and the planner removes it. An
@@ -63,8 +67,9 @@ final class ConstraintReader {
       FROM pg_constraint k JOIN rowship.replicated_table child ON child.relation IN (k.conrelid, pg_partition_root(k.conrelid))
         LEFT JOIN rowship.replicated_table parent ON parent.relation IN (k.confrelid, pg_partition_root(k.confrelid)),
         LATERAL (SELECT array_agg(c.attname::text ORDER BY n), array_agg(p.attname::text ORDER BY n),
-            array_agg(format_type(p.atttypid, -1) ORDER BY n), array_agg(%s ORDER BY n), array_agg(%s ORDER BY n)
-          FROM generate_subscripts(k.conkey, 1) n
+            array_agg(format_type(p.atttypid, -1) ORDER BY n), array_agg(%s ORDER BY n), array_agg(%s ORDER BY n),
+            array_agg(%s ORDER BY n), array_agg(%s ORDER BY n)
+          FROM generate_subscripts(k.conkey, 1) n JOIN pg_operator o ON o.oid = k.conpfeqop[n]
             JOIN pg_attribute c ON c.attrelid = k.conrelid AND c.attnum = k.conkey[n]
             JOIN pg_attribute p ON p.attrelid = k.confrelid AND p.attnum = k.confkey[n]) r
       WHERE k.contype = 'f' AND k.conparentid = 0 AND to_jsonb(k.*) ->> 'conenforced' IS DISTINCT FROM 'false'
@@ -72,7 +77,10 @@ final class ConstraintReader {
         AND has_schema_privilege((SELECT relnamespace FROM pg_class WHERE oid = k.confrelid), 'USAGE')
       """
           .formatted(
-              OPERATOR.replace("#", "k.conpfeqop[n]"), COLLATION.replace("#", "p.attcollation"));
+              OPERATOR.replace("#", "k.conpfeqop[n]"),
+              COLLATION.replace("#", "p.attcollation"),
+              OPERAND_CAST.formatted("o.oprleft", "p.atttypid"),
+              OPERAND_CAST.formatted("o.oprright", "c.atttypid"));
 
   private static final String COLUMNS =
       """
@@ -174,7 +182,9 @@ final class ConstraintReader {
               Sql.quoteIdentifier(readStrings(row, 7)[index]),
               readStrings(row, 8)[index],
               readStrings(row, 9)[index],
-              readStrings(row, 10)[index]));
+              readStrings(row, 10)[index],
+              readStrings(row, 11)[index],
+              readStrings(row, 12)[index]));
     }
     return new ForeignKey(
         row.getString(1),

@@ -72,9 +72,18 @@ record TableConstraints(
       String parentColumn,
       String parentType,
       String operator,
-      String collation) {
+      String collation,
+      String parentCast,
+      String childCast) {
     String getComparison(String parentValue) {
-      return parentValue + collation + " " + operator + " t." + childColumn;
+      return parentValue
+          + parentCast
+          + collation
+          + " "
+          + operator
+          + " t."
+          + childColumn
+          + childCast;
     }
   }
 

@@ -1,0 +1,63 @@
+package org.rowship.replication.constraint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
+import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
+import static org.rowship.testing.ServerStatistics.readHeadCounter;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.operations.conflict.ConcurrentEdits;
+import org.rowship.testing.TestCluster;
+
+/** The orphan check compares like PostgreSQL if a foreign key's columns have different types. */
+class MixedTypeReferenceIT {
+  private static final String ORPHAN_IDS =
+      "SELECT row_key ->> 'id' FROM rowship.conflict WHERE table_name = '%s' ORDER BY 1";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+              ConcurrentEdits.OFFICES,
+              "carrier: {}\ntruck: {}\nslot: {}\nvisit: {}\ncustomer: {}\nshipment: {}",
+              """
+              CREATE TABLE carrier (id int PRIMARY KEY, code char(8) UNIQUE);
+              CREATE TABLE truck (id int PRIMARY KEY, code text REFERENCES carrier (code));
+              CREATE TABLE slot (starts_at timestamptz PRIMARY KEY);
+              CREATE TABLE visit (id int PRIMARY KEY, starts_at timestamp REFERENCES slot);
+              CREATE TABLE customer (code varchar(8) PRIMARY KEY);
+              CREATE TABLE shipment (id int PRIMARY KEY, code char(8) REFERENCES customer)
+              """)
+          .withPostgresSetting("timezone", "Europe/Berlin");
+
+  @Test
+  void reportsOnlyThePaddedReferenceWhoseParentIsDeleted() throws Exception {
+    cluster.execute("head", "INSERT INTO carrier VALUES (1, 'kept'), (2, 'gone')");
+    editConcurrently(
+        cluster,
+        "INSERT INTO truck VALUES (1, 'kept    '), (2, 'gone    ')",
+        "DELETE FROM carrier WHERE id = 2");
+    assertEverywhere(cluster, ORPHAN_IDS.formatted("truck"), "2");
+  }
+
+  @Test
+  void comparesTimestampsInTheDatabasesTimeZone() throws Exception {
+    cluster.execute(
+        "depot",
+        "SET timezone = 'Europe/Berlin'; INSERT INTO slot VALUES ('2027-01-01 09:00'); INSERT INTO visit VALUES (1, '2027-01-01 09:00')");
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, ORPHAN_IDS.formatted("visit"));
+  }
+
+  @Test
+  void probesTheParentsIndex() throws Exception {
+    cluster.execute(
+        "depot",
+        "INSERT INTO customer SELECT generate_series(1, 3000); INSERT INTO shipment SELECT code::int, code FROM customer");
+    assertThat(
+            readHeadCounter(
+                cluster,
+                "SELECT seq_tup_read + idx_tup_read FROM pg_stat_user_tables JOIN pg_stat_user_indexes USING (relid) WHERE indexrelname = 'customer_pkey'"))
+        .isLessThan(500_000);
+  }
+}
