@@ -14,6 +14,9 @@ The same filter dropped the edits of an added table that the parent did not know
 the columns that it discards in `rowship.earlier_shape`, which a joining office receives. With those, `LateValues` decodes each change that
 the head office had not seen, and saves it in the apply transaction, at the origin's parent and at the head office.
 
+**Corrections.** The first version recognized a removed table by its ID, which 0.2.0 does not record, so such a handover never ended. The
+case `late_value_after_upgrade` showed that. `MigrationIT` showed one value listed for each edit of its row, so the view now groups them.
+
 **Rejected.** Saving in the handover misses a change that is logged before the migration and applied after it, and does not fix
 [L10](bug-L10-dropped-loser-values.md). Saving at every office writes 40 copies in a network of 40.
 

@@ -238,7 +238,10 @@ def run_publication_at_child(is_child_offline):
         if is_child_offline:
             cluster.cut_link(DEPOT_A)
         restore_data_directory(cluster, HUB_A, backup_directory)
+        # The cut connection would deliver the publication after the heal.
+        stop_agent(cluster, "head")
         cluster.heal_link(HUB_A)
+        start_agent(cluster, "head")
         cluster.run_command("cluster", "start", HUB_A)
         require_condition(lambda: cluster.run_sql(HUB_A, "SELECT 1 FROM rowship.migration WHERE applied_at IS NOT NULL", is_admin=True),
                           "the repeated `table add` at hub-1", 120)

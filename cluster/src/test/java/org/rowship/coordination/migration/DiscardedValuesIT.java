@@ -157,6 +157,11 @@ final class DiscardedValuesIT {
         DELETE FROM note; INSERT INTO note VALUES (102, '{high}', 1.50);
         INSERT INTO parcel (id, f) VALUES (103, 'late')""");
     cluster.runCommand("table", "remove", "note", "--allow-offline").assertSuccess();
+    waitUntilMigrated("hub-1");
+    // Format 2 records only a removed table's schema version, not its ID.
+    cluster.executeAsAdmin(
+        "hub-1",
+        "DELETE FROM rowship.earlier_shape WHERE step IS NULL AND discarded_columns IS NULL");
     cluster
         .applyMigration("DROP TABLE note; DROP TYPE priority; ALTER TABLE parcel DROP f")
         .assertSuccess();

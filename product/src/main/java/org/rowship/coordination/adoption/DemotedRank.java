@@ -35,7 +35,7 @@ public final class DemotedRank {
     Map<RowKey, Stamp> storedStamps = new HashMap<>();
     for (List<Change> group : Change.groupByTable(demoted)) {
       int tableId = group.get(0).key().tableId();
-      if (catalog.isRemoved(tableId)) {
+      if (catalog.isRemoved(group.get(0))) {
         continue;
       }
       SchemaVersion schemaVersion = catalog.getTable(tableId).schemaVersion();

@@ -284,7 +284,7 @@ public final class LateEditSession implements LinkListener {
     Catalog catalog = local.catalogs().get();
     List<Change> demotedChanges =
         changes.stream()
-            .filter(change -> isUserTable(catalog, change.key().tableId()))
+            .filter(change -> isUserTable(catalog, change))
             .map(order::dateAfterBase)
             .map(
                 change ->
@@ -298,9 +298,13 @@ public final class LateEditSession implements LinkListener {
   }
 
   /** Includes a removed table, whose changes reach {@code rowship.discarded_value} when applied. */
-  private static boolean isUserTable(Catalog catalog, int tableId) {
+  private static boolean isUserTable(Catalog catalog, Change change) {
+    int tableId = change.key().tableId();
     Table table = catalog.findTable(tableId);
-    if (table == null && !catalog.isRemoved(tableId)) {
+    if (table == null && change.isLink()) {
+      // It has no values, and no schema version by which format 2 would recognize the removal.
+      return false;
+    } else if (table == null && !catalog.isRemoved(change)) {
       throw new LinkException(
           "a late edit is for table ID " + tableId + ", whose migration has not run here yet");
     }

@@ -85,8 +85,9 @@ public final class Catalog {
     return history.groupByDiscardedColumns(changes);
   }
 
-  public boolean isRemoved(int tableId) {
-    return history.isRemoved(tableId);
+  /** Returns whether a migration has removed the table of {@code change}. */
+  public boolean isRemoved(Change change) {
+    return history.upgradeChange(change) == null;
   }
 
   public @Nullable Table findTable(int tableId) {

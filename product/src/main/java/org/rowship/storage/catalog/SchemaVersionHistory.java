@@ -102,10 +102,6 @@ public final class SchemaVersionHistory {
     return changesByColumns;
   }
 
-  boolean isRemoved(int tableId) {
-    return removedSchemaVersionIds.contains(tableId);
-  }
-
   boolean isEmpty() {
     return stepsBySchemaVersionId.isEmpty() && removedSchemaVersionIds.isEmpty();
   }
@@ -122,7 +118,7 @@ public final class SchemaVersionHistory {
       upgraded = step.convertChange(upgraded);
     }
     return removedSchemaVersionIds.contains(upgraded.schemaVersionId())
-            || isRemoved(change.key().tableId())
+            || removedSchemaVersionIds.contains(change.key().tableId())
         ? null
         : upgraded;
   }
