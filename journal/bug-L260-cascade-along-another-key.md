@@ -15,4 +15,5 @@ after a dropped constraint. Column numbers were the other option, but they diffe
 **Test.** `FixScriptIT`.
 
 **Cost.** Not measured for this change. The tester measured the catalog query for each row, which this fix keeps: with two such
-triggers, an update of 20,000 parents took 4.8 s, against 0.42 s in 0.2.0, on a busy machine.
+triggers, an update of 20,000 parents took 4.8 s, against 0.42 s in 0.2.0, on a busy machine. That is open as T260. A `WHEN` clause
+would skip most calls, but PostgreSQL then refuses a change of the column's type.

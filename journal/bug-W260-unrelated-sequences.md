@@ -5,10 +5,15 @@ values into an `int` failed, and `lpad` silently cut them to one repeated receip
 
 | Trigger | Cause | Fix |
 |---|---|---|
-| A trigger sets `NEW.id` from one sequence and another column from a second | Both names in the function's text counted as proof of a use | `find_assigned_columns` follows assignments and variables from the sequence to the columns. A sequence that reaches only other columns is not guessed either |
+| A trigger sets `NEW.id` from one sequence and another column from a second | Both names in the function's text counted as proof of a use | `find_assigned_columns` follows assignments and variables from the sequence to the columns. A sequence that reaches only other columns is not guessed for a key that a trigger sets |
 | A key `(shipment_id, id)` and any sequence that no column names | Set-up guessed that each such sequence feeds `id` | Beside a key column that can keep the offices apart, only a name or a trigger counts |
 
-Set-up still guesses for a key `(id, day)`, as 0.2.0 does for `id` alone, and takes `hibernate_sequence` for a source of keys.
-Without a range, their keys would collide. The comment `rowship: local` excludes a sequence.
+The tester of this fix broke its first version both ways. It followed a value through any expression, a reused variable and an
+`INTO` list, and so renumbered local counters. It also stopped guessing a key's sequence that a trigger used for a revision too,
+or that had the table's name in the singular. It now follows only unchanged copies, and those two guesses are back.
 
-**Test.** `SequenceRangeIT`, with six forms of the assignment. **Cost.** Not measured: one more scan of the triggers' text.
+**Open as W262.** The catalog does not show which sequence an application calls. Set-up still guesses for a key `(id, day)`, as
+0.2.0 does for `id` alone, and takes `hibernate_sequence` for a source of keys. Without a range their keys would collide, which is
+worse than a failing insert. Beside another key column, it misses a sequence with an unrelated name, as 0.2.0 does.
+
+**Test.** `SequenceRangeIT`. **Cost.** Not measured: one more scan of the triggers' text.

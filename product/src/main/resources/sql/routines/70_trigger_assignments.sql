@@ -1,17 +1,20 @@
--- Returns the columns of NEW, in lower case, that a PL/pgSQL source sets from a sequence, also through variables.
+-- Returns the columns of NEW, in lower case, that a PL/pgSQL source sets from a sequence.
+-- It follows only unchanged copies of a variable that is assigned once, and no INTO with several targets.
 CREATE OR REPLACE FUNCTION rowship.find_assigned_columns(source text, sequence_name name) RETURNS SETOF text
 LANGUAGE sql IMMUTABLE ROWS 1 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
   WITH RECURSIVE assignment AS (
-    SELECT coalesce(parts[2], code) AS expression, target
+    SELECT coalesce(parts[2], code) AS expression, target, count(*) OVER (PARTITION BY target) = 1 AS is_assigned_once
     FROM string_to_table(regexp_replace(replace(lower(source), '"', ''), '(''[^'']*'')|--[^\n]*|/\*(?:[^*]|\*(?!/))*\*/', ' \1', 'g'), ';') code,
       -- The target is the first word of an assignment, or of a declaration with a value.
       regexp_match(code, '(?:^|\m(?:declare|begin|then|else|loop)\M)\s*'
         '(?!(?:declare|begin|if|elsif|elseif|else|case|when|exception|loop|while|for|foreach|select)\M)'
         '([\w.]+)[\w\s.%(),]*(?::?=|\mdefault\M)(.*)') parts,
-      regexp_split_to_table(coalesce(substring(code FROM '\minto\s+(?:strict\s+)?([\w.]+(?:\s*,\s*[\w.]+)*)'), parts[1]), '\s*,\s*') target),
-  assigned (target) AS (
-    SELECT target FROM assignment WHERE strpos(replace(expression, '.', ''''), '''' || lower(sequence_name) || '''') > 0
+      coalesce(substring(code FROM '\minto\s+(?:strict\s+)?([\w.]+(?:\s*,)?)'), parts[1]) target
+    WHERE target !~ ','),
+  assigned (target, is_assigned_once) AS (
+    SELECT target, is_assigned_once FROM assignment WHERE strpos(replace(expression, '.', ''''), '''' || lower(sequence_name) || '''') > 0
     UNION
-    SELECT a.target FROM assigned JOIN assignment a ON assigned.target = ANY (regexp_split_to_array(expression, '[^\w.]+')))
+    SELECT a.target, a.is_assigned_once FROM assigned JOIN assignment a
+      ON assigned.is_assigned_once AND assigned.target = substring(expression FROM '^\s*(?:coalesce\s*\([\w.]+,\s*)?([\w.]+)\)?(?:::\w+)?\s*$'))
   SELECT substr(target, 5) FROM assigned WHERE starts_with(target, 'new.');
 $$;

@@ -96,8 +96,11 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
         OR lower(s.relname) IN (lower(u.relname || '_' || attname || '_seq'), 'hibernate_sequence')
         OR lower(s.relname) = lower(u.relname || '_seq') AND seqincrement > 1))
       AND (SELECT typcategory IN ('N', 'S') FROM pg_type t WHERE t.oid = type) AND s.oid NOT IN (SELECT oid FROM link)
-      AND (is_bound OR is_identifier AND (s.relname = 'hibernate_sequence' OR s.oid NOT IN (SELECT oid FROM trigger_link)
-        AND (is_named OR rowship.is_qualified_number(attrelid, attnum) IS NOT TRUE))))
+      AND (is_bound OR is_identifier AND (s.relname = 'hibernate_sequence'
+        -- Triggers can show both another use of the sequence and another source of the column.
+        OR (s.oid NOT IN (SELECT oid FROM trigger_link) OR (attrelid, lower(attname)) NOT IN (SELECT relation, column_name FROM trigger_link))
+          AND (is_named OR rowship.is_qualified_number(attrelid, attnum) IS NOT TRUE
+            OR lower(s.relname) ~ '(^|_)(id|generator)(_|$)' OR strpos(lower(s.relname), regexp_replace(lower(u.relname), '(?<=.)s$', '')) > 0))))
   SELECT oid, attrelid, attname, is_unbounded AND (type = ANY ('{int2,int4,int8}'::regtype[]) OR type = 'text'::regtype AND EXISTS (
     -- A cast or a prefix keeps all digits, unlike lpad or to_char.
     SELECT FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum

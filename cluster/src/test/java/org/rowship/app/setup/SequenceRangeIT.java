@@ -34,6 +34,12 @@ final class SequenceRangeIT {
       CREATE SEQUENCE scan_seq; CREATE TABLE scan (id bigint, day int, PRIMARY KEY (id, day));
       """;
 
+  private static final String BILL_TRIGGER =
+      """
+      CREATE FUNCTION set_numbers() RETURNS trigger LANGUAGE plpgsql AS $$ %s RETURN NEW; END $$;
+      CREATE TRIGGER set_numbers BEFORE INSERT ON bill FOR EACH ROW EXECUTE FUNCTION set_numbers()
+      """;
+
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
@@ -253,15 +259,39 @@ final class SequenceRangeIT {
   void assignsRangeOnlyToTheSequenceThatATriggerPassesToTheKey(String body) throws Exception {
     assertThat(
             listKeySequences(
-                """
-                CREATE TABLE bill (id bigint PRIMARY KEY, receipt text); CREATE SEQUENCE number_seq; %s
-                CREATE FUNCTION set_numbers() RETURNS trigger LANGUAGE plpgsql AS $$ %s RETURN NEW; END $$;
-                CREATE TRIGGER set_numbers BEFORE INSERT ON bill FOR EACH ROW EXECUTE FUNCTION set_numbers()
-                """
-                    .formatted(
-                        body.contains("bill_number_seq") ? "CREATE SEQUENCE bill_number_seq;" : "",
-                        body)))
+"CREATE TABLE bill (id bigint PRIMARY KEY, receipt text); CREATE SEQUENCE number_seq;" + (body.contains("bill_number_seq") ? "CREATE SEQUENCE bill_number_seq;" : "") + BILL_TRIGGER.formatted(body)))
         .containsExactly("number_seq");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n := nextval('receipt_counter'); NEW.number := ('2027' || lpad(n::text, 6, '0'))::bigint;",
+        "SELECT nextval('key_counter'), nextval('receipt_counter') INTO NEW.id, NEW.ticket;",
+        "n := nextval('key_counter'); NEW.id := n; n := nextval('receipt_counter'); NEW.ticket := n;"
+      })
+  void assignsNoRangeToACounterThatReachesNoKeyUnchanged(String statements) throws Exception {
+    assertThat(
+            listKeySequences(
+                """
+                CREATE SEQUENCE receipt_counter; CREATE SEQUENCE key_counter;
+                CREATE TABLE bill (id bigint PRIMARY KEY DEFAULT nextval('key_counter'), depot text, number bigint, ticket int, UNIQUE (depot, number));
+                """
+                    + BILL_TRIGGER.formatted("DECLARE n bigint; BEGIN " + statements)))
+        .containsExactly("key_counter");
+  }
+
+  @Test
+  void guessesTheSequenceOfAKeyThatTheApplicationSupplies() throws Exception {
+    assertThat(
+            listKeySequences(
+                "CREATE SEQUENCE global_seq; CREATE TABLE bill (id bigint PRIMARY KEY, revision bigint);"
+                    + BILL_TRIGGER.formatted("BEGIN NEW.revision := nextval('global_seq');")))
+        .containsExactly("global_seq");
+    assertThat(
+            listKeySequences(
+                "CREATE SEQUENCE order_id_seq; CREATE SEQUENCE seq_order; CREATE TABLE orders (tenant int, id bigint, PRIMARY KEY (tenant, id))"))
+        .containsExactlyInAnyOrder("order_id_seq", "seq_order");
   }
 
   @Test
