@@ -23,8 +23,8 @@
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Each class of real-process tests runs a cluster, so one for every four cores. -->
-    <it.forkCount>0.25C</it.forkCount>
+    <!-- Each class of real-process tests runs a cluster, so one for about three cores. -->
+    <it.forkCount>0.32C</it.forkCount>
     <jackson.version>2.23.0</jackson.version>
     <netty.version>4.2.21.Final</netty.version>
   </properties>

@@ -259,7 +259,9 @@ final class SequenceRangeIT {
   void assignsRangeOnlyToTheSequenceThatATriggerPassesToTheKey(String body) throws Exception {
     assertThat(
             listKeySequences(
-"CREATE TABLE bill (id bigint PRIMARY KEY, receipt text); CREATE SEQUENCE number_seq;" + (body.contains("bill_number_seq") ? "CREATE SEQUENCE bill_number_seq;" : "") + BILL_TRIGGER.formatted(body)))
+                "CREATE TABLE bill (id bigint PRIMARY KEY, receipt text); CREATE SEQUENCE number_seq;"
+                    + (body.contains("bill_number_seq") ? "CREATE SEQUENCE bill_number_seq;" : "")
+                    + BILL_TRIGGER.formatted(body)))
         .containsExactly("number_seq");
   }
 

@@ -1,0 +1,44 @@
+"""Schemas whose sequences or foreign keys depend on what the catalog does not show."""
+
+import sys
+
+from harness import Cluster, assert_equal, register_case, run_cases
+
+
+@register_case
+def check_hibernate_sequence_of_local_table():
+    """A local table's integer key from hibernate_sequence works beside a replicated bigserial key."""
+    schema = "CREATE TABLE shipment (id bigserial PRIMARY KEY); CREATE SEQUENCE hibernate_sequence; CREATE TABLE revision (id int PRIMARY KEY)"
+    with Cluster(schema, ["shipment"]) as cluster:
+        assert_equal(cluster.try_sql("head", "INSERT INTO revision VALUES (nextval('hibernate_sequence'))"), None, "insert error")
+
+
+@register_case
+def check_cascade_catalog_queries():
+    """An update that changes no key does not query the catalog for each row."""
+    schema = """CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE port (id int PRIMARY KEY, name text);
+        CREATE TABLE route (port_id int REFERENCES port ON UPDATE CASCADE)"""
+    with Cluster(schema, ["item"]) as cluster:
+        script = cluster.root / "fix.sql"
+        cluster.run_command("table", "add", "port", "--fix-script", script, check=False)
+        cluster.run_command("schema", "apply", script)
+        cluster.run_sql("head", "INSERT INTO port SELECT generate_series(1, 1000)")
+        scan_count = cluster.get_value(
+            "head", "UPDATE port SET name = 'a'; SELECT seq_scan + idx_scan FROM pg_stat_xact_sys_tables WHERE relname = 'pg_constraint'")
+        assert_equal(scan_count < 1000, True, f"{scan_count} scans of pg_constraint < 1000 rows")
+
+
+@register_case
+def check_timestamp_reference_in_another_time_zone():
+    """A timestamp that references a timestamptz in its writer's time zone is no orphan."""
+    schema = """CREATE TABLE departure (departs_at timestamptz PRIMARY KEY);
+        CREATE TABLE booking (id int PRIMARY KEY, departs_at timestamp REFERENCES departure)"""
+    with Cluster(schema, ["departure", "booking"]) as cluster:
+        cluster.run_sql("head", """SET TimeZone = 'Pacific/Chatham';
+            INSERT INTO departure VALUES ('2027-01-01 12:00'); INSERT INTO booking VALUES (1, '2027-01-01 12:00')""")
+        cluster.assert_converged()
+        cluster.assert_no_conflicts()
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases(sys.argv[1:]))
