@@ -188,6 +188,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [X150](bug-X150-conflict-column.md): the changelog omitted a new column of `rowship.conflict`.
 - [C33](bug-C33-upgrade-of-restored-dump.md): a restored dump of 0.2.0 could not be upgraded.
 - [C130](bug-C130-operator-class-collision.md): a collision under another type's operator class blocked both channels.
+- [C250](bug-C250-failed-transfers.md): a failed token transfer was reported as a lock, and blocked other revocations.
 - [W1](bug-W1-trigger-reads-stale-row.md): a replica trigger read stale rows.
 - [W2](bug-W2-merge-hides-row.md): a merge in place hid an existing row from writers.
 - [W3](bug-W3-false-receipts.md): receipts confirmed what the destination lacked, and denied what it had.

@@ -23,3 +23,4 @@ unchanged table of 200,000, instead of 393,852; the remaining reader was not ide
 **Test.** `SnapshotSenderTest`.
 
 **Still open.** The neighbors wait for the hub's merge. Relaying small snapshots while they arrive was not tried.
+The case `snapshot_behind_hub_merge` blocks that merge with a lock: the depot gets a snapshot of 200,000 rows meanwhile, but not one of 20,000.

@@ -15,6 +15,7 @@ CAUSE_PATTERNS = {
     "holder_suspended": r"it is at (\S+), whose tokens are suspended",
     "requester_suspended": r"the tokens of (\S+) are suspended",
     "row_locked": r"at its holder (\S+) has locked the row",
+    "transfer_failed": r"its transfer fails at (\S+),",
     "table_locked": r"has locked the table exclusively",
     "queued": r"it is at (\S+), which has not finished its turn",
     "pending": r"its request is pending at (\S+)",

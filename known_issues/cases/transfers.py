@@ -11,7 +11,7 @@ from pathlib import Path
 from harness import (
     ITEM_SCHEMA, ScenarioNotExercised, assert_equal, assert_exercised, assert_true, register_case, run_cases, run_writers,
     wait_until)
-from known import HUB_A, TWO_OFFICES, SmallCluster, build_seed_sql, require_condition, start_agent, stop_agent
+from known import DEPOT_A, HUB_A, THREE_OFFICES, TWO_OFFICES, SmallCluster, build_seed_sql, require_condition, start_agent, stop_agent
 
 MISSING_CONFLICTS_SQL = """
 CREATE TABLE local_edit (id bigint);
@@ -104,6 +104,32 @@ def check_merge_fills_unseen_disk():
 def check_merge_fills_unseen_disk_control():
     """The same with `df`."""
     run_merge_on_small_disk(has_df=True)
+
+
+def run_snapshot_behind_hub_merge(row_count):
+    with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(1)) as cluster, cluster.open_connection(HUB_A) as session:
+        cluster.assert_converged()
+        stop_agent(cluster, HUB_A)
+        raise_log_start(cluster, f"INSERT INTO item SELECT 1 + g, 'new' FROM generate_series(1, {row_count}) g; ANALYZE item")
+        session.cursor().execute("BEGIN; LOCK TABLE item IN SHARE MODE")
+        start_agent(cluster, HUB_A)
+        require_condition(
+            lambda: cluster.get_value(HUB_A, "SELECT count(*) FROM pg_locks WHERE relation = 'item'::regclass AND NOT granted"),
+            "the merge at hub-1", 90)
+        wait_until(lambda: cluster.get_value(DEPOT_A, "SELECT count(*) FROM item WHERE value = 'new'") == row_count,
+                   f"{row_count} rows at depot-1, while a lock blocks the merge at hub-1", 30)
+
+
+@register_case
+def check_snapshot_behind_hub_merge():
+    """A depot gets a snapshot of 20,000 rows before its hub has merged it."""
+    run_snapshot_behind_hub_merge(20_000)
+
+
+@register_case
+def check_snapshot_behind_hub_merge_control():
+    """The same with 200,000 rows."""
+    run_snapshot_behind_hub_merge(200_000)
 
 
 if __name__ == "__main__":

@@ -30,6 +30,7 @@ class TokenTimeoutsTest(unittest.TestCase):
             HOLDER_SUSPENDED: ("holder_suspended", "depot-2"),
             "the tokens of depot-1 are suspended since its database started": ("requester_suspended", "depot-1"),
             "an open transaction at its holder hub-1 has locked the row": ("row_locked", "hub-1"),
+            "its transfer fails at hub-1, whose agent has logged the error": ("transfer_failed", "hub-1"),
             "it is at hub-2, which has not finished its turn": ("queued", "hub-2"),
             "its request is pending at hub-2": ("pending", "hub-2"),
             "it is in transit behind other changes of hub-2": ("behind_backlog", "hub-2"),

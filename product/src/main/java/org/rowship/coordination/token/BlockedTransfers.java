@@ -61,11 +61,12 @@ final class BlockedTransfers {
   }
 
   /** Keeps a connection only while transfers are blocked, and for {@link #IDLE_TIMEOUT} after. */
-  void run(TokenContext context, Runnable onTransfer) throws SQLException, InterruptedException {
+  void run(TokenContext context, FailedTransfers failures, Runnable onTransfer)
+      throws SQLException, InterruptedException {
     while (true) {
       signal.await(IDLE_TIMEOUT);
       if (!transfers.isEmpty()) {
-        try (TokenStore store = new TokenStore(context, this::tryCommit)) {
+        try (TokenStore store = new TokenStore(context, failures, this::tryCommit)) {
           transferUntilIdle(store, onTransfer);
         }
       }

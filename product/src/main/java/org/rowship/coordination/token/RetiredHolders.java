@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import com.google.common.base.Ticker;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ final class RetiredHolders {
 
   private final TokenContext context;
   private final EditRestorer restorer;
+  private final FailedTransfers failures = new FailedTransfers(Ticker.systemTicker());
   private final Set<Integer> finishedIds = new HashSet<>();
   private VersionVector retiredChanges = VersionVector.EMPTY;
   private int runCountUntilRescan;
@@ -47,7 +49,7 @@ final class RetiredHolders {
     if (finishedIds.containsAll(retiredIds)) {
       return;
     }
-    try (TokenStore store = new TokenStore(context)) {
+    try (TokenStore store = new TokenStore(context, failures)) {
       boolean isFinished = true;
       for (Table table : context.getCatalog().getTables()) {
         isFinished &= !TableTokens.hasTokens(table) || returnTokens(store, table, retiredIds);
@@ -73,7 +75,7 @@ final class RetiredHolders {
     retiredChanges = applied;
   }
 
-  /** Returns false if some rows were locked. */
+  /** Returns false if some rows were locked, or their transfers failed. */
   private boolean returnTokens(TokenStore store, Table table, Set<Integer> retiredIds)
       throws SQLException {
     int[] officeIds = retiredIds.stream().mapToInt(Integer::intValue).toArray();
@@ -89,9 +91,25 @@ final class RetiredHolders {
               .filter(entry -> retiredIds.contains(entry.getValue().holderId()))
               .map(entry -> new Transfer(entry.getKey(), entry.getValue(), managerId, true))
               .toList();
-      if (store.transferTokens(transfers, false).isEmpty()) {
+      if (!revokeTokens(store, transfers)) {
         return keys.isEmpty();
       }
     }
+  }
+
+  /** Returns whether any was committed. After an error, it attempts each transfer alone. */
+  private boolean revokeTokens(TokenStore store, List<Transfer> transfers) throws SQLException {
+    long errorCount = store.getErrorCount();
+    if (!store.transferTokens(transfers, false).isEmpty()) {
+      return true;
+    }
+    boolean hasBatchFailed = store.getErrorCount() > errorCount;
+    boolean hasCommitted = false;
+    for (Transfer transfer : transfers) {
+      if (hasBatchFailed || failures.getTransfers().contains(transfer)) {
+        hasCommitted |= !store.transferTokens(List.of(transfer), false).isEmpty();
+      }
+    }
+    return hasCommitted;
   }
 }

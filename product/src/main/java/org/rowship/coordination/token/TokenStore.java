@@ -20,20 +20,17 @@ import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.CatalogReader;
 import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.storage.catalog.Table;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads and transfers tokens on one connection. A table that is locked, or that a migration has
  * changed, yields no result and delays no other table.
  */
 final class TokenStore implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(TokenStore.class);
-
   private final TokenContext context;
   private final Committer committer;
   private final Connection connection;
-  private String lastFailure = "";
+  private final FailedTransfers failures;
+  private long errorCount;
 
   @FunctionalInterface
   private interface TableWork {
@@ -46,16 +43,19 @@ final class TokenStore implements AutoCloseable {
     boolean tryCommit(Connection connection, List<Transfer> transfers) throws SQLException;
   }
 
-  TokenStore(TokenContext context) throws SQLException {
+  TokenStore(TokenContext context, FailedTransfers failures) throws SQLException {
     this(
         context,
+        failures,
         (connection, transfers) -> {
           connection.commit();
           return true;
         });
   }
 
-  TokenStore(TokenContext context, Committer committer) throws SQLException {
+  TokenStore(TokenContext context, FailedTransfers failures, Committer committer)
+      throws SQLException {
+    this.failures = failures;
     this.context = context;
     this.committer = committer;
     connection = context.openConnection();
@@ -72,6 +72,11 @@ final class TokenStore implements AutoCloseable {
 
   Connection getConnection() {
     return connection;
+  }
+
+  /** Returns the number of tolerated errors, without lock failures. */
+  long getErrorCount() {
+    return errorCount;
   }
 
   void setLockTimeout(Duration timeout) throws SQLException {
@@ -115,17 +120,18 @@ final class TokenStore implements AutoCloseable {
       List<Transfer> live = new ArrayList<>();
       List<Transfer> absent = new ArrayList<>();
       for (Transfer transfer : transfers) {
-        if (transfer.key().tableId() == table.id()) {
+        if (transfer.key().tableId() == table.id() && failures.isDue(transfer, transfers.size())) {
           (transfer.token().isLive() ? live : absent).add(transfer);
         }
       }
       if (!live.isEmpty()) {
         committed.addAll(
-            commitWork(catalog, table, rows -> rows.transferRows(live, waitsForRowLocks)));
+            commitWork(catalog, table, live, rows -> rows.transferRows(live, waitsForRowLocks)));
       }
       if (!absent.isEmpty()) {
         committed.addAll(
-            commitWork(catalog, table, rows -> rows.transferTombstones(absent, waitsForRowLocks)));
+            commitWork(
+                catalog, table, absent, rows -> rows.transferTombstones(absent, waitsForRowLocks)));
       }
     }
     return committed;
@@ -134,12 +140,13 @@ final class TokenStore implements AutoCloseable {
   /**
    * The table's lock keeps its columns fixed, so a current catalog has described the written rows.
    */
-  private List<Transfer> commitWork(Catalog catalog, Table table, TableWork work)
-      throws SQLException {
+  private List<Transfer> commitWork(
+      Catalog catalog, Table table, List<Transfer> batch, TableWork work) throws SQLException {
     connection.setAutoCommit(false);
     try {
       context.catalogs().getApplicationSettings().applyToTransaction(connection);
       List<Transfer> result = work.run(new TokenTable(connection, table.schemaVersion()));
+      failures.clearFailures(batch);
       if (CatalogReader.readVersion(connection) == catalog.getVersion()
           && committer.tryCommit(connection, result)) {
         return result;
@@ -148,6 +155,11 @@ final class TokenStore implements AutoCloseable {
     } catch (SQLException e) {
       connection.rollback();
       tolerateFailure(table, e);
+      if (SqlStates.isLockFailure(e)) {
+        failures.clearFailures(batch);
+      } else {
+        failures.recordFailure(batch);
+      }
     } finally {
       connection.setAutoCommit(true);
     }
@@ -158,10 +170,9 @@ final class TokenStore implements AutoCloseable {
     if (connection.isClosed()) {
       throw failure;
     }
-    String cause = String.valueOf(failure.getMessage());
-    if (!SqlStates.isLockFailure(failure) && !cause.equals(lastFailure)) {
-      LOG.warn("the tokens of {} cannot move, and will be retried: {}", table.name(), cause);
-      lastFailure = cause;
+    if (!SqlStates.isLockFailure(failure)) {
+      errorCount++;
+      failures.logError(table.name(), failure);
     }
   }
 }

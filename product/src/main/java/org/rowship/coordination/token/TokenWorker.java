@@ -1,5 +1,6 @@
 package org.rowship.coordination.token;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -44,6 +45,7 @@ final class TokenWorker {
   private final TokenStore store;
   private final RequestStore requests;
   private final BlockedTransfers blocked;
+  private final FailedTransfers failures = new FailedTransfers(Ticker.systemTicker());
   private final Queue<Delivery> inbox = new ConcurrentLinkedQueue<>();
   private volatile boolean hasActiveKeys;
 
@@ -57,7 +59,7 @@ final class TokenWorker {
     this.suspension = suspension;
     this.maintenance = maintenance;
     blocked = new BlockedTransfers(node);
-    store = new TokenStore(context);
+    store = new TokenStore(context, failures);
     connection = store.getConnection();
     holdStore = new HoldStore(connection);
     requests = new RequestStore(connection);
@@ -81,7 +83,9 @@ final class TokenWorker {
                 signal.notifyWaiter();
               }
             });
-    context.tasks().start("token-locks", () -> blocked.run(context, signal::notifyWaiter));
+    context
+        .tasks()
+        .start("token-locks", () -> blocked.run(context, failures, signal::notifyWaiter));
     RequestListener listener = new RequestListener(context, connection, signal);
     long cleanedAtMillis = getMonotonicMillis();
     while (true) {
@@ -102,9 +106,9 @@ final class TokenWorker {
     List<TokenMessage> managerMessages =
         actions.getMessages().getOrDefault(context.getManagerId(), List.of());
     Format1Messages.replaceNewCauses(connection, managerMessages);
-    Format2Messages.removeRowAuthors(
-        connection, context.replication().getTopology().getHead().name(), managerMessages);
-    actions.getMessages().forEach(this::sendMessages);
+    for (Map.Entry<Integer, List<TokenMessage>> entry : actions.getMessages().entrySet()) {
+      sendMessages(entry.getKey(), entry.getValue());
+    }
     requests.writeAnswers(actions.getAnswers(), context::describeCause, context.getCatalog());
     if (writeTransfers(actions.getTransfers())) {
       return Duration.ZERO;
@@ -141,7 +145,8 @@ final class TokenWorker {
                           unused -> store.readTokens(keys, maintenance.getRestorer())),
                   suspension.isSuspended(),
                   node.needsChangeCounter() ? readChangeCounter() : 0,
-                  RetiredHolders.getRetiredIds(context.replication().getTopology())));
+                  RetiredHolders.getRetiredIds(context.replication().getTopology()),
+                  failures.getTransfers()));
       blocked.retainTransfers(actions.getTransfers());
       return actions;
     }
@@ -152,7 +157,9 @@ final class TokenWorker {
         store.getConnection(), "SELECT pg_sequence_last_value('rowship.change_counter')");
   }
 
-  private void sendMessages(int officeId, List<TokenMessage> messages) {
+  private void sendMessages(int officeId, List<TokenMessage> messages) throws SQLException {
+    Format2Messages.downgradeMessages(
+        connection, context.replication().getTopology().getName(officeId), messages);
     for (List<TokenMessage> part : Lists.partition(messages, MAX_MESSAGES_PER_BODY)) {
       context.router().send(officeId, TOPIC, TokenCodec.encode(part));
     }

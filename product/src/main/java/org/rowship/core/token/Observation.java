@@ -13,6 +13,7 @@ import org.rowship.core.change.RowKey;
  * @param tableTokens the table tokens that may rest here, and return to the manager when unused
  * @param tokens omits the keys that could not be read
  * @param changeCounter the last value drawn from this office's change counter
+ * @param failedTransfers those whose last attempt raised an error other than a lock failure
  */
 public record Observation(
     long nowMillis,
@@ -22,4 +23,5 @@ public record Observation(
     Map<RowKey, Token> tokens,
     boolean isSuspended,
     long changeCounter,
-    Set<Integer> retiredIds) {}
+    Set<Integer> retiredIds,
+    Set<Transfer> failedTransfers) {}

@@ -77,7 +77,7 @@ final class TokenHolder {
     int neededCount = (int) states.values().stream().filter(state -> state.isNeeded).count();
     for (KeyState state : states.values()) {
       updateRequest(state, neededCount, nowMillis, actions);
-      obeyRecall(state, nowMillis, actions);
+      obeyRecall(state, observation, actions);
     }
     states.values().removeIf(state -> isIdle(state, nowMillis));
   }
@@ -197,7 +197,7 @@ final class TokenHolder {
         : 0;
   }
 
-  private void obeyRecall(KeyState state, long nowMillis, Actions actions) {
+  private void obeyRecall(KeyState state, Observation observation, Actions actions) {
     Recall recall = state.getCurrentRecall();
     Token token = state.token;
     WaitCause cause;
@@ -210,12 +210,14 @@ final class TokenHolder {
       cause = new WaitCause(Kind.SUSPENDED, officeId);
     } else if (state.isHeld) {
       cause = new WaitCause(Kind.HELD, officeId);
-    } else if (state.isPinned || state.isReserved(nowMillis)) {
+    } else if (state.isPinned || state.isReserved(observation.nowMillis())) {
       actions.setNeedsPolling();
       cause = new WaitCause(Kind.RESERVED, officeId);
     } else {
-      actions.getTransfers().add(new Transfer(state.key, token, recall.newHolderId(), false));
-      cause = new WaitCause(Kind.LOCKED, officeId);
+      Transfer transfer = new Transfer(state.key, token, recall.newHolderId(), false);
+      actions.getTransfers().add(transfer);
+      boolean hasFailed = observation.failedTransfers().contains(transfer);
+      cause = new WaitCause(hasFailed ? Kind.FAILED : Kind.LOCKED, officeId);
     }
     // A recall that was obeyed is forgotten, so that the next steps need not read its row.
     boolean isObsolete = state.recall != null && state.recall.epoch() < state.epoch;

@@ -160,8 +160,10 @@ final class TokenManager {
       if (observation.isSuspended()) {
         return new WaitCause(Kind.SUSPENDED, officeId);
       }
-      actions.getTransfers().add(new Transfer(key, token, officeId, true));
-      return new WaitCause(Kind.IN_TRANSIT, officeId);
+      Transfer revocation = new Transfer(key, token, officeId, true);
+      actions.getTransfers().add(revocation);
+      boolean hasFailed = observation.failedTransfers().contains(revocation);
+      return new WaitCause(hasFailed ? Kind.FAILED : Kind.IN_TRANSIT, officeId);
     }
     boolean isGrant = holderId == officeId;
     Recall recall =

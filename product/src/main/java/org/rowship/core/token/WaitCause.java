@@ -11,6 +11,7 @@ public record WaitCause(Kind kind, int officeId) {
     HOLDER_SILENT("its holder %s has not answered the recall"),
     SUSPENDED("it is at %s, whose tokens are suspended since a database start"),
     LOCKED("an open transaction at its holder %s has locked the row"),
+    FAILED("its transfer fails at %s, whose agent has logged the error"),
     RESERVED("it is at %s, which has not finished its turn"),
     HELD("a session at %s holds it with acquire_table_tokens"),
     IN_TRANSIT("it is in transit behind other changes of %s");

@@ -183,7 +183,8 @@ final class SimulatedOffice {
                 tokens,
                 isSuspended(),
                 disk.changeCounter,
-                simulation.retiredIds));
+                simulation.retiredIds,
+                Set.of()));
     List<Runnable> phases =
         List.of(
             () -> actions.getMessages().forEach((to, list) -> simulation.send(id, to, list)),

@@ -56,6 +56,7 @@ class WaitCauseTest {
                         Map.of(KEY, token),
                         false,
                         0,
+                        Set.of(),
                         Set.of()));
         for (var entry : actions.getMessages().entrySet()) {
           nodes.get(entry.getKey()).receiveMessages(officeId, entry.getValue(), nowMillis);
