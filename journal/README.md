@@ -269,3 +269,9 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W260](bug-W260-unrelated-sequences.md): sequences that feed no key got an office's range.
 - [W261](bug-W261-refused-in-set-up.md): three valid inputs failed, unlike in 0.2.0.
 - [X240](bug-X240-test-races.md): races in the integration tests from M to Z.
+- [L270](bug-L270-superseded-eviction.md): `office adopt` brought back an evicted row that was deleted.
+- [W271](bug-W271-orphan-key-change.md): a key change before the queued check hid an orphan.
+- [W272](bug-W272-local-parent.md): an orphan stayed open after its local parent was inserted.
+- [W273](bug-W273-old-primary.md): the agent stays on an old primary after a promotion (open).
+- [C274](bug-C274-password-before-rebuild.md): a base backup from before a rebuild refuses the agent's password (open).
+- [W275](bug-W275-dump-with-orphan.md): a dump with an orphan restores without its foreign key (open).

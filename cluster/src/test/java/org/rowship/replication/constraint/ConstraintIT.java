@@ -311,6 +311,48 @@ class ConstraintIT {
     }
   }
 
+  /** A lock on the parent table delays the head office's check until the key has changed. */
+  @Test
+  void reportsAnOrphanWhoseKeyChangesBeforeItsCheck() throws Exception {
+    cluster.execute("head", "INSERT INTO account VALUES (271)");
+    waitUntilChecked();
+    cluster.cutLink("depot-1");
+    cluster.execute("head", "DELETE FROM account WHERE id = 271");
+    cluster.execute("depot-1", "INSERT INTO shipment VALUES (271, 271)");
+    try (Connection blocker = cluster.connect("head")) {
+      blocker.setAutoCommit(false);
+      Sql.execute(blocker, "LOCK TABLE account IN EXCLUSIVE MODE");
+      cluster.healLink("depot-1");
+      cluster.waitUntilValue("head", "SELECT count(*) FROM shipment WHERE id = 271", 1);
+      cluster.execute("head", "UPDATE shipment SET id = 272 WHERE id = 271");
+    }
+    Waits.waitUntilAsserted(
+        () ->
+            assertEverywhere(
+                selectConflicts("shipment", 270), "foreign_key_violation open 272 272"));
+    cluster.execute("head", "DELETE FROM shipment WHERE id = 272");
+    waitUntilChecked();
+  }
+
+  @Test
+  void clearsAnOrphanWhoseLocalParentIsInsertedAtAnIdleOffice() throws Exception {
+    cluster.execute(
+        "head",
+        "CREATE TABLE region (id int PRIMARY KEY); ALTER TABLE cargo ADD FOREIGN KEY (zone) REFERENCES region NOT VALID");
+    try {
+      cluster.execute("depot-1", "INSERT INTO cargo VALUES (21, 2)");
+      String orphanCount = "SELECT count(*) FROM (" + selectConflicts("cargo", 20) + ") c";
+      cluster.waitUntilValue("head", orphanCount, 1);
+      waitUntilChecked();
+      // The idle period keeps the pass of an earlier change from clearing the orphan.
+      Thread.sleep(3000);
+      cluster.execute("head", "INSERT INTO region VALUES (2)");
+      cluster.waitUntilValue("head", orphanCount, 0);
+    } finally {
+      cluster.execute("head", "DROP TABLE region CASCADE; DELETE FROM cargo WHERE id = 21");
+    }
+  }
+
   /** The rows are larger than the agent's heap. */
   @Test
   void checksLargeRowsInBoundedMemory() throws Exception {

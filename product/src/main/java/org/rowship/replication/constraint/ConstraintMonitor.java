@@ -47,6 +47,16 @@ public final class ConstraintMonitor {
   private static final String SETTINGS =
       "SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = 100; SET LOCAL plan_cache_mode = force_custom_plan; SET LOCAL enable_seqscan = off; SET CONSTRAINTS ALL IMMEDIATE";
 
+  /** An insert into a local parent table is not captured, so each refresh checks its orphans. */
+  private static final String HAS_ORPHAN_WITH_LOCAL_PARENT =
+      """
+      SELECT EXISTS (
+        SELECT FROM pg_constraint k JOIN rowship.replicated_table child ON child.relation IN (k.conrelid, pg_partition_root(k.conrelid))
+        WHERE k.contype = 'f'
+          AND NOT EXISTS (SELECT FROM rowship.replicated_table WHERE relation IN (k.confrelid, pg_partition_root(k.confrelid)))
+          AND EXISTS (SELECT FROM rowship.violation v WHERE v.is_head AND v.cause = 'orphan' AND v.table_id = child.table_id OFFSET 0))
+      """;
+
   /** Lock timeouts are expected under contention, so fewer failures than this are not reported. */
   private static final int REPORTED_FAILURE_COUNT = 10;
 
@@ -139,6 +149,7 @@ public final class ConstraintMonitor {
           Sql.queryBoolean(
               connection,
               "SELECT EXISTS (SELECT FROM rowship.violation WHERE is_head AND return_error IS NOT NULL)");
+      hasWork |= Sql.queryBoolean(connection, HAS_ORPHAN_WITH_LOCAL_PARENT);
     }
     VersionVector applied = constraints.getApplied();
     Constraints.Definitions definitions = constraints.getDefinitions(connection, catalogs.get());
@@ -181,7 +192,7 @@ public final class ConstraintMonitor {
         new Evictor(connection, table, DependencyVector.EMPTY)
             .settleEvictions(retriesRefused ? Scope.ALL_WITH_REFUSED : Scope.ALL, applied);
       } else if (table != null) {
-        new OrphanChecker(connection, table).settleOrphans(applied, constraints.getOfficeId());
+        new OrphanChecker(connection, table, constraints.getOfficeId()).settleOrphans(applied);
       }
       commitIfCurrent(connection, definitions);
     }
@@ -253,7 +264,8 @@ public final class ConstraintMonitor {
         evictor.settleEvictions(Scope.NEW, constraints.getApplied());
       }
     }
-    new OrphanChecker(connection, table).checkRows(keys, dependencyVector);
+    new OrphanChecker(connection, table, constraints.getOfficeId())
+        .checkRows(keys, dependencyVector);
   }
 
   private void commitIfCurrent(Connection connection, Constraints.Definitions definitions)

@@ -27,6 +27,7 @@ final class OrphanChecker {
   private final TableConstraints table;
   private final ViolationStore violations;
   private final PendingChecks checks;
+  private final int officeId;
   private boolean hasLocalDelete;
 
   /**
@@ -36,9 +37,10 @@ final class OrphanChecker {
    */
   private record Result(List<Change> orphans, List<Change> undecided) {}
 
-  OrphanChecker(Connection connection, TableConstraints table) {
+  OrphanChecker(Connection connection, TableConstraints table, int officeId) {
     this.connection = connection;
     this.table = table;
+    this.officeId = officeId;
     violations = new ViolationStore(connection, table.schemaVersion(), ViolationStore.ORPHAN);
     checks = new PendingChecks(connection);
   }
@@ -50,6 +52,9 @@ final class OrphanChecker {
       checks.addRows(result.undecided(), dependencyVector);
     }
     logOrphans(result.orphans());
+    if (!table.foreignKeys().isEmpty() && containsLocalDelete(keys)) {
+      queueWholeTable();
+    }
   }
 
   /**
@@ -66,28 +71,33 @@ final class OrphanChecker {
   }
 
   /** Deletes the entries of rows that are no longer orphans, and reports the certain ones. */
-  void settleOrphans(VersionVector applied, int officeId) throws SQLException {
+  void settleOrphans(VersionVector applied) throws SQLException {
     OrphanAcceptances acceptances = OrphanAcceptances.createAtHeadOffice(connection, table);
-    violations.forEachPage(Scope.ALL, page -> settlePage(page, applied, officeId, acceptances));
+    violations.forEachPage(Scope.ALL, page -> settlePage(page, applied, acceptances));
     // The first pass can add entries.
-    violations.forEachPage(
-        Scope.UNREPORTED, page -> settlePage(page, applied, officeId, acceptances));
+    violations.forEachPage(Scope.UNREPORTED, page -> settlePage(page, applied, acceptances));
     if (acceptances != null) {
       acceptances.passOnAcceptances();
     }
     if (hasLocalDelete) {
-      // The delete may be a local change of the orphan's primary key, which is not queued.
-      for (ForeignKey key : table.foreignKeys()) {
-        checks.addWholeTable(key);
-      }
+      queueWholeTable();
+    }
+  }
+
+  /** Such a delete may be a change of an orphan's primary key, whose new key is not queued. */
+  private boolean containsLocalDelete(List<Change> keys) throws SQLException {
+    return new TombstoneStore(connection, table.schemaVersion())
+        .readStamps(keys).stream().anyMatch(tombstone -> tombstone.id().getOfficeId() == officeId);
+  }
+
+  private void queueWholeTable() throws SQLException {
+    for (ForeignKey key : table.foreignKeys()) {
+      checks.addWholeTable(key);
     }
   }
 
   private void settlePage(
-      List<Entry> page,
-      VersionVector applied,
-      int officeId,
-      @Nullable OrphanAcceptances acceptances)
+      List<Entry> page, VersionVector applied, @Nullable OrphanAcceptances acceptances)
       throws SQLException {
     Result result = findOrphans(page.stream().map(Entry::change).toList());
     Set<Version> orphans = result.orphans().stream().map(Version::new).collect(Collectors.toSet());
@@ -105,10 +115,7 @@ final class OrphanChecker {
       }
     }
     cleared.removeIf(row -> undecided.contains(row.key()));
-    hasLocalDelete |=
-        new TombstoneStore(connection, table.schemaVersion())
-            .readStamps(cleared).stream()
-                .anyMatch(tombstone -> tombstone.id().getOfficeId() == officeId);
+    hasLocalDelete |= containsLocalDelete(cleared);
     violations.markReported(certain);
     // A local edit of an orphan's other columns is not queued, and leaves it an orphan.
     logOrphans(

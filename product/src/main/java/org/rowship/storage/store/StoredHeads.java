@@ -5,7 +5,10 @@ import org.rowship.storage.catalog.TombstoneTable;
 
 /** Selects all that one table's changes have left: rows, deletes, losers and evicted rows. */
 public final class StoredHeads {
-  /** An evicted row's tombstone is no delete. */
+  /**
+   * An evicted row's tombstone is no delete. Without that tombstone, the row was deleted or
+   * replaced, which {@code is_head} shows only after the agent's next check.
+   */
   private static final String RELATION =
       """
       (SELECT _origin AS origin, _origin_counter AS counter, _version AS version, _edited_at AS edited_at, _token_epoch::int8 AS token_epoch,
@@ -16,7 +19,8 @@ public final class StoredHeads {
       UNION ALL
       SELECT %8$s, table_id, shape_id, key, row_values FROM rowship.conflict_entry WHERE table_id = %1$s
       UNION ALL
-      SELECT %8$s, table_id, shape_id, key, row_values FROM rowship.violation WHERE table_id = %1$s AND cause = 'eviction') t
+      SELECT %8$s, table_id, shape_id, key, row_values FROM rowship.violation v WHERE table_id = %1$s AND cause = 'eviction'
+        AND EXISTS (SELECT FROM %6$s d WHERE (d.compact_key, d.origin, d.counter) = (%9$s, v.origin, v.counter) OFFSET 0)) t
       """;
 
   private StoredHeads() {}
@@ -32,6 +36,7 @@ public final class StoredHeads {
         schemaVersion.tableName(),
         tombstones.getName(),
         tombstones.getKeyImage("d"),
-        ChangeRelation.STAMP);
+        ChangeRelation.STAMP,
+        tombstones.compactImage("v.key"));
   }
 }
