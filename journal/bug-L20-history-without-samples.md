@@ -99,6 +99,9 @@ arrived; and a restored head office's neighbor had deleted its segments. Neither
 With `StagedRowProof`, two more runs of seed 4 had no unproven edit and no violation, at 500 edits/s and at 1,000 with wipes. A seed does not
 fix the timing, so they do not prove that both causes are gone.
 
+The case `hub_restore_under_load` restores a hub while three offices pass 1,000 rows among them, so that no two edits are concurrent.
+Its first four runs had no conflict, so X4 is still not reproduced.
+
 ## A refused handshake hid the contradiction
 
 **Found by** an intermittent failure of `RestoredParentHistoryIT.haltsOnceTheHubHasCountersThatTheDepotHasYetToDraw`: after `office recover`

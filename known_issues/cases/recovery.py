@@ -5,7 +5,7 @@ import secrets
 import subprocess
 import sys
 
-from harness import DEPOT_A, ITEM_SCHEMA, assert_equal, assert_true, find_free_ports, register_case, run_cases
+from harness import DEPOT_A, ITEM_SCHEMA, assert_equal, assert_true, find_free_ports, register_case, run_cases, run_writers
 from known import (
     HUB_A, HUB_B, THREE_OFFICES, TWO_OFFICES, SmallCluster, build_seed_sql, create_base_backup, destroy_office, get_item_value,
     has_first_copy, insert_padding, poll_condition, require_condition, restore_data_directory, restore_dump, start_agent, stop_agent,
@@ -38,6 +38,42 @@ def check_restore_without_sample():
         require_condition(lambda: get_item_value(cluster, DEPOT_A, 1) == "later", "the later edit at depot-1", 90)
         cluster.assert_converged()
         assert_equal(cluster.run_sql("head", LOSERS_QUERY), [], "the conflicts")
+
+
+def update_assigned_rows(cursor, office):
+    """The column `value` names the only office that may update a row next, so no two edits are concurrent."""
+    cursor.execute("UPDATE item SET value = (%s)[1 + floor(random() * 3)] WHERE value = %s AND random() < 0.1", (list(THREE_OFFICES), office))
+
+
+@register_case
+def check_hub_restore_under_load():
+    """No edit that a hub has saved between its backup and its restore is a conflict, although all offices write meanwhile."""
+    neighbors = ("head", DEPOT_A)
+
+    def wait_for_hub_edits(cluster):
+        start_time = cluster.get_value(HUB_A, "SELECT now()")
+        query = f"SELECT count(*) >= 100 FROM item WHERE _origin >> 48 = 2 AND _edited_at > '{start_time}'::timestamptz + '2 s'"
+        require_condition(lambda: all(cluster.get_value(office, query) for office in neighbors), "edits of hub-1 at its neighbors")
+
+    seed = f"INSERT INTO item SELECT g, '{HUB_A}' FROM generate_series(1, 1000) g;"
+    with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], seed) as cluster:
+        with run_writers(cluster, neighbors, lambda cursor, index: update_assigned_rows(cursor, neighbors[index]), 0.1):
+            with run_writers(cluster, [HUB_A], lambda cursor, _: update_assigned_rows(cursor, HUB_A), 0.1):
+                wait_for_hub_edits(cluster)
+                backup_directory = create_base_backup(cluster, HUB_A, "backup")
+                wait_for_hub_edits(cluster)
+                # The neighbors then return different prefixes of the lost edits.
+                cluster.cut_link(DEPOT_A)
+                stop_agent(cluster, HUB_A)
+            restore_data_directory(cluster, HUB_A, backup_directory)
+            cluster.heal_link(DEPOT_A)
+            cluster.run_command("cluster", "start", HUB_A)
+            # An update of a restored row would be a true conflict, so hub-1 only inserts.
+            cluster.run_sql(HUB_A, "INSERT INTO item (value) VALUES ('head')")
+            cluster.run_command("wait", "--timeout", "40s")
+        cluster.assert_converged(20)
+        cluster.assert_no_conflicts()
+        return f"{cluster.get_value('head', 'SELECT sum(_version) FROM item')} row versions"
 
 
 def copy_data_directory(cluster, office, name):
