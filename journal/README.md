@@ -275,3 +275,4 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W273](bug-W273-old-primary.md): the agent stays on an old primary after a promotion (open).
 - [C274](bug-C274-password-before-rebuild.md): a base backup from before a rebuild refuses the agent's password (open).
 - [W275](bug-W275-dump-with-orphan.md): a dump with an orphan restores without its foreign key (open).
+- [C260](bug-C260-local-foreign-key.md): a local foreign key fails while the default partition is emptied.

@@ -12,6 +12,9 @@ the parent fail.
 the constraint. The trigger looks for the comment, and then for the name. Without either it does nothing, as PostgreSQL does
 after a dropped constraint. Column numbers were the other option, but they differ between offices and after a restore.
 
+The tester of this fix found that an office which defers a migration's constraints created them again without their comments.
+It now keeps them.
+
 **Test.** `FixScriptIT`.
 
 **Cost.** Not measured for this change. The tester measured the catalog query for each row, which this fix keeps: with two such

@@ -1,4 +1,4 @@
-"""Schemas whose sequences or foreign keys depend on what the catalog does not show."""
+"""Cases of the application's sequences and foreign keys."""
 
 import sys
 
@@ -38,6 +38,19 @@ def check_timestamp_reference_in_another_time_zone():
             INSERT INTO departure VALUES ('2027-01-01 12:00'); INSERT INTO booking VALUES (1, '2027-01-01 12:00')""")
         cluster.assert_converged()
         cluster.assert_no_conflicts()
+
+
+@register_case
+def check_local_foreign_key_beside_moved_row():
+    """A migration whose constraints all rows satisfy passes at an office that must move a row."""
+    schema = """CREATE TABLE item (id bigint PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE item_default PARTITION OF item DEFAULT;
+        CREATE TABLE note (item_id int REFERENCES item)"""
+    with Cluster(schema, ["item"], seed="INSERT INTO item VALUES (1)") as cluster:
+        cluster.cut_link("hub-1")
+        cluster.run_sql("hub-1", "INSERT INTO note VALUES (1)", "INSERT INTO item VALUES (150)")
+        cluster.apply_migration("CREATE TABLE item_high PARTITION OF item FOR VALUES FROM (100) TO (200); ALTER TABLE note ALTER item_id TYPE bigint")
+        cluster.heal_link("hub-1")
+        cluster.assert_converged(20)
 
 
 if __name__ == "__main__":

@@ -142,7 +142,8 @@ RETURNS TABLE (id text, is_foreign_key boolean, drop_statement text, create_stat
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   WITH member AS (SELECT rowship.get_table_tree(relation)::oid), used AS (SELECT rowship.get_used_types(relation))
   SELECT k.oid::text, contype = 'f', format('ALTER %s DROP CONSTRAINT %I', owner, conname),
-    format('ALTER %s ADD CONSTRAINT %I %s', owner, conname, pg_get_constraintdef(k.oid))
+    format('ALTER %s ADD CONSTRAINT %I %s', owner, conname, pg_get_constraintdef(k.oid)) || coalesce(
+      format('; COMMENT ON CONSTRAINT %I ON %s IS ', conname, regexp_replace(owner, '^TABLE ', '')) || quote_literal(obj_description(k.oid, 'pg_constraint')), '')
   FROM pg_constraint k, concat(CASE WHEN contypid = 0 THEN 'TABLE ' || conrelid::regclass ELSE 'DOMAIN ' || contypid::regtype END) owner
   WHERE contype IN ('c', 'u', 'x', 'f') AND conparentid = 0 AND coninhcount = 0
     AND (conrelid IN (TABLE member) OR confrelid IN (TABLE member) OR contypid IN (TABLE used))

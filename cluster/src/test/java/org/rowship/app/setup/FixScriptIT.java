@@ -58,6 +58,9 @@ final class FixScriptIT {
         ALTER TABLE leg RENAME CONSTRAINT leg_origin_id_fkey TO leg_source; ALTER TABLE leg RENAME origin_id TO source_id;
         ALTER TABLE leg ALTER source_id TYPE bigint
         """);
+    // An office runs these statements if it defers a migration's constraints.
+    applyMigration(
+        cluster.queryStrings("head", "SELECT string_agg(drop_statement || '; ' || create_statement, '; ') FROM rowship.list_constraints('leg')").get(0));
     cluster.execute(
         "head",
         """
