@@ -15,6 +15,10 @@ after a dropped constraint. Column numbers were the other option, but they diffe
 The tester of this fix found that an office which defers a migration's constraints created them again without their comments.
 It now keeps them.
 
+**Open.** A foreign key that is created again under its name still cascades, as in 0.2.0. Its definition equals the one that the
+fix script leaves, so the catalog does not show whether its author wants the cascade to end. Matching only the comment would
+instead end the cascade silently after `pg_dump --no-comments`.
+
 **Test.** `FixScriptIT`.
 
 **Cost.** Not measured for this change. The tester measured the catalog query for each row, which this fix keeps: with two such

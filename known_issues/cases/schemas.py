@@ -5,6 +5,12 @@ import sys
 from harness import Cluster, assert_equal, register_case, run_cases
 
 
+def apply_fix_script(cluster, table):
+    script = cluster.root / "fix.sql"
+    cluster.run_command("table", "add", table, "--fix-script", script, check=False)
+    cluster.run_command("schema", "apply", script)
+
+
 @register_case
 def check_hibernate_sequence_of_local_table():
     """A local table's integer key from hibernate_sequence works beside a replicated bigserial key."""
@@ -19,9 +25,7 @@ def check_cascade_catalog_queries():
     schema = """CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE port (id int PRIMARY KEY, name text);
         CREATE TABLE route (port_id int REFERENCES port ON UPDATE CASCADE)"""
     with Cluster(schema, ["item"]) as cluster:
-        script = cluster.root / "fix.sql"
-        cluster.run_command("table", "add", "port", "--fix-script", script, check=False)
-        cluster.run_command("schema", "apply", script)
+        apply_fix_script(cluster, "port")
         cluster.run_sql("head", "INSERT INTO port SELECT generate_series(1, 1000)")
         scan_count = cluster.get_value(
             "head", "UPDATE port SET name = 'a'; SELECT seq_scan + idx_scan FROM pg_stat_xact_sys_tables WHERE relname = 'pg_constraint'")
@@ -51,6 +55,19 @@ def check_local_foreign_key_beside_moved_row():
         cluster.apply_migration("CREATE TABLE item_high PARTITION OF item FOR VALUES FROM (100) TO (200); ALTER TABLE note ALTER item_id TYPE bigint")
         cluster.heal_link("hub-1")
         cluster.assert_converged(20)
+
+
+@register_case
+def check_cascade_of_recreated_foreign_key():
+    """A foreign key that a migration creates again without its cascade keeps its rows."""
+    schema = """CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE port (id int PRIMARY KEY);
+        CREATE TABLE route (port_id int REFERENCES port ON DELETE CASCADE)"""
+    with Cluster(schema, ["item"]) as cluster:
+        apply_fix_script(cluster, "port")
+        cluster.apply_migration("ALTER TABLE route DROP CONSTRAINT route_port_id_fkey, ADD FOREIGN KEY (port_id) REFERENCES port")
+        cluster.run_sql("head", "INSERT INTO port VALUES (1)", "INSERT INTO route VALUES (1)")
+        cluster.try_sql("head", "DELETE FROM port")
+        assert_equal(cluster.get_value("head", "SELECT count(*) FROM route"), 1, "row count of route")
 
 
 if __name__ == "__main__":

@@ -60,7 +60,11 @@ final class FixScriptIT {
         """);
     // An office runs these statements if it defers a migration's constraints.
     applyMigration(
-        cluster.queryStrings("head", "SELECT string_agg(drop_statement || '; ' || create_statement, '; ') FROM rowship.list_constraints('leg')").get(0));
+        cluster
+            .queryStrings(
+                "head",
+                "SELECT string_agg(drop_statement || '; ' || create_statement, '; ') FROM rowship.list_constraints('leg')")
+            .get(0));
     cluster.execute(
         "head",
         """
