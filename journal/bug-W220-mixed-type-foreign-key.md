@@ -6,10 +6,13 @@ was an orphan at each receiver. With a `char(8)` child of a `varchar(8)` parent,
 **Cause.** The check named the constraint's operator without its operand types, so the parser chose another one, which cast the parent. It also ran in UTC
 unless a `CHECK` or a function needed the database's time zone.
 
-**Fix.** Both operands are cast to the operator's types, as in PostgreSQL's own check. A foreign key whose operator is not immutable selects the database's time zone.
+**Fix.** Both operands are cast to the operator's types, as in PostgreSQL's own check. The tester of this fix found the same mistake in `conflict set-aside`,
+which removed valid rows, in the cascade trigger, and by reading in the search for a missing parent. They now cast too.
 
-**Test.** `MixedTypeReferenceIT`. Without the fix, it had two false orphans, and read 4,504,500 entries to check 3,000 rows.
+**Reverted.** The first version also compared timestamps in the database's time zone. That made false orphans for sessions in UTC, and offices in different zones disagreed.
 
-**Limit.** PostgreSQL checks such a `timestamp` in the writing session's time zone, which a change does not carry. If that is not the database's, the row is reported.
+**Test.** `MixedTypeReferenceIT` and `FixScriptIT`. Without the fix, it had two false orphans, and read 4,504,500 entries to check 3,000 rows.
 
-**Cost.** Reading the application's settings also scans `pg_constraint`. Not measured.
+**Open as W221.** PostgreSQL checks such a `timestamp` in the writing session's time zone, which a change does not carry. If that is not UTC, the row counts as an orphan.
+
+**Cost.** Not measured.

@@ -2,9 +2,7 @@
 WITH table_function AS MATERIALIZED (SELECT proconfig FROM rowship.list_table_functions(rowship.list_user_tables(), false))
 SELECT rowship.get_application_path() AS search_path,
   EXISTS (SELECT FROM table_function WHERE coalesce(proconfig::text, '') !~ 'search_path=') AS needs_search_path,
-  EXISTS (TABLE table_function) OR EXISTS (SELECT FROM rowship.list_check_constraints(rowship.list_user_tables()))
-    OR EXISTS (SELECT FROM pg_constraint JOIN pg_operator o ON o.oid = ANY (conpfeqop) JOIN pg_proc p ON p.oid = oprcode
-      WHERE provolatile <> 'i' AND conrelid = ANY ((SELECT rowship.list_user_tables())::oid[])) AS needs_formats,
+  EXISTS (TABLE table_function) OR EXISTS (SELECT FROM rowship.list_check_constraints(rowship.list_user_tables())) AS needs_formats,
   (SELECT value FROM rowship.list_default_settings('timezone') WHERE rank < 1000 ORDER BY rank LIMIT 1) AS time_zone,
   EXISTS (SELECT FROM pg_proc p JOIN pg_roles r ON r.oid = proowner WHERE p.oid = to_regprocedure('rowship.get_server_time_zone()') AND rolsuper) AS can_read_server_zone,
   -- Rowship's own text forms are ISO, which reads alike under each field order.

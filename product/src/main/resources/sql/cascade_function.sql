@@ -20,7 +20,8 @@ BEGIN
     CASE WHEN TG_OP = 'DELETE' AND action = 'c' THEN format('DELETE FROM %s t', child) ELSE format('UPDATE %s t SET %s', child,
       string_agg(format('%I = %s', c.attname, CASE action WHEN 'c' THEN format('($2).%I', p.attname) WHEN 'n' THEN 'NULL' ELSE 'DEFAULT' END), ', ')
         FILTER (WHERE TG_OP = 'UPDATE' OR key_position = ANY (reset_positions))) END
-      || ' WHERE ' || string_agg(format('($1).%I OPERATOR(%s.%s) t.%I', p.attname, oprnamespace::regnamespace, oprname, c.attname), ' AND ') AS statement,
+      || ' WHERE ' || string_agg(format('($1).%I OPERATOR(%s.%s) t.%I%s', p.attname, oprnamespace::regnamespace, oprname, c.attname,
+        (SELECT '::' || format_type(oid, -1) FROM pg_type WHERE oprright <> c.atttypid AND oid = oprright AND typtype <> 'p')), ' AND ') AS statement,
     format('pg_catalog, %s, pg_temp', max(connamespace)::regnamespace) AS search_path
   INTO generated
   FROM (SELECT f.* FROM pg_constraint f LEFT JOIN pg_description d ON (objoid, classoid) = (f.oid, 'pg_constraint'::regclass) AND strpos(description, constraint_comment) > 0

@@ -1,5 +1,9 @@
 -- Rows that break a constraint only together with another office's rows, and rows that a repair replaced.
 
+-- Returns the cast of a foreign key's column to its operator's type. Without it, the operator's name can select another one.
+CREATE OR REPLACE FUNCTION rowship.format_operand_cast(operand_type oid, column_type oid) RETURNS text LANGUAGE sql STABLE
+RETURN coalesce((SELECT '::' || format_type(oid, -1) FROM pg_type WHERE oid = operand_type AND oid <> column_type AND typtype <> 'p'), '');
+
 -- Returns the row_index of one of up to 255 parts of a replaced row's JSON.
 CREATE OR REPLACE FUNCTION rowship.get_part_index(row_index int, part_index int) RETURNS bigint LANGUAGE sql IMMUTABLE
 RETURN -2 - (row_index + 1::bigint) * 256 - part_index;

@@ -21,6 +21,7 @@ final class FixScriptIT {
           CREATE TABLE port (id int PRIMARY KEY); CREATE TABLE route (origin_id int REFERENCES port ON DELETE CASCADE);
           CREATE TABLE dock (id int PRIMARY KEY, name text);
           CREATE TABLE leg (origin_id int REFERENCES dock ON DELETE CASCADE ON UPDATE CASCADE, target_id int REFERENCES dock ON DELETE CASCADE);
+          CREATE TABLE yard (code char(8) PRIMARY KEY); CREATE TABLE trailer (code text REFERENCES yard ON DELETE CASCADE);
           CREATE TABLE tag (tenant int); INSERT INTO tag VALUES (1), (2);
           ALTER TABLE tag ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY tenant ON tag USING (tenant = 1)
           """);
@@ -72,6 +73,15 @@ final class FixScriptIT {
         UPDATE dock SET name = 'renamed'; DELETE FROM dock WHERE id = 1
         """);
     assertThat(cluster.queryStrings("head", "SELECT source_id FROM leg")).containsExactly("2");
+  }
+
+  @Test
+  void cascadeComparesDifferentTypesLikeItsForeignKey() throws Exception {
+    applyFixScript("yard", "cascades from");
+    cluster.execute(
+        "head",
+        "INSERT INTO yard VALUES ('a'); INSERT INTO trailer VALUES ('a       '); DELETE FROM yard");
+    assertThat(cluster.queryStrings("head", "TABLE trailer")).isEmpty();
   }
 
   @Test

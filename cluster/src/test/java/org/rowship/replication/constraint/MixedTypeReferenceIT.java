@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.operations.conflict.ConcurrentEdits;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** The orphan check compares like PostgreSQL if a foreign key's columns have different types. */
 class MixedTypeReferenceIT {
@@ -19,10 +20,11 @@ class MixedTypeReferenceIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "carrier: {}\ntruck: {}\nslot: {}\nvisit: {}\ncustomer: {}\nshipment: {}",
+              "carrier: {}\ntruck: {}\nslot: {}\nvisit: {}\ncustomer: {}\nshipment: {}\nyard: {}\ntrailer: {}",
               """
               CREATE TABLE carrier (id int PRIMARY KEY, code char(8) UNIQUE);
               CREATE TABLE truck (id int PRIMARY KEY, code text REFERENCES carrier (code));
+              CREATE TABLE yard (code char(8) PRIMARY KEY); CREATE TABLE trailer (id int PRIMARY KEY, code text);
               CREATE TABLE slot (starts_at timestamptz PRIMARY KEY);
               CREATE TABLE visit (id int PRIMARY KEY, starts_at timestamp REFERENCES slot);
               CREATE TABLE customer (code varchar(8) PRIMARY KEY);
@@ -41,12 +43,33 @@ class MixedTypeReferenceIT {
   }
 
   @Test
-  void comparesTimestampsInTheDatabasesTimeZone() throws Exception {
+  void comparesTimestampsInUtcDespiteTheServersTimeZone() throws Exception {
     cluster.execute(
         "depot",
-        "SET timezone = 'Europe/Berlin'; INSERT INTO slot VALUES ('2027-01-01 09:00'); INSERT INTO visit VALUES (1, '2027-01-01 09:00')");
+        "SET timezone = 'UTC'; INSERT INTO slot VALUES ('2027-01-01 09:00'); INSERT INTO visit VALUES (1, '2027-01-01 09:00')");
     cluster.waitUntilConverged();
     assertEverywhere(cluster, ORPHAN_IDS.formatted("visit"));
+  }
+
+  @Test
+  void setsAsideOnlyThePaddedReferenceWithoutAParent() throws Exception {
+    cluster.execute(
+        "head", "INSERT INTO yard VALUES ('kept'); INSERT INTO trailer VALUES (1, 'kept    ')");
+    cluster.waitUntilConverged();
+    cluster.cutLink("depot");
+    cluster.execute("depot", "INSERT INTO trailer VALUES (2, 'gone    ')");
+    cluster
+        .applyMigration(
+            "ALTER TABLE trailer ADD FOREIGN KEY (code) REFERENCES yard",
+            "--allow-constraints",
+            "--assume-current")
+        .assertSuccess();
+    cluster.healLink("depot");
+    Waits.waitUntilAsserted(
+        () -> assertThat(cluster.runCommand("status").stdout()).contains("violates"));
+    cluster.runCommand("conflict", "set-aside", "--office", "depot").assertSuccess();
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT id FROM trailer", "1");
   }
 
   @Test

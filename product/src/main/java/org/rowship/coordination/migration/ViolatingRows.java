@@ -34,7 +34,8 @@ public final class ViolatingRows {
       """
       SELECT format('%s AND NOT EXISTS (SELECT FROM %s p WHERE %s)',
         format(CASE confmatchtype WHEN 'f' THEN 'num_nonnulls(%s) > 0' ELSE 'num_nulls(%s) = 0' END, string_agg(format('t.%I', a.attname), ', ')),
-        confrelid::regclass, string_agg(format('p.%I OPERATOR(%s.%s) t.%I', p.attname, oprnamespace::regnamespace, oprname, a.attname), ' AND '))
+        confrelid::regclass, string_agg(format('p.%I%s OPERATOR(%s.%s) t.%I%s', p.attname, rowship.format_operand_cast(oprleft, p.atttypid),
+          oprnamespace::regnamespace, oprname, a.attname, rowship.format_operand_cast(oprright, a.atttypid)), ' AND '))
       FROM pg_constraint k, unnest(conkey, confkey, conpfeqop) n (own, referenced, operator_id), pg_attribute a, pg_attribute p, pg_operator o
       WHERE conrelid = ?::regclass AND contype = 'f' AND convalidated AND conparentid = 0 AND k.oid::text <> ALL (?)
         AND (a.attrelid, a.attnum) = (conrelid, own) AND (p.attrelid, p.attnum) = (confrelid, referenced) AND o.oid = operator_id

@@ -18,7 +18,8 @@ public record MissingParent(String constraint, String table, String rowKey) {
       SELECT format('SELECT %L, %L, jsonb_build_object(%s) FROM %s t WHERE %s AND %s AND NOT EXISTS (SELECT FROM %2$s p WHERE %7$s)',
         c.conname, c.confrelid::regclass, string_agg(format('%L, t.%I', p.attname, a.attname), ', '), c.conrelid::regclass,
         rowship.get_key_condition(r.relation, r.row_key), string_agg(format('num_nulls(t.%I) = 0', a.attname), ' AND '),
-        string_agg(format('p.%I OPERATOR(%s.%s) t.%I', p.attname, o.oprnamespace::regnamespace, o.oprname, a.attname), ' AND '))
+        string_agg(format('p.%I%s OPERATOR(%s.%s) t.%I%s', p.attname, rowship.format_operand_cast(o.oprleft, p.atttypid),
+          o.oprnamespace::regnamespace, o.oprname, a.attname, rowship.format_operand_cast(o.oprright, a.atttypid)), ' AND '))
       FROM (SELECT ?::regclass, ?::jsonb) r (relation, row_key), pg_constraint c,
         unnest(c.conkey, c.confkey, c.conpfeqop) n (child_number, parent_number, operator_id), pg_attribute a, pg_attribute p, pg_operator o
       WHERE r.relation IN (c.conrelid, pg_partition_root(c.conrelid)) AND c.contype = 'f' AND c.conparentid = 0 AND o.oid = n.operator_id

@@ -27,10 +27,6 @@ final class ConstraintReader {
   private static final String COLLATION =
       "coalesce((SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = #), '')";
 
-  /** Without the cast, an operator's name can select another operator than a foreign key's. */
-  private static final String OPERAND_CAST =
-      "coalesce((SELECT '::' || format_type(oid, -1) FROM pg_type WHERE oid = %s AND oid <> %s AND typtype <> 'p'), '')";
-
   /**
    * A unique index compares with the equality of its B-tree operator class, which is strategy 3. A
    * domain does not match {@code anyenum}; CASE has its base type, and the planner removes it. An
@@ -68,7 +64,8 @@ final class ConstraintReader {
         LEFT JOIN rowship.replicated_table parent ON parent.relation IN (k.confrelid, pg_partition_root(k.confrelid)),
         LATERAL (SELECT array_agg(c.attname::text ORDER BY n), array_agg(p.attname::text ORDER BY n),
             array_agg(format_type(p.atttypid, -1) ORDER BY n), array_agg(%s ORDER BY n), array_agg(%s ORDER BY n),
-            array_agg(%s ORDER BY n), array_agg(%s ORDER BY n)
+            array_agg(rowship.format_operand_cast(o.oprleft, p.atttypid) ORDER BY n),
+            array_agg(rowship.format_operand_cast(o.oprright, c.atttypid) ORDER BY n)
           FROM generate_subscripts(k.conkey, 1) n JOIN pg_operator o ON o.oid = k.conpfeqop[n]
             JOIN pg_attribute c ON c.attrelid = k.conrelid AND c.attnum = k.conkey[n]
             JOIN pg_attribute p ON p.attrelid = k.confrelid AND p.attnum = k.confkey[n]) r
@@ -77,10 +74,7 @@ final class ConstraintReader {
         AND has_schema_privilege((SELECT relnamespace FROM pg_class WHERE oid = k.confrelid), 'USAGE')
       """
           .formatted(
-              OPERATOR.replace("#", "k.conpfeqop[n]"),
-              COLLATION.replace("#", "p.attcollation"),
-              OPERAND_CAST.formatted("o.oprleft", "p.atttypid"),
-              OPERAND_CAST.formatted("o.oprright", "c.atttypid"));
+              OPERATOR.replace("#", "k.conpfeqop[n]"), COLLATION.replace("#", "p.attcollation"));
 
   private static final String COLUMNS =
       """
