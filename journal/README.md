@@ -136,6 +136,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [L140](bug-L140-joined-backlog-exchange.md): a table exchange lost changes of a restored dump's backlog.
 - [L101](bug-L101-repeated-table-add.md): a backup from before `table add` reverted rows at all offices.
 - [L102](bug-L102-restore-before-table-remove.md): a backup from before `table remove` does not get that table's later edits (open).
+- [C280](bug-C280-table-add-behind-snapshot.md): a restored hub's `table add` waited for its connected parent indefinitely.
 - [L165](bug-L165-retired-edit-of-removed-table.md): a retired office's late edits of a removed table were dropped.
 - [S1](bug-S1-join-text.md): `join` ran users' text as SQL.
 - [S2](bug-S2-code-as-the-agent.md): an ordinary role ran code as the agent's role.

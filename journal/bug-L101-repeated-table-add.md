@@ -37,3 +37,17 @@ during the agent's first 30 s. An office whose own changes return in a snapshot 
 
 **Open.** The first publication may have reached only an office that is unreachable or no longer a neighbor. With the migration pending in
 the backup, nothing that the office can reach tells that from a reboot. The case is `publication_at_offline_child`.
+
+## A parent that was restored too
+
+**Found by** the tester of the second fix. A depot that was restored with its hub published its rows again, although all offices were online.
+
+**Cause.** The check trusted the hello of a hub that had yet to get the depot's changes back from the head office.
+
+**Fix.** It waits until the parent states that it is caught up, as tokens do.
+
+**Test.** `RestoredHubTableAddIT.depotWaitsForTheCatchUpOfItsHub`.
+
+**Cost and remainder.** The wait ends after 5 minutes, and the rows are then published as before. Without that limit, a rebooted parent's
+offline child would stop its siblings. By reading, two rebooted hubs would also wait for each other through a rebooted head office.
+Setting the rows aside at the limit was rejected, because plain reboots would then empty the table.

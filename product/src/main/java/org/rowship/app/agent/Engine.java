@@ -191,6 +191,10 @@ final class Engine implements Replication {
     return peers.getStatedVersionVector(peerId);
   }
 
+  boolean hasPeerCaughtUp(int peerId) {
+    return peers.getFirstVersionVector(peerId) != null;
+  }
+
   Router getRouter() {
     return peers.getRouter();
   }

@@ -18,7 +18,12 @@ final class UpgradeWiring {
             engine,
             engine.snapshots.maintenance::isMergeFinishing,
             lossProbe,
-            new PublicationCheck(engine, engine::getStatedVersionVector, office.log, office.marks),
+            new PublicationCheck(
+                engine,
+                engine::getStatedVersionVector,
+                engine::hasPeerCaughtUp,
+                office.log,
+                office.marks),
             office.tasks)
         .start(rpc, office.scheduler, new MigrationRecovery(engine, office.log, office.marks));
   }

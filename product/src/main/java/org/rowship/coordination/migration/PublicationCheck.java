@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.ChannelPosition;
@@ -30,22 +31,29 @@ public final class PublicationCheck {
   /** A child may be offline for days, so it is awaited only until it could have reconnected. */
   private static final Duration CHILD_TIMEOUT = Duration.ofSeconds(30);
 
+  /** The parent's catch-up can wait for an offline office, or for another office's migration. */
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(5);
+
   private final Replication replication;
   private final IntFunction<@Nullable VersionVector> statedVersionVectors;
+  private final IntPredicate hasPeerCaughtUp;
   private final SegmentLog log;
   private final Marks marks;
   private final Set<Integer> loggedSchemaVersionIds = new HashSet<>();
   private final Deadline childDeadline = Deadline.after(CHILD_TIMEOUT);
+  private @Nullable Deadline catchUpDeadline;
   private ChannelPosition scannedPosition = ChannelPosition.START;
 
   /** {@code statedVersionVectors} returns what a neighbor has logged, or null before its hello. */
   public PublicationCheck(
       Replication replication,
       IntFunction<@Nullable VersionVector> statedVersionVectors,
+      IntPredicate hasPeerCaughtUp,
       SegmentLog log,
       Marks marks) {
     this.replication = replication;
     this.statedVersionVectors = statedVersionVectors;
+    this.hasPeerCaughtUp = hasPeerCaughtUp;
     this.log = log;
     this.marks = marks;
   }
@@ -74,7 +82,12 @@ public final class PublicationCheck {
    * migration. Throws {@link SQLException} while such changes can still arrive in the log.
    */
   private boolean hasChangesInSnapshot(VersionVector logged) throws SQLException {
-    for (PeerStatus peer : replication.getPeerStatuses()) {
+    // It is read first, so that the parent's stated version vector covers its catch-up.
+    boolean isParentCaughtUp = hasPeerCaughtUp.test(replication.getParentId());
+    List<PeerStatus> peers = replication.getPeerStatuses();
+    // While one neighbor's snapshot is unmerged, the offers of the others can be refused.
+    boolean hasTransfer = peers.stream().anyMatch(peer -> peer.snapshotTransfer() != null);
+    for (PeerStatus peer : peers) {
       VersionVector stated = statedVersionVectors.apply(peer.peerId());
       boolean isAwaited =
           stated == null
@@ -83,19 +96,28 @@ public final class PublicationCheck {
                   stated
                       .filterOffice(replication.getOfficeId())
                       .filterOrigins(origin -> origin != replication.getOrigin()));
-      if (isAwaited && peer.snapshotTransfer() != null) {
+      if (isAwaited && (stated == null ? peer.snapshotTransfer() != null : hasTransfer)) {
         return true;
       } else if (isAwaited) {
-        throw createWaitException(peer.peerId());
+        throw createWaitException(replication.getTopology().getName(peer.peerId()));
+      }
+    }
+    if (!isParentCaughtUp) {
+      if (catchUpDeadline == null) {
+        catchUpDeadline = Deadline.after(CATCH_UP_TIMEOUT);
+      }
+      if (!catchUpDeadline.isExpired()) {
+        throw createWaitException(
+            "the catch-up of " + replication.getTopology().getName(replication.getParentId()));
       }
     }
     return false;
   }
 
-  private SQLException createWaitException(int neighborId) {
+  private SQLException createWaitException(String subject) {
     return new SQLException(
         "it waits for %s, which may have a later state of this office's rows; if this database was not restored from a backup, run 'rowship office vouch'"
-            .formatted(replication.getTopology().getName(neighborId)));
+            .formatted(subject));
   }
 
   /** Reads each unapplied segment of this office's own channel once. */

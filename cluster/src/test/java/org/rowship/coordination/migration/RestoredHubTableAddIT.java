@@ -1,0 +1,121 @@
+package org.rowship.coordination.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.coordination.membership.Backups;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
+
+/** A restored hub reaches its depot before the head office, during a {@code table add}. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+final class RestoredHubTableAddIT {
+  private static final String PENDING_COUNT =
+      "SELECT count(*) FROM rowship.migration WHERE applied_at IS NULL";
+
+  @RegisterExtension
+  static final TestCluster cluster =
+      new TestCluster(
+          TestCluster.CHAIN,
+          "item: {}",
+          """
+          CREATE TABLE item (id int PRIMARY KEY);
+          CREATE TABLE customer (id int PRIMARY KEY, name text);
+          CREATE TABLE carrier (id int PRIMARY KEY);
+          """);
+
+  private final Backups hubBackups = new Backups(cluster, "hub-1");
+  private final Backups depotBackups = new Backups(cluster, "depot-1");
+
+  @Test
+  @Order(1)
+  void depotWaitsForTheCatchUpOfItsHub() throws Exception {
+    cluster.execute("depot-1", "INSERT INTO customer VALUES (1, 'in backup'), (2, 'deleted')");
+    try (Connection blocker = cluster.connect("depot-1")) {
+      Sql.execute(blocker, "BEGIN; LOCK TABLE customer IN ACCESS SHARE MODE");
+      cluster.runCommand("table", "add", "customer", "--assume-current").assertSuccess();
+      cluster.waitUntilValue("depot-1", PENDING_COUNT, 1);
+      cluster.kill("depot-1", ProcessKind.AGENT);
+    }
+    Path hubBackup = hubBackups.createBaseBackup();
+    Path depotBackup = depotBackups.createBaseBackup();
+    cluster.execute(
+        "depot-1", "UPDATE customer SET name = 'current'; DELETE FROM customer WHERE id = 2");
+    cluster.start("depot-1", ProcessKind.AGENT);
+    cluster.waitUntilValue("head", "SELECT count(*) FROM customer", 1);
+    cluster.waitUntilConverged();
+
+    cluster.cutLink("hub-1");
+    hubBackups.restoreBaseBackup(hubBackup);
+    depotBackups.restoreBaseBackup(depotBackup);
+    cluster.start("hub-1", ProcessKind.BOTH);
+    cluster.start("depot-1", ProcessKind.BOTH);
+    cluster.waitUntilValue(
+        "depot-1",
+        "SELECT (%s) = 0 OR EXISTS (SELECT FROM rowship.migration_failure WHERE cause ~ 'catch-up of hub-1')"
+            .formatted(PENDING_COUNT),
+        "t");
+    cluster.healLink("hub-1");
+    cluster.waitUntilValue("depot-1", PENDING_COUNT, 0);
+    cluster.waitUntilConverged();
+
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryStrings(office, "SELECT name FROM customer"))
+          .containsExactly("current");
+    }
+    assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM rowship.adopted_row"))
+        .isEqualTo(2);
+    cluster.executeAsAdmin("depot-1", "DELETE FROM rowship.adopted_row");
+  }
+
+  @Test
+  @Order(2)
+  void hubSetsRowsAsideForTheSnapshotOfItsDepot() throws Exception {
+    cluster.execute("hub-1", "INSERT INTO carrier VALUES (1)");
+    Path backup = hubBackups.createBaseBackup();
+    for (int id = 1; id <= 3; id++) {
+      cluster.execute("hub-1", "INSERT INTO item VALUES (" + id + ")");
+      cluster.waitUntilConverged();
+    }
+    List<String> neighbors = List.of("head", "depot-1");
+    for (String office : neighbors) {
+      cluster.executeAsAdmin(office, "UPDATE rowship.retention SET recent_log_age = '0'");
+    }
+    for (String office : neighbors) {
+      cluster.waitUntilValue(
+          office, "SELECT count(*) <= 1 FROM rowship.segment WHERE lane = 2", "t");
+    }
+    try (Connection blocker = cluster.connect("hub-1")) {
+      Sql.execute(blocker, "BEGIN; LOCK TABLE carrier IN ACCESS SHARE MODE");
+      cluster.runCommand("table", "add", "carrier", "--assume-current").assertSuccess();
+      cluster.waitUntilValue(
+          "depot-1",
+          "SELECT count(*) FROM rowship.replicated_table WHERE relation = 'carrier'::regclass",
+          1);
+      cluster.kill("hub-1", ProcessKind.AGENT);
+    }
+
+    cluster.cutLink("hub-1");
+    hubBackups.restoreBaseBackup(backup);
+    cluster.start("hub-1", ProcessKind.BOTH);
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.sendGet("hub-1", "/metrics").body())
+                .containsPattern("state_transfer_phase.*} 1"));
+    cluster.healLink("hub-1");
+
+    cluster.waitUntilValue("hub-1", "SELECT count(*) FROM item", 3);
+    assertThat(cluster.queryLong("hub-1", "SELECT count(*) FROM rowship.adopted_row")).isEqualTo(1);
+    cluster.executeAsAdmin("hub-1", "DELETE FROM rowship.adopted_row");
+    cluster.waitUntilConverged();
+  }
+}
