@@ -26,3 +26,9 @@ case `late_value_after_upgrade` showed that. `MigrationIT` showed one value list
 large transaction with such values in place.
 
 **Open.** Release 0.2.0 recorded no columns, so late changes for its migrations cannot be decoded. That is listed under L10.
+
+The tester of this fix found two more effects:
+- A late `regconfig` value blocked its origin if the migration had also dropped the named object. Such values now fall back on their
+  text (`DiscardedValuesIT.keepsALateValueThatNamesADroppedObject`).
+- **Open as T261.** 1 million late edits of 10,000 rows made 1,988,501 entries (689 MB) and converged in 78 s, against 10,001 and 18 s
+  before, in one run each on a busy machine. The fix stays, because it ends a loss. Skipping a stored value needs an index on the entries.

@@ -1,4 +1,4 @@
-"""Cases of the application's sequences and foreign keys."""
+"""Cases of the application's sequences, foreign keys and dropped columns."""
 
 import sys
 
@@ -68,6 +68,19 @@ def check_cascade_of_recreated_foreign_key():
         cluster.run_sql("head", "INSERT INTO port VALUES (1)", "INSERT INTO route VALUES (1)")
         cluster.try_sql("head", "DELETE FROM port")
         assert_equal(cluster.get_value("head", "SELECT count(*) FROM route"), 1, "row count of route")
+
+
+@register_case
+def check_entries_of_repeated_edits():
+    """Late edits that leave a dropped column unchanged do not each store its value."""
+    with Cluster("CREATE TABLE item (id int PRIMARY KEY, amount int, note text)", ["item"], seed="INSERT INTO item VALUES (1, 0, 'a')") as cluster:
+        cluster.cut_link("hub-1")
+        cluster.run_sql("hub-1", *["UPDATE item SET amount = amount + 1"] * 100)
+        cluster.apply_migration("ALTER TABLE item DROP note")
+        cluster.heal_link("hub-1")
+        cluster.assert_converged()
+        entry_count = cluster.get_value("head", "SELECT count(*) FROM rowship.discarded_entry", is_admin=True)
+        assert_equal(entry_count < 10, True, f"{entry_count} entries < 10")
 
 
 if __name__ == "__main__":

@@ -110,7 +110,8 @@ public record Column(
     if (wireType != WireType.TEXT || STRING_TYPES.contains(baseType) || baseType.equals("enum")) {
       return value;
     }
-    return baseType.equals("other")
+    // A value of a type such as regconfig can name a dropped object.
+    return baseType.equals("other") || baseType.matches("_?reg.*")
         ? "rowship.convert_text_to_jsonb(%s, %s)".formatted(value, Sql.quoteLiteral(castType))
         : toJsonInput(value + "::pg_catalog." + Sql.quoteIdentifier(baseType));
   }
