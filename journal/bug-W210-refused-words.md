@@ -12,3 +12,6 @@
 
 **Cost.** The head office accepts a concurrent refresh in a function's branch that it does not take. An office that takes that branch
 retries the migration until its view is populated.
+
+The first version took the `EXCLUSIVE` lock on a view for proof of a concurrent refresh, and so refused every refresh, which
+`FirstCopyMigrationIT` showed. A refusal now needs both that lock and the words in the script or a function that it names.

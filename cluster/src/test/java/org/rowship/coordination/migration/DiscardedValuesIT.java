@@ -112,11 +112,16 @@ final class DiscardedValuesIT {
 
   @Test
   void keepsALateValueThatNamesADroppedObject() throws Exception {
-    cluster.applyMigration("CREATE TEXT SEARCH CONFIGURATION plain (COPY = simple); ALTER TABLE parcel ADD language regconfig").assertSuccess();
+    cluster
+        .applyMigration(
+            "CREATE TEXT SEARCH CONFIGURATION plain (COPY = simple); ALTER TABLE parcel ADD language regconfig")
+        .assertSuccess();
     cluster.waitUntilConverged();
     cluster.cutLink("depot-1");
     cluster.execute("depot-1", "INSERT INTO parcel (id, language) VALUES (99, 'plain')");
-    cluster.applyMigration("ALTER TABLE parcel DROP language; DROP TEXT SEARCH CONFIGURATION plain").assertSuccess();
+    cluster
+        .applyMigration("ALTER TABLE parcel DROP language; DROP TEXT SEARCH CONFIGURATION plain")
+        .assertSuccess();
     waitUntilMigrated("hub-1");
     cluster.healLink("depot-1");
     assertDiscarded(99, "depot-1 {\"language\": \"public.plain\"}");

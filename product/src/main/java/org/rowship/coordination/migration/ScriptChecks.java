@@ -24,8 +24,8 @@ final class ScriptChecks {
   private static final Pattern ROW_WRITE =
       Pattern.compile("(?is)\\s*(WITH|INSERT|UPDATE|DELETE|MERGE)\\b.*");
 
-  /** Only a concurrent refresh takes this lock on a materialized view. */
-  private static final String HAS_REFRESHED_CONCURRENTLY =
+  /** Each refresh takes this lock on its materialized view, also without CONCURRENTLY. */
+  private static final String HAS_REFRESHED_VIEW =
       """
       SELECT EXISTS (SELECT FROM pg_catalog.pg_locks l JOIN pg_catalog.pg_class c ON c.oid OPERATOR(pg_catalog.=) l.relation
         WHERE l.pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND l.mode OPERATOR(pg_catalog.=) 'ExclusiveLock'
@@ -69,7 +69,10 @@ final class ScriptChecks {
                 + statement.code().replaceAll("\\s+", " "));
       }
     }
-    refuseConcurrentRefresh(Sql.queryBoolean(connection, HAS_REFRESHED_CONCURRENTLY));
+    refuseConcurrentRefresh(
+        Sql.queryBoolean(connection, HAS_REFRESHED_VIEW)
+            && ScriptText.readSources(connection, script).stream()
+                .anyMatch(CONCURRENT_REFRESH.asPredicate()));
   }
 
   private static void refuseConcurrentRefresh(boolean isConcurrentRefresh) {
