@@ -109,6 +109,42 @@ class OutdatedTreeIT {
     }
   }
 
+  @Test
+  void retirementOutlastsAMoveByTheRestoredHeadOffice() throws Exception {
+    try (TestCluster cluster = startCluster(PAIR + "\ndepot-1: {id: 3, parent: head}")) {
+      Backups backups = new Backups(cluster, "head");
+      Path backup = backups.createBaseBackup();
+      cluster.kill("depot-1", ProcessKind.AGENT);
+      cluster.runCommand("office", "retire", "depot-1", "--refuse-late-edits").assertSuccess();
+      cluster.runCommand("wait").assertSuccess();
+      cluster.kill("hub-1", ProcessKind.AGENT);
+      backups.restoreBaseBackup(backup);
+      cluster.start("head", ProcessKind.BOTH);
+      // Three moves give the row a higher version than the retirement has.
+      for (String parent : List.of("hub-1", "head", "hub-1")) {
+        cluster.runCommand("office", "move", "depot-1", "--parent", parent).assertSuccess();
+      }
+      cluster.start("hub-1", ProcessKind.AGENT);
+
+      for (String office : List.of("head", "hub-1")) {
+        cluster.waitUntilValue(
+            office,
+            "SELECT parent_id = 2 AND retired AND NOT accepts_late_edits FROM rowship.office WHERE id = 3",
+            "t");
+      }
+      // The hub's state before the repeated retirement arrives. The transaction is rolled back.
+      try (Connection connection = cluster.connectAsAdmin("hub-1")) {
+        Sql.execute(
+            connection,
+            "BEGIN; SET LOCAL session_replication_role = replica; UPDATE rowship.office SET retired = false");
+        assertThat(OfficeTable.readOffices(connection))
+            .filteredOn(Office::retired)
+            .extracting(Office::id)
+            .containsExactly(3);
+      }
+    }
+  }
+
   /** Joins the head office again, in another database and directory. */
   private static OfficeDirectory rebuildHeadOffice(TestCluster cluster) throws Exception {
     Path schema = cluster.getDirectory().resolve("_schema.json");

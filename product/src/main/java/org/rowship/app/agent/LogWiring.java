@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.rowship.coordination.membership.RetirementRepair;
 import org.rowship.coordination.recovery.SampleArchive;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.ship.Confirmations;
@@ -17,6 +18,7 @@ import org.rowship.storage.log.PostgresSegmentStore;
 /** Starts the periodic jobs of the log and of shipping. */
 final class LogWiring {
   private static final Duration RETENTION_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RETIREMENT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SETTINGS_INTERVAL = Duration.ofSeconds(10);
 
   /** For the connections that run only short statements. */
@@ -59,6 +61,10 @@ final class LogWiring {
         });
     office.scheduler.schedule(
         "application-settings", SETTINGS_INTERVAL, office.catalogs::refreshApplicationSettings);
+    office.tasks.startPeriodic(
+        "retirement-repair",
+        RETIREMENT_INTERVAL,
+        () -> RetirementRepair.repairRows(office.pool, office.topology.get(), office.officeId));
     IndexFunctions indexFunctions = new IndexFunctions(office.catalogs);
     office.tasks.startPeriodic(
         "index-functions",

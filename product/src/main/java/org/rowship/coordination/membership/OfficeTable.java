@@ -14,6 +14,13 @@ import org.rowship.platform.database.Sql;
 
 /** Reads {@code rowship.office} and its history. */
 public final class OfficeTable {
+  /** A concurrent edit can replace a retired row, but not its row in {@code office_move}. */
+  static final String HAS_RETIREMENT =
+      "id IN (SELECT office_id FROM rowship.office_move WHERE new_parent_id = 0)";
+
+  private static final String SELECT_COLUMNS =
+      "SELECT id, name, parent_id, address, retired OR " + HAS_RETIREMENT;
+
   private OfficeTable() {}
 
   /** Returns nothing until the office has its first copy. */
@@ -24,18 +31,18 @@ public final class OfficeTable {
         : Optional.of(MembershipRules.repairTree(new Topology(offices)));
   }
 
-  /** Returns the rows as they are stored, which need not form a tree. */
+  /** Returns the rows with their stored parents, which need not form a tree. */
   public static List<Office> readOffices(Connection connection) throws SQLException {
     return Sql.query(
         connection,
-        "SELECT id, name, parent_id, address, retired FROM rowship.office ORDER BY id",
+        SELECT_COLUMNS + " FROM rowship.office ORDER BY id",
         OfficeTable::readOffice);
   }
 
   public static List<TreeFile.Row> readStampedRows(Connection connection) throws SQLException {
     return Sql.query(
         connection,
-        "SELECT id, name, parent_id, address, retired, _origin, _origin_counter FROM rowship.office",
+        SELECT_COLUMNS + ", _origin, _origin_counter FROM rowship.office",
         row -> new TreeFile.Row(readOffice(row), row.getLong(6), row.getLong(7)));
   }
 
