@@ -277,3 +277,5 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [C274](bug-C274-password-before-rebuild.md): a base backup from before a rebuild refuses the agent's password (open).
 - [W275](bug-W275-dump-with-orphan.md): a dump with an orphan restores without its foreign key (open).
 - [C260](bug-C260-local-foreign-key.md): a local foreign key fails while the default partition is emptied.
+- [S290](bug-S290-move-undoes-retirement.md): a restored head office's move undid a retirement.
+- [S291](bug-S291-tree-file-lacks-refusal.md): `tree.json` lacked a retirement or its refusal of late edits.

@@ -105,7 +105,38 @@ class OutdatedTreeIT {
       cluster.start("hub-1", ProcessKind.AGENT);
       cluster.waitUntilValue("head", "SELECT retired FROM rowship.office WHERE id = 3", "t");
       assertThat(cluster.queryStrings("head", "TABLE item")).isEmpty();
-      assertThat(readRetiredIds(rebuildHeadOffice(cluster).getTreeFile())).containsExactly(3);
+      Path rebuiltTreeFile = rebuildHeadOffice(cluster, false).getTreeFile();
+      assertThat(readRetiredIds(rebuiltTreeFile)).containsExactly(3);
+      Files.delete(rebuiltTreeFile);
+      assertThat(readRetiredIds(rebuildHeadOffice(cluster, true).getTreeFile())).containsExactly(3);
+    }
+  }
+
+  @Test
+  void restoredHeadOfficeKeepsTheRefusalOfLateEditsAfterALostMove() throws Exception {
+    try (TestCluster cluster = startCluster(PAIR)) {
+      cluster.kill("hub-1", ProcessKind.AGENT);
+      cluster.kill("head", ProcessKind.AGENT);
+      Path treeFile = OfficeDirectory.open(cluster.getOffice("head").getDirectory()).getTreeFile();
+      long lostOrigin = (1L << 48) + 1;
+      TreeFile.importRows(
+          treeFile,
+          List.of(new TreeFile.Row(new Office(2, "hub-1", 1, null, false), lostOrigin, 1, false)));
+      cluster.start("head", ProcessKind.AGENT);
+      cluster.runCommand("office", "retire", "hub-1").assertSuccess();
+      Backups backups = new Backups(cluster, "head");
+      Path backup = backups.createBaseBackup();
+      cluster.runCommand("office", "retire", "hub-1", "--refuse-late-edits").assertSuccess();
+      Waits.waitUntilAsserted(
+          () -> assertThat(readSavedRows(treeFile)).anyMatch(TreeFile.Row::refusesLateEdits));
+      cluster.execute("hub-1", "INSERT INTO item VALUES ('late')");
+      backups.restoreBaseBackup(backup);
+      cluster.start("head", ProcessKind.BOTH);
+      cluster.start("hub-1", ProcessKind.AGENT);
+
+      Waits.waitUntilAsserted(
+          () -> assertThat(cluster.readAgentLog("head")).contains("late edits of hub-1 were refused"));
+      assertThat(cluster.queryStrings("head", "TABLE item")).isEmpty();
     }
   }
 
@@ -146,7 +177,7 @@ class OutdatedTreeIT {
   }
 
   /** Joins the head office again, in another database and directory. */
-  private static OfficeDirectory rebuildHeadOffice(TestCluster cluster) throws Exception {
+  private static OfficeDirectory rebuildHeadOffice(TestCluster cluster, boolean keepsDatabase) throws Exception {
     Path schema = cluster.getDirectory().resolve("_schema.json");
     Path directory = cluster.getDirectory().resolve("_rebuilt");
     Path original = cluster.getOffice("head").getDirectory();
@@ -155,6 +186,7 @@ class OutdatedTreeIT {
             "join",
             "--config=" + original.resolve("network.yaml"),
             "--office=head",
+            "--keep-database=" + keepsDatabase,
             "--ca=" + original.resolve("ca"),
             "--schema=" + schema,
             "--directory=" + directory,
@@ -173,8 +205,11 @@ class OutdatedTreeIT {
   }
 
   private static Stream<Office> readSavedOffices(Path treeFile) throws Exception {
-    return Arrays.stream(Json.decode(Files.readAllBytes(treeFile), TreeFile.Row[].class))
-        .map(TreeFile.Row::office);
+    return readSavedRows(treeFile).map(TreeFile.Row::office);
+  }
+
+  private static Stream<TreeFile.Row> readSavedRows(Path treeFile) throws Exception {
+    return Arrays.stream(Json.decode(Files.readAllBytes(treeFile), TreeFile.Row[].class));
   }
 
   @Test

@@ -37,7 +37,7 @@ final class TopologyCache implements Supplier<Topology> {
   private final Set<Office> returnedChildren = new HashSet<>();
   private final Map<Integer, Deadline> unknownDialerDeadlines = new HashMap<>();
   private Topology stored;
-  private List<Office> lostRows = List.of();
+  private List<TreeFile.Row> lostRows = List.of();
   private @Nullable Office foundParent;
   private volatile Topology topology;
   private volatile Set<Integer> lateEditorIds = Set.of();
@@ -62,7 +62,11 @@ final class TopologyCache implements Supplier<Topology> {
 
   /** Returns the offices as the files name them, whose addresses can be newer than the tree's. */
   synchronized List<Office> listFileOffices() {
-    return Stream.concat(lostRows.stream(), configured.offices().stream()).toList();
+    return Stream.concat(listLostOffices().stream(), configured.offices().stream()).toList();
+  }
+
+  private synchronized List<Office> listLostOffices() {
+    return lostRows.stream().map(TreeFile.Row::office).toList();
   }
 
   /** Only the ID, name and address of {@code parent} count. */
@@ -73,17 +77,22 @@ final class TopologyCache implements Supplier<Topology> {
 
   /**
    * Makes {@code peerId} a child if its lost row says so. Returns the reason to refuse it if that
-   * row has retired it, or else null.
+   * row has retired it or refused its late edits, or else null.
    */
   synchronized @Nullable String recordDialer(int peerId) {
     Office peer = topology.findOffice(peerId);
     if (peer != null
         && !peer.retired()
-        && lostRows.stream().anyMatch(row -> row.id() == peerId && row.retired())) {
+        && listLostOffices().stream().anyMatch(row -> row.id() == peerId && row.retired())) {
       return "%s was retired, but the database of %s has lost that change; if no office has it, retire it again, or delete tree.json there and restart that agent"
           .formatted(peer.name(), topology.getName(officeId));
     }
-    for (Office row : lostRows) {
+    if (acceptsLateEdits(peerId)
+        && lostRows.stream().anyMatch(row -> row.office().id() == peerId && row.refusesLateEdits())) {
+      return "late edits of %s were refused, but the database of %s has lost that change; to accept them, delete tree.json there and restart that agent"
+          .formatted(topology.getName(peerId), topology.getName(officeId));
+    }
+    for (Office row : listLostOffices()) {
       if (row.id() == peerId && row.parentId() == officeId && !row.retired()) {
         returnedChildren.add(row);
         updateTopology();
@@ -130,17 +139,17 @@ final class TopologyCache implements Supplier<Topology> {
 
   /** One thread calls this. The others never wait for its queries. */
   void refresh(Connection connection, VersionVector applied) throws SQLException {
-    List<Office> newLostRows = treeFile.saveRows(connection, applied);
+    List<TreeFile.Row> newLostRows = treeFile.saveRows(connection, applied);
     List<Office> offices = OfficeTable.readOffices(connection);
-    setRows(offices, newLostRows);
-    if (offices.stream().anyMatch(Office::retired)) {
-      lateEditorIds = OfficeTable.readLateEditorIds(connection);
-    }
+    Set<Integer> newLateEditorIds =
+        offices.stream().anyMatch(Office::retired) ? OfficeTable.readLateEditorIds(connection) : Set.of();
+    setRows(offices, newLostRows, newLateEditorIds);
   }
 
-  private synchronized void setRows(List<Office> offices, List<Office> newLostRows) {
+  private synchronized void setRows(List<Office> offices, List<TreeFile.Row> newLostRows, Set<Integer> newLateEditorIds) {
+    lateEditorIds = newLateEditorIds;
     lostRows = newLostRows;
-    boolean hasChanged = returnedChildren.retainAll(lostRows);
+    boolean hasChanged = returnedChildren.retainAll(listLostOffices());
     if (!offices.isEmpty() && !offices.equals(stored.offices())) {
       Topology next = new Topology(offices);
       if (next.getParentId(officeId) != stored.getParentId(officeId)

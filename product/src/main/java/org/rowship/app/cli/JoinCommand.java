@@ -191,7 +191,7 @@ final class JoinCommand implements Callable<Integer> {
             : Json.decode(Files.readAllBytes(schemaFile), SchemaTemplate.class);
     setup.prepareServer(DumpRestorer.findReachableDatabase(target.getDatabase()), System.out);
     return keepsDatabase
-        ? target.replaceCredentials(credentials)
+        ? target.replaceCredentials(credentials, schema)
         : target.joinNetwork(credentials, schema, adoptsRows);
   }
 }

@@ -80,7 +80,10 @@ public record OfficeSetup(
     }
     Database login = createInstaller().install(tables);
     credentials.issueCredentials(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    OfficeDirectory office = writeDirectory(login);
+    return importRetirements(writeDirectory(login), template);
+  }
+
+  private static OfficeDirectory importRetirements(OfficeDirectory office, @Nullable SchemaTemplate template) {
     if (template != null && template.retirements() != null && !template.retirements().isEmpty()) {
       TreeFile.importRows(office.getTreeFile(), template.retirements());
     }
@@ -88,7 +91,7 @@ public record OfficeSetup(
   }
 
   /** Replaces the credentials and files of an office whose database is intact. */
-  public OfficeDirectory replaceCredentials(CredentialSource credentials)
+  public OfficeDirectory replaceCredentials(CredentialSource credentials, @Nullable SchemaTemplate template)
       throws IOException, SQLException {
     checkDirectory(directory, settings.name());
     Database login;
@@ -111,7 +114,7 @@ public record OfficeSetup(
       }
     }
     credentials.issueCredentials(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    return writeDirectory(login == null ? createInstaller().renewLogin() : login);
+    return importRetirements(writeDirectory(login == null ? createInstaller().renewLogin() : login), template);
   }
 
   /** Returns the agent's stored login unless it needs renewal. A running agent goes on using it. */

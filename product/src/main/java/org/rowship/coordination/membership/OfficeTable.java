@@ -42,8 +42,8 @@ public final class OfficeTable {
   public static List<TreeFile.Row> readStampedRows(Connection connection) throws SQLException {
     return Sql.query(
         connection,
-        SELECT_COLUMNS + ", _origin, _origin_counter FROM rowship.office",
-        row -> new TreeFile.Row(readOffice(row), row.getLong(6), row.getLong(7)));
+        SELECT_COLUMNS + ", _origin, _origin_counter, retired AND accepts_late_edits FROM rowship.office",
+        row -> new TreeFile.Row(readOffice(row), row.getLong(6), row.getLong(7), row.getBoolean(5) && !row.getBoolean(8)));
   }
 
   private static Office readOffice(ResultSet row) throws SQLException {

@@ -25,7 +25,12 @@ public final class TreeFile {
   private static final Logger LOG = LoggerFactory.getLogger(TreeFile.class);
 
   /** A row of {@code rowship.office}, and the change that wrote it. */
-  public record Row(Office office, long origin, long counter) {
+  public record Row(Office office, long origin, long counter, boolean refusesLateEdits) {
+    boolean isStricterThan(Row other) {
+      return (office.retired() && !other.office.retired())
+          || (refusesLateEdits && !other.refusesLateEdits);
+    }
+
     boolean isContainedIn(VersionVector changes) {
       return changes.contains(new ChangeId(origin, counter));
     }
@@ -56,12 +61,12 @@ public final class TreeFile {
    *
    * @param applied read before the call
    */
-  public List<Office> saveRows(Connection connection, VersionVector applied) throws SQLException {
+  public List<Row> saveRows(Connection connection, VersionVector applied) throws SQLException {
     List<Row> storedRows = OfficeTable.readStampedRows(connection);
     boolean hasChanged = false;
     for (Row row : storedRows) {
       Row saved = rowsById.get(row.office().id());
-      if (!row.equals(saved) && (saved == null || saved.isContainedIn(applied)) && canReturn(row)) {
+      if (!row.equals(saved) && (saved == null || saved.isContainedIn(applied) || row.isStricterThan(saved)) && canReturn(row)) {
         rowsById.put(row.office().id(), row);
         hasChanged = true;
       }
@@ -71,14 +76,13 @@ public final class TreeFile {
     }
     return rowsById.values().stream()
         .filter(row -> !row.isContainedIn(applied) && !storedRows.contains(row))
-        .map(Row::office)
         .toList();
   }
 
-  /** Saves {@code rows} of another office in {@code file}, for an office without its first copy. */
+  /** Saves {@code rows} of another office in {@code file}, except where a saved row is stricter. */
   public static void importRows(Path file, List<Row> rows) {
     TreeFile treeFile = new TreeFile(file, Office.NONE, peerId -> VersionVector.EMPTY);
-    rows.forEach(row -> treeFile.rowsById.put(row.office().id(), row));
+    rows.forEach(row -> treeFile.rowsById.merge(row.office().id(), row, (saved, imported) -> saved.isStricterThan(imported) ? saved : imported));
     treeFile.writeFile();
   }
 
