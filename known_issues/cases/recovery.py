@@ -40,6 +40,28 @@ def check_restore_without_sample():
         assert_equal(cluster.run_sql("head", LOSERS_QUERY), [], "the conflicts")
 
 
+@register_case
+def check_restore_with_late_proof():
+    """A hub's replaced edit is no conflict after a restore, although a neighbor without its log connects before the one with it."""
+    with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(2)) as cluster:
+        stop_agent(cluster, HUB_A)
+        update_items(cluster, HUB_A, "in backup", [1])
+        backup_directory = create_base_backup(cluster, HUB_A, "backup")
+        start_agent(cluster, HUB_A)
+        cluster.assert_converged()
+        update_items(cluster, HUB_A, "later", [1])
+        cluster.assert_converged()
+        rebuild_office(cluster, "head")
+        cluster.assert_converged()
+        stop_agent(cluster, DEPOT_A)
+        restore_data_directory(cluster, HUB_A, backup_directory)
+        cluster.run_command("cluster", "start", HUB_A)
+        require_condition(lambda: get_item_value(cluster, HUB_A, 1) == "later", "the later edit at hub-1", 90)
+        start_agent(cluster, DEPOT_A)
+        cluster.assert_converged()
+        assert_equal(cluster.run_sql("head", LOSERS_QUERY), [], "the conflicts")
+
+
 def update_assigned_rows(cursor, office):
     """The column `value` names the only office that may update a row next, so no two edits are concurrent."""
     cursor.execute("UPDATE item SET value = (%s)[1 + floor(random() * 3)] WHERE value = %s AND random() < 0.1", (list(THREE_OFFICES), office))
