@@ -135,7 +135,9 @@ class OutdatedTreeIT {
       cluster.start("hub-1", ProcessKind.AGENT);
 
       Waits.waitUntilAsserted(
-          () -> assertThat(cluster.readAgentLog("head")).contains("late edits of hub-1 were refused"));
+          () ->
+              assertThat(cluster.readAgentLog("head"))
+                  .contains("late edits of hub-1 were refused"));
       assertThat(cluster.queryStrings("head", "TABLE item")).isEmpty();
     }
   }
@@ -177,7 +179,8 @@ class OutdatedTreeIT {
   }
 
   /** Joins the head office again, in another database and directory. */
-  private static OfficeDirectory rebuildHeadOffice(TestCluster cluster, boolean keepsDatabase) throws Exception {
+  private static OfficeDirectory rebuildHeadOffice(TestCluster cluster, boolean keepsDatabase)
+      throws Exception {
     Path schema = cluster.getDirectory().resolve("_schema.json");
     Path directory = cluster.getDirectory().resolve("_rebuilt");
     Path original = cluster.getOffice("head").getDirectory();

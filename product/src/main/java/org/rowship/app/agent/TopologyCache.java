@@ -88,7 +88,8 @@ final class TopologyCache implements Supplier<Topology> {
           .formatted(peer.name(), topology.getName(officeId));
     }
     if (acceptsLateEdits(peerId)
-        && lostRows.stream().anyMatch(row -> row.office().id() == peerId && row.refusesLateEdits())) {
+        && lostRows.stream()
+            .anyMatch(row -> row.office().id() == peerId && row.refusesLateEdits())) {
       return "late edits of %s were refused, but the database of %s has lost that change; to accept them, delete tree.json there and restart that agent"
           .formatted(topology.getName(peerId), topology.getName(officeId));
     }
@@ -142,11 +143,14 @@ final class TopologyCache implements Supplier<Topology> {
     List<TreeFile.Row> newLostRows = treeFile.saveRows(connection, applied);
     List<Office> offices = OfficeTable.readOffices(connection);
     Set<Integer> newLateEditorIds =
-        offices.stream().anyMatch(Office::retired) ? OfficeTable.readLateEditorIds(connection) : Set.of();
+        offices.stream().anyMatch(Office::retired)
+            ? OfficeTable.readLateEditorIds(connection)
+            : Set.of();
     setRows(offices, newLostRows, newLateEditorIds);
   }
 
-  private synchronized void setRows(List<Office> offices, List<TreeFile.Row> newLostRows, Set<Integer> newLateEditorIds) {
+  private synchronized void setRows(
+      List<Office> offices, List<TreeFile.Row> newLostRows, Set<Integer> newLateEditorIds) {
     lateEditorIds = newLateEditorIds;
     lostRows = newLostRows;
     boolean hasChanged = returnedChildren.retainAll(listLostOffices());

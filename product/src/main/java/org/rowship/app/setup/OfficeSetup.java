@@ -83,7 +83,8 @@ public record OfficeSetup(
     return importRetirements(writeDirectory(login), template);
   }
 
-  private static OfficeDirectory importRetirements(OfficeDirectory office, @Nullable SchemaTemplate template) {
+  private static OfficeDirectory importRetirements(
+      OfficeDirectory office, @Nullable SchemaTemplate template) {
     if (template != null && template.retirements() != null && !template.retirements().isEmpty()) {
       TreeFile.importRows(office.getTreeFile(), template.retirements());
     }
@@ -91,7 +92,8 @@ public record OfficeSetup(
   }
 
   /** Replaces the credentials and files of an office whose database is intact. */
-  public OfficeDirectory replaceCredentials(CredentialSource credentials, @Nullable SchemaTemplate template)
+  public OfficeDirectory replaceCredentials(
+      CredentialSource credentials, @Nullable SchemaTemplate template)
       throws IOException, SQLException {
     checkDirectory(directory, settings.name());
     Database login;
@@ -114,7 +116,8 @@ public record OfficeSetup(
       }
     }
     credentials.issueCredentials(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    return importRetirements(writeDirectory(login == null ? createInstaller().renewLogin() : login), template);
+    return importRetirements(
+        writeDirectory(login == null ? createInstaller().renewLogin() : login), template);
   }
 
   /** Returns the agent's stored login unless it needs renewal. A running agent goes on using it. */

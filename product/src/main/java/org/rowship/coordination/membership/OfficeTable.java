@@ -34,16 +34,20 @@ public final class OfficeTable {
   /** Returns the rows with their stored parents, which need not form a tree. */
   public static List<Office> readOffices(Connection connection) throws SQLException {
     return Sql.query(
-        connection,
-        SELECT_COLUMNS + " FROM rowship.office ORDER BY id",
-        OfficeTable::readOffice);
+        connection, SELECT_COLUMNS + " FROM rowship.office ORDER BY id", OfficeTable::readOffice);
   }
 
   public static List<TreeFile.Row> readStampedRows(Connection connection) throws SQLException {
     return Sql.query(
         connection,
-        SELECT_COLUMNS + ", _origin, _origin_counter, retired AND accepts_late_edits FROM rowship.office",
-        row -> new TreeFile.Row(readOffice(row), row.getLong(6), row.getLong(7), row.getBoolean(5) && !row.getBoolean(8)));
+        SELECT_COLUMNS
+            + ", _origin, _origin_counter, retired AND accepts_late_edits FROM rowship.office",
+        row ->
+            new TreeFile.Row(
+                readOffice(row),
+                row.getLong(6),
+                row.getLong(7),
+                row.getBoolean(5) && !row.getBoolean(8)));
   }
 
   private static Office readOffice(ResultSet row) throws SQLException {

@@ -66,7 +66,9 @@ public final class TreeFile {
     boolean hasChanged = false;
     for (Row row : storedRows) {
       Row saved = rowsById.get(row.office().id());
-      if (!row.equals(saved) && (saved == null || saved.isContainedIn(applied) || row.isStricterThan(saved)) && canReturn(row)) {
+      if (!row.equals(saved)
+          && (saved == null || saved.isContainedIn(applied) || row.isStricterThan(saved))
+          && canReturn(row)) {
         rowsById.put(row.office().id(), row);
         hasChanged = true;
       }
@@ -82,7 +84,12 @@ public final class TreeFile {
   /** Saves {@code rows} of another office in {@code file}, except where a saved row is stricter. */
   public static void importRows(Path file, List<Row> rows) {
     TreeFile treeFile = new TreeFile(file, Office.NONE, peerId -> VersionVector.EMPTY);
-    rows.forEach(row -> treeFile.rowsById.merge(row.office().id(), row, (saved, imported) -> saved.isStricterThan(imported) ? saved : imported));
+    rows.forEach(
+        row ->
+            treeFile.rowsById.merge(
+                row.office().id(),
+                row,
+                (saved, imported) -> saved.isStricterThan(imported) ? saved : imported));
     treeFile.writeFile();
   }
 
