@@ -11,3 +11,5 @@
 **Tests.** `OutdatedTreeIT.restoredHeadOfficeKeepsTheRefusalOfLateEditsAfterALostMove` and `restoredHeadOfficeRefusesTheChildThatItHadRetired`.
 
 **Cost.** To accept late edits after all databases have lost their refusal, the operator must delete `tree.json`.
+
+**Remainder** (S202). `join` deletes the file, and has no retirements to import with `--ca` and without `--schema`.
