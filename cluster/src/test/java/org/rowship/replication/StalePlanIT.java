@@ -68,6 +68,11 @@ class StalePlanIT {
     executeForBatchTables("head", "INSERT INTO %s SELECT n, n FROM generate_series(1, 5000) n");
     executeForBatchTables("head", "ANALYZE %s");
     executeForBatchTables("head", "INSERT INTO %s SELECT -n, 'new' FROM generate_series(1, 500) n");
+    for (String table : new String[] {"batch_first", "batch_middle", "batch_last"}) {
+      cluster.execute(
+          "depot",
+          "INSERT INTO " + table + " SELECT n, 'applied' FROM generate_series(5001, 5500) n");
+    }
     cluster.waitUntilConverged();
 
     String acquireTokens = "CALL rowship.acquire_table_tokens('batch_token', 'id < 0', '2 min')";
