@@ -51,3 +51,7 @@ the backup, nothing that the office can reach tells that from a reboot. The case
 **Cost and remainder.** The wait ends after 5 minutes, and the rows are then published as before. Without that limit, a rebooted parent's
 offline child would stop its siblings. By reading, two rebooted hubs would also wait for each other through a rebooted head office.
 Setting the rows aside at the limit was rejected, because plain reboots would then empty the table.
+
+**Open: a parent that reports its catch-up early.** The tester of this fix restored a hub and its depot behind a slow link. The depot
+published its backup's rows within seconds. `Peers.isCaughtUpFor` holds once the hub's tokens resume, which needs none of the depot's
+changes. By reading, that shortcut also keeps two rebooted hubs from waiting for each other. No fix was attempted.
