@@ -15,3 +15,5 @@ retries the migration until its view is populated.
 
 The first version took the `EXCLUSIVE` lock on a view for proof of a concurrent refresh, and so refused every refresh, which
 `FirstCopyMigrationIT` showed. A refusal now needs both that lock and the words in the script or a function that it names.
+
+**Open.** The tester of that change showed that the text search misses a trigger's refresh, and also counts comments and uncalled functions beside a plain refresh.

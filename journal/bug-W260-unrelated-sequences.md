@@ -15,5 +15,6 @@ or that had the table's name in the singular. It now follows only unchanged copi
 **Open as W262.** The catalog does not show which sequence an application calls. Set-up still guesses for a key `(id, day)`, as
 0.2.0 does for `id` alone, and takes `hibernate_sequence` for a source of keys. Without a range their keys would collide, which is
 worse than a failing insert. Beside another key column, it misses a sequence with an unrelated name, as 0.2.0 does.
+A second tester showed that a variable with an initial value, or an expression around it, hides a trigger's key sequence, also as in 0.2.0.
 
 **Test.** `SequenceRangeIT`. **Cost.** Not measured: one more scan of the triggers' text.
