@@ -15,12 +15,20 @@ after a dropped constraint. Column numbers were the other option, but they diffe
 The tester of this fix found that an office which defers a migration's constraints created them again without their comments.
 It now keeps them.
 
-**Open.** A foreign key that is created again under its name still cascades, as in 0.2.0. Its definition equals the one that the
-fix script leaves, so the catalog does not show whether its author wants the cascade to end. Matching only the comment would
-instead end the cascade silently after `pg_dump --no-comments`.
+That tester also found that a foreign key which is created again under its name, without an action, still cascaded. The function
+now has a comment too. The name alone counts only if that comment is missing, as after `pg_dump --no-comments`, if the foreign key
+has another comment, or if it has the trigger's action itself. The fix script keeps the comments of the foreign keys that it creates
+again for a new primary key.
 
-**Test.** `FixScriptIT`.
+**Open.** A foreign key that is created again and given a comment looks like the original with a replaced comment, and still cascades.
+So does one in a database without comments, and one that was created again before the upgrade from 0.2.0.
 
-**Cost.** Not measured for this change. The tester measured the catalog query for each row, which this fix keeps: with two such
-triggers, an update of 20,000 parents took 4.8 s, against 0.42 s in 0.2.0, on a busy machine. That is open as T260. A `WHEN` clause
-would skip most calls, but PostgreSQL then refuses a change of the column's type.
+**T260.** The trigger queried the catalog for each row. It now keeps the referenced column numbers in a setting until the transaction
+ends, and skips an update that leaves them unchanged. Any role can write a setting and the function has its owner's privileges, so
+the setting holds no statement, and the trigger that refuses moves between partitions ignores it. Deletes, changed keys and that
+trigger still query for each row, which is open. A `WHEN` clause would make PostgreSQL refuse a change of the column's type.
+
+**Test.** `FixScriptIT`. `recreatedForeignKeyHasOnlyItsOwnAction` and `updatesOfOtherColumnsLookUpTheForeignKeyOnce` failed without the fixes.
+
+**Cost.** Removing the foreign key's comment ends the cascade. In two runs each on a busy machine, an update of 50,000 parents took
+1.5 to 1.6 s, against 7.0 to 8.1 s before. Their delete took 8.1 to 8.7 s, against 8.7 to 9.1 s.

@@ -22,14 +22,14 @@ def check_hibernate_sequence_of_local_table():
 
 @register_case
 def check_cascade_catalog_queries():
-    """An update that changes no key does not query the catalog for each row."""
+    """A delete of parents without referencing rows does not query the catalog for each row."""
     schema = """CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE port (id int PRIMARY KEY, name text);
-        CREATE TABLE route (port_id int REFERENCES port ON UPDATE CASCADE)"""
+        CREATE TABLE route (port_id int REFERENCES port ON DELETE CASCADE)"""
     with Cluster(schema, ["item"]) as cluster:
         apply_fix_script(cluster, "port")
         cluster.run_sql("head", "INSERT INTO port SELECT generate_series(1, 1000)")
         scan_count = cluster.get_value(
-            "head", "UPDATE port SET name = 'a'; SELECT seq_scan + idx_scan FROM pg_stat_xact_sys_tables WHERE relname = 'pg_constraint'")
+            "head", "DELETE FROM port; SELECT seq_scan + idx_scan FROM pg_stat_xact_sys_tables WHERE relname = 'pg_constraint'")
         assert_equal(scan_count < 1000, True, f"{scan_count} scans of pg_constraint < 1000 rows")
 
 
@@ -60,12 +60,13 @@ def check_local_foreign_key_beside_moved_row():
 
 @register_case
 def check_cascade_of_recreated_foreign_key():
-    """A foreign key that a migration creates again without its cascade keeps its rows."""
+    """A foreign key that a migration creates again with a comment and without its cascade keeps its rows."""
     schema = """CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE port (id int PRIMARY KEY);
         CREATE TABLE route (port_id int REFERENCES port ON DELETE CASCADE)"""
     with Cluster(schema, ["item"]) as cluster:
         apply_fix_script(cluster, "port")
-        cluster.apply_migration("ALTER TABLE route DROP CONSTRAINT route_port_id_fkey, ADD FOREIGN KEY (port_id) REFERENCES port")
+        cluster.apply_migration("""ALTER TABLE route DROP CONSTRAINT route_port_id_fkey, ADD FOREIGN KEY (port_id) REFERENCES port;
+            COMMENT ON CONSTRAINT route_port_id_fkey ON route IS 'The origin'""")
         cluster.run_sql("head", "INSERT INTO port VALUES (1)", "INSERT INTO route VALUES (1)")
         cluster.try_sql("head", "DELETE FROM port")
         assert_equal(cluster.get_value("head", "SELECT count(*) FROM route"), 1, "row count of route")

@@ -12,6 +12,7 @@ CREATE OR REPLACE FUNCTION rowship.format_cascade_objects(k pg_constraint, delet
 RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT format($script$CREATE FUNCTION %1$s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS %2$s;
+COMMENT ON FUNCTION %1$s IS 'Performs the actions of the foreign key whose comment has the name of this function.';
 ALTER FUNCTION %1$s OWNER TO %3$s;
 CREATE CONSTRAINT TRIGGER %4$I AFTER %5$s ON %6$s FROM %7$s FOR EACH ROW EXECUTE FUNCTION %8$s;%9$s
 REVOKE ALL ON FUNCTION %1$s FROM PUBLIC;

@@ -173,7 +173,8 @@ BEGIN
     referencing.add_statements)
   FROM pg_constraint k, rowship.find_key_problem(relation) type_problem, LATERAL (
     SELECT string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I;', conrelid::regclass, conname), E'\n'),
-      string_agg(format('ALTER TABLE %s ADD CONSTRAINT %I %s;', conrelid::regclass, conname, pg_get_constraintdef(oid)), E'\n')
+      string_agg(format('ALTER TABLE %s ADD CONSTRAINT %I %s;', conrelid::regclass, conname, pg_get_constraintdef(oid)) || coalesce(
+        format(' COMMENT ON CONSTRAINT %I ON %s IS ', conname, conrelid::regclass) || quote_literal(obj_description(oid, 'pg_constraint')) || ';', ''), E'\n')
     FROM pg_constraint WHERE contype = 'f' AND conindid = k.conindid AND conparentid = 0 AND type_problem IS NOT NULL
   ) referencing (drop_statements, add_statements)
   WHERE k.conrelid = relation AND k.contype = 'p' AND (k.condeferrable OR type_problem IS NOT NULL);

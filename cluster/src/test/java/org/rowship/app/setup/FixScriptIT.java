@@ -22,6 +22,12 @@ final class FixScriptIT {
           CREATE TABLE dock (id int PRIMARY KEY, name text);
           CREATE TABLE leg (origin_id int REFERENCES dock ON DELETE CASCADE ON UPDATE CASCADE, target_id int REFERENCES dock ON DELETE CASCADE);
           CREATE TABLE yard (code char(8) PRIMARY KEY); CREATE TABLE trailer (code text REFERENCES yard ON DELETE CASCADE);
+          CREATE TABLE ship (id int PRIMARY KEY); CREATE TABLE cabin (ship_id int REFERENCES ship ON DELETE CASCADE);
+          CREATE TABLE truck (id int PRIMARY KEY); CREATE TABLE tire (truck_id int REFERENCES truck ON DELETE CASCADE);
+          CREATE TABLE crane (id int PRIMARY KEY, code int UNIQUE, alias int UNIQUE, name text);
+          CREATE TABLE lift (code int REFERENCES crane (code) ON UPDATE CASCADE);
+          CREATE TABLE rate (amount numeric PRIMARY KEY); CREATE TABLE fee (amount numeric REFERENCES rate);
+          COMMENT ON CONSTRAINT fee_amount_fkey ON fee IS 'kept';
           CREATE TABLE tag (tenant int); INSERT INTO tag VALUES (1), (2);
           ALTER TABLE tag ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY tenant ON tag USING (tenant = 1)
           """);
@@ -49,6 +55,82 @@ final class FixScriptIT {
         .extracting("SQLState")
         .isEqualTo("23503");
     cluster.execute("head", "DELETE FROM port WHERE id = 2");
+  }
+
+  @Test
+  void recreatedForeignKeyHasOnlyItsOwnAction() throws Exception {
+    applyFixScript("ship", "cascades from");
+    String recreation =
+        "ALTER TABLE cabin DROP CONSTRAINT cabin_ship_id_fkey, ADD FOREIGN KEY (ship_id) REFERENCES ship";
+    applyMigration(recreation);
+    cluster.execute("head", "INSERT INTO ship VALUES (1), (2); INSERT INTO cabin VALUES (1), (2)");
+    assertThatThrownBy(() -> cluster.execute("head", "DELETE FROM ship WHERE id = 1"))
+        .extracting("SQLState")
+        .isEqualTo("23503");
+
+    applyMigration(recreation + " ON DELETE SET NULL");
+    cluster.execute("head", "DELETE FROM ship WHERE id = 1");
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM cabin")).isEqualTo(2);
+
+    applyMigration(recreation + " ON DELETE CASCADE");
+    cluster.executeAsAdmin(
+        "head", "SET LOCAL session_replication_role = replica; DELETE FROM ship WHERE id = 2");
+    assertThat(cluster.queryLong("head", "SELECT count(*) FROM cabin")).isEqualTo(1);
+  }
+
+  @Test
+  void cascadeSurvivesAReplacedCommentAndADumpWithoutComments() throws Exception {
+    applyFixScript("truck", "cascades from");
+    cluster.execute(
+        "head",
+        """
+        INSERT INTO truck VALUES (1), (2); INSERT INTO tire VALUES (1), (2);
+        COMMENT ON CONSTRAINT tire_truck_id_fkey ON tire IS 'The owner'; DELETE FROM truck WHERE id = 1;
+        COMMENT ON CONSTRAINT tire_truck_id_fkey ON tire IS NULL;
+        DO $$ BEGIN EXECUTE (SELECT format('COMMENT ON FUNCTION %s IS NULL', tgfoid::regprocedure) FROM pg_trigger
+          WHERE tgrelid = 'truck'::regclass AND NOT tgisinternal); END $$;
+        DELETE FROM truck
+        """);
+    assertThat(cluster.queryStrings("head", "TABLE tire")).isEmpty();
+  }
+
+  /** A cascade trigger finds its foreign key by the comment. */
+  @Test
+  void replacedPrimaryKeyKeepsTheCommentsOfItsForeignKeys() throws Exception {
+    applyFixScript("rate", "amount");
+    assertThat(
+            cluster.queryStrings(
+                "head",
+                "SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = 'fee_amount_fkey'"))
+        .containsExactly("kept");
+  }
+
+  @Test
+  void updatesOfOtherColumnsLookUpTheForeignKeyOnce() throws Exception {
+    applyFixScript("crane", "cascades from");
+    cluster.execute(
+        "head",
+        "INSERT INTO crane SELECT id, id, id FROM generate_series(1, 1000) id; INSERT INTO lift VALUES (1)");
+    cluster.execute(
+        "head",
+        """
+        DO $$ DECLARE initial_count bigint := pg_stat_get_xact_numscans('pg_trigger_tgrelid_tgname_index'::regclass)
+          + pg_stat_get_xact_numscans('pg_trigger'::regclass);
+        BEGIN
+          UPDATE crane SET name = 'renamed';
+          ASSERT pg_stat_get_xact_numscans('pg_trigger_tgrelid_tgname_index'::regclass)
+            + pg_stat_get_xact_numscans('pg_trigger'::regclass) - initial_count < 100, 'a catalog query for each row';
+
+          ALTER TABLE crane RENAME code TO number; ALTER TABLE crane RENAME name TO code;
+          UPDATE crane SET number = -1 WHERE id = 1;
+          ASSERT (TABLE lift) = -1, 'no cascade after the rename';
+
+          DELETE FROM lift;
+          ALTER TABLE lift DROP CONSTRAINT lift_code_fkey, ADD FOREIGN KEY (code) REFERENCES crane (alias) ON UPDATE CASCADE;
+          ALTER TABLE crane DROP number;
+          UPDATE crane SET alias = -2 WHERE id = 1;
+        END $$
+        """);
   }
 
   @Test
