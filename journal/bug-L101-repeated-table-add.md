@@ -52,6 +52,22 @@ the backup, nothing that the office can reach tells that from a reboot. The case
 offline child would stop its siblings. By reading, two rebooted hubs would also wait for each other through a rebooted head office.
 Setting the rows aside at the limit was rejected, because plain reboots would then empty the table.
 
-**Open: a parent that reports its catch-up early.** The tester of this fix restored a hub and its depot behind a slow link. The depot
-published its backup's rows within seconds. `Peers.isCaughtUpFor` holds once the hub's tokens resume, which needs none of the depot's
-changes. By reading, that shortcut also keeps two rebooted hubs from waiting for each other. No fix was attempted.
+## A parent that reports its catch-up early
+
+**Found by** the tester of the third fix, who restored a hub and its depot behind a slow link. The depot published its backup's rows
+within seconds.
+
+**Cause.** `Peers.isCaughtUpFor` holds once the hub's tokens resume, which needs none of the depot's changes. The depot also remembered
+that statement across a later restore of the hub.
+
+**Fix.** The check no longer uses that statement. It reads the reports that the suspended tokens request anyway, from each office up to
+the first that has caught up (`RecoveryScope.collectOwnChanges`). If one has changes of this office that its log lacks, it waits for them.
+An office answers without running the migration, so two rebooted hubs do not wait for each other. Releases 0.1.0 and 0.2.0 have the same
+endpoint; that was read, not run. The search also covers the offices behind a restored child, and former neighbors.
+
+**Tests.** `RestoredHubTableAddIT.depotWaitsForItsChangesAfterTheTokensOfItsHubHaveResumed` and `RecoveryScopeTest`. The former case
+`publication_behind_resumed_hub` passed.
+
+**Cost and remainder.** No new message. Reported changes that have not arrived after 5 minutes set the rows aside. An office that does not
+answer is awaited for 5 minutes on the parent's side, and during the agent's first 30 s on a child's side; then the rows are published.
+That wait now also applies if the parent has resumed its tokens without catching up, and to a former neighbor whose move is not settled.

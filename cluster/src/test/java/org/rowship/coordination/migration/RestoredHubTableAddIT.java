@@ -30,6 +30,7 @@ final class RestoredHubTableAddIT {
           """
           CREATE TABLE item (id int PRIMARY KEY);
           CREATE TABLE customer (id int PRIMARY KEY, name text);
+          CREATE TABLE supplier (id int PRIMARY KEY, name text);
           CREATE TABLE carrier (id int PRIMARY KEY);
           """);
 
@@ -40,12 +41,7 @@ final class RestoredHubTableAddIT {
   @Order(1)
   void depotWaitsForTheCatchUpOfItsHub() throws Exception {
     cluster.execute("depot-1", "INSERT INTO customer VALUES (1, 'in backup'), (2, 'deleted')");
-    try (Connection blocker = cluster.connect("depot-1")) {
-      Sql.execute(blocker, "BEGIN; LOCK TABLE customer IN ACCESS SHARE MODE");
-      cluster.runCommand("table", "add", "customer", "--assume-current").assertSuccess();
-      cluster.waitUntilValue("depot-1", PENDING_COUNT, 1);
-      cluster.kill("depot-1", ProcessKind.AGENT);
-    }
+    stopDepotWithPendingAdd("customer");
     Path hubBackup = hubBackups.createBaseBackup();
     Path depotBackup = depotBackups.createBaseBackup();
     cluster.execute(
@@ -59,11 +55,7 @@ final class RestoredHubTableAddIT {
     depotBackups.restoreBaseBackup(depotBackup);
     cluster.start("hub-1", ProcessKind.BOTH);
     cluster.start("depot-1", ProcessKind.BOTH);
-    cluster.waitUntilValue(
-        "depot-1",
-        "SELECT (%s) = 0 OR EXISTS (SELECT FROM rowship.migration_failure WHERE cause ~ 'catch-up of hub-1')"
-            .formatted(PENDING_COUNT),
-        "t");
+    waitUntilDepotRunsOrReports("catch-up of hub-1");
     cluster.healLink("hub-1");
     cluster.waitUntilValue("depot-1", PENDING_COUNT, 0);
     cluster.waitUntilConverged();
@@ -79,6 +71,47 @@ final class RestoredHubTableAddIT {
 
   @Test
   @Order(2)
+  void depotWaitsForItsChangesAfterTheTokensOfItsHubHaveResumed() throws Exception {
+    cluster.execute("depot-1", "INSERT INTO supplier VALUES (1, 'in backup'), (2, 'deleted')");
+    stopDepotWithPendingAdd("supplier");
+    Path hubBackup = hubBackups.createBaseBackup();
+    Path depotBackup = depotBackups.createBaseBackup();
+    // The size of row 3 delays the return of the publication on the slow link.
+    cluster.execute(
+        "depot-1",
+        """
+        UPDATE supplier SET name = 'current'; DELETE FROM supplier WHERE id = 2;
+        INSERT INTO supplier SELECT 3, string_agg(md5(g::text), '') FROM generate_series(1, 400000) g
+        """);
+    cluster.start("depot-1", ProcessKind.AGENT);
+    cluster.waitUntilValue("head", "SELECT count(*) FROM supplier", 2);
+    cluster.waitUntilConverged();
+
+    hubBackups.restoreBaseBackup(hubBackup);
+    depotBackups.restoreBaseBackup(depotBackup);
+    // Otherwise the hub's first offer would state that the depot has run the migration.
+    cluster.kill("head", ProcessKind.AGENT);
+    cluster.slowLink("hub-1", 0, 1);
+    cluster.start("hub-1", ProcessKind.BOTH);
+    cluster.start("depot-1", ProcessKind.BOTH);
+    waitUntilDepotRunsOrReports("catch-up of hub-1");
+    cluster.start("head", ProcessKind.AGENT);
+    waitUntilDepotRunsOrReports("behind a neighbor");
+    cluster.healLink("hub-1");
+    cluster.waitUntilValue("depot-1", PENDING_COUNT, 0);
+    cluster.waitUntilConverged();
+
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryStrings(office, "SELECT name FROM supplier WHERE id < 3"))
+          .containsExactly("current");
+    }
+    assertThat(cluster.queryLong("depot-1", "SELECT count(*) FROM rowship.adopted_row"))
+        .isEqualTo(2);
+    cluster.executeAsAdmin("depot-1", "DELETE FROM rowship.adopted_row");
+  }
+
+  @Test
+  @Order(3)
   void hubSetsRowsAsideForTheSnapshotOfItsDepot() throws Exception {
     cluster.execute("hub-1", "INSERT INTO carrier VALUES (1)");
     Path backup = hubBackups.createBaseBackup();
@@ -117,5 +150,22 @@ final class RestoredHubTableAddIT {
     assertThat(cluster.queryLong("hub-1", "SELECT count(*) FROM rowship.adopted_row")).isEqualTo(1);
     cluster.executeAsAdmin("hub-1", "DELETE FROM rowship.adopted_row");
     cluster.waitUntilConverged();
+  }
+
+  private static void waitUntilDepotRunsOrReports(String cause) {
+    cluster.waitUntilValue(
+        "depot-1",
+        "SELECT (%s) = 0 OR EXISTS (SELECT FROM rowship.migration_failure WHERE cause ~ '%s')"
+            .formatted(PENDING_COUNT, cause),
+        "t");
+  }
+
+  private static void stopDepotWithPendingAdd(String table) throws Exception {
+    try (Connection blocker = cluster.connect("depot-1")) {
+      Sql.execute(blocker, "BEGIN; LOCK TABLE " + table + " IN ACCESS SHARE MODE");
+      cluster.runCommand("table", "add", table, "--assume-current").assertSuccess();
+      cluster.waitUntilValue("depot-1", PENDING_COUNT, 1);
+      cluster.kill("depot-1", ProcessKind.AGENT);
+    }
   }
 }

@@ -33,7 +33,7 @@ final class Session {
   }
 
   void startMigrations(MigrationService.LossProbe lossProbe) {
-    UpgradeWiring.start(engine.getContext(), engine, rpc, lossProbe);
+    UpgradeWiring.start(engine.getContext(), engine, rpc, tokens, lossProbe);
   }
 
   void startLateEdits(LateEditSession.LossProbe lossProbe) {

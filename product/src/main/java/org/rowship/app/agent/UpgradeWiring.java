@@ -3,6 +3,7 @@ package org.rowship.app.agent;
 import org.rowship.coordination.migration.MigrationRecovery;
 import org.rowship.coordination.migration.MigrationService;
 import org.rowship.coordination.migration.PublicationCheck;
+import org.rowship.coordination.token.TokenService;
 import org.rowship.platform.routing.Rpc;
 
 /** Starts the services for schema migrations. */
@@ -11,7 +12,11 @@ final class UpgradeWiring {
   private UpgradeWiring() {}
 
   static void start(
-      OfficeContext office, Engine engine, Rpc rpc, MigrationService.LossProbe lossProbe) {
+      OfficeContext office,
+      Engine engine,
+      Rpc rpc,
+      TokenService tokens,
+      MigrationService.LossProbe lossProbe) {
     new MigrationService(
             office.database,
             office.pool,
@@ -21,7 +26,7 @@ final class UpgradeWiring {
             new PublicationCheck(
                 engine,
                 engine::getStatedVersionVector,
-                engine::hasPeerCaughtUp,
+                tokens::getOwnChangeReport,
                 office.log,
                 office.marks),
             office.tasks)

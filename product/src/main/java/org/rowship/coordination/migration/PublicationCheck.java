@@ -3,14 +3,16 @@ package org.rowship.coordination.migration;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.segment.ChannelPosition;
+import org.rowship.core.token.OwnChangeReport;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.task.Deadline;
 import org.rowship.replication.progress.Replication;
@@ -36,7 +38,7 @@ public final class PublicationCheck {
 
   private final Replication replication;
   private final IntFunction<@Nullable VersionVector> statedVersionVectors;
-  private final IntPredicate hasPeerCaughtUp;
+  private final Supplier<OwnChangeReport> ownChangeReports;
   private final SegmentLog log;
   private final Marks marks;
   private final Set<Integer> loggedSchemaVersionIds = new HashSet<>();
@@ -48,12 +50,12 @@ public final class PublicationCheck {
   public PublicationCheck(
       Replication replication,
       IntFunction<@Nullable VersionVector> statedVersionVectors,
-      IntPredicate hasPeerCaughtUp,
+      Supplier<OwnChangeReport> ownChangeReports,
       SegmentLog log,
       Marks marks) {
     this.replication = replication;
     this.statedVersionVectors = statedVersionVectors;
-    this.hasPeerCaughtUp = hasPeerCaughtUp;
+    this.ownChangeReports = ownChangeReports;
     this.log = log;
     this.marks = marks;
   }
@@ -74,16 +76,16 @@ public final class PublicationCheck {
         || hasLoggedRecord(migration)) {
       return true;
     }
-    return !TokenResumption.areTokensResumed(connection) && hasChangesInSnapshot(logged);
+    return !TokenResumption.areTokensResumed(connection) && hasUnloggedChanges(logged);
   }
 
   /**
    * Returns whether own changes outside {@code logged} arrive in a snapshot, whose merge needs the
-   * migration. Throws {@link SQLException} while such changes can still arrive in the log.
+   * migration, or have not arrived within {@link #CATCH_UP_TIMEOUT}. Throws {@link SQLException}
+   * while such changes can still arrive in the log.
    */
-  private boolean hasChangesInSnapshot(VersionVector logged) throws SQLException {
-    // It is read first, so that the parent's stated version vector covers its catch-up.
-    boolean isParentCaughtUp = hasPeerCaughtUp.test(replication.getParentId());
+  private boolean hasUnloggedChanges(VersionVector logged) throws SQLException {
+    OwnChangeReport report = ownChangeReports.get();
     List<PeerStatus> peers = replication.getPeerStatuses();
     // While one neighbor's snapshot is unmerged, the offers of the others can be refused.
     boolean hasTransfer = peers.stream().anyMatch(peer -> peer.snapshotTransfer() != null);
@@ -92,26 +94,50 @@ public final class PublicationCheck {
       boolean isAwaited =
           stated == null
               ? peer.peerId() == replication.getParentId() || !childDeadline.isExpired()
-              : !logged.containsAll(
-                  stated
-                      .filterOffice(replication.getOfficeId())
-                      .filterOrigins(origin -> origin != replication.getOrigin()));
+              : !isLogged(stated, logged);
       if (isAwaited && (stated == null ? peer.snapshotTransfer() != null : hasTransfer)) {
         return true;
       } else if (isAwaited) {
         throw createWaitException(replication.getTopology().getName(peer.peerId()));
       }
     }
-    if (!isParentCaughtUp) {
-      if (catchUpDeadline == null) {
-        catchUpDeadline = Deadline.after(CATCH_UP_TIMEOUT);
+    if (!isLogged(report.changes(), logged)) {
+      // The database is restored, so the rows are not published even if the changes never arrive.
+      if (!hasTransfer) {
+        throwUntilCatchUpTimeout("this office's changes from an office behind a neighbor");
       }
-      if (!catchUpDeadline.isExpired()) {
-        throw createWaitException(
-            "the catch-up of " + replication.getTopology().getName(replication.getParentId()));
-      }
+      return true;
     }
+    checkUnansweredOffices(report.unansweredIds());
     return false;
+  }
+
+  /** Only an earlier incarnation can have published the rows. */
+  private boolean isLogged(VersionVector changes, VersionVector logged) {
+    return logged.containsAll(
+        changes
+            .filterOffice(replication.getOfficeId())
+            .filterOrigins(origin -> origin != replication.getOrigin()));
+  }
+
+  /** A neighbor that was restored too may lack changes that the offices behind it have. */
+  private void checkUnansweredOffices(Set<Integer> unansweredIds) throws SQLException {
+    int parentId = replication.getParentId();
+    if (!Collections.disjoint(unansweredIds, replication.getOfficeIdsBehind(parentId))) {
+      throwUntilCatchUpTimeout("the catch-up of " + replication.getTopology().getName(parentId));
+    }
+    if (!unansweredIds.isEmpty() && !childDeadline.isExpired()) {
+      throw createWaitException(replication.getTopology().getName(Collections.min(unansweredIds)));
+    }
+  }
+
+  private void throwUntilCatchUpTimeout(String subject) throws SQLException {
+    if (catchUpDeadline == null) {
+      catchUpDeadline = Deadline.after(CATCH_UP_TIMEOUT);
+    }
+    if (!catchUpDeadline.isExpired()) {
+      throw createWaitException(subject);
+    }
   }
 
   private SQLException createWaitException(String subject) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.rowship.core.token.OwnChangeReport;
 import org.rowship.core.token.RecoveryProgress;
 import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.token.RecoveryReports;
@@ -32,6 +33,7 @@ final class RecoveryCheck {
   private final RecoveryReports reports = new RecoveryReports();
   private final Map<Integer, Long> requestedAtNanos = new HashMap<>();
   private Set<Integer> requiredIds = Set.of();
+  private volatile OwnChangeReport ownChanges;
 
   RecoveryCheck(
       OfficeProgress office,
@@ -42,6 +44,12 @@ final class RecoveryCheck {
     this.reportRequester = reportRequester;
     this.localReport = localReport;
     this.ticker = ticker;
+    ownChanges = new OwnChangeReport(VersionVector.EMPTY, Set.copyOf(office.getNeighborIds()));
+  }
+
+  /** Returns the result as of the last {@link #readProgress}. */
+  OwnChangeReport getOwnChangeReport() {
+    return ownChanges;
   }
 
   /** Returns the progress by the reports so far, and sends due requests. */
@@ -54,6 +62,7 @@ final class RecoveryCheck {
       known.put(office.getOfficeId(), localReport.get());
       requiredIds = scope.findRequiredIds(office.getOfficeId(), known);
       sendDueRequests();
+      ownChanges = scope.collectOwnChanges(office.getOfficeId(), known, ownChanges.changes());
       return scope.getProgress(office.getOfficeId(), known, applied);
     }
   }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.rowship.core.token.ContinuityProof;
+import org.rowship.core.token.OwnChangeReport;
 import org.rowship.core.token.RecoveryProgress;
 import org.rowship.core.token.RecoveryReport;
 import org.rowship.core.token.ResumptionState;
@@ -60,6 +61,10 @@ public final class Suspension {
   /** Returns the offices that this office must catch up with before it resumes its tokens. */
   List<Integer> getPendingIds() {
     return isSuspended() ? pendingIds : List.of();
+  }
+
+  OwnChangeReport getOwnChangeReport() {
+    return recoveryCheck.getOwnChangeReport();
   }
 
   /** The version vector is read last, so that it includes all that a resumption has recovered. */

@@ -3,6 +3,7 @@ package org.rowship.coordination.token;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.rowship.core.token.OwnChangeReport;
 import org.rowship.core.token.TokenNode;
 import org.rowship.core.token.WaitQueue;
 import org.rowship.platform.admin.AdminServer;
@@ -37,6 +38,11 @@ public final class TokenService {
   /** Returns the offices that the tokens here wait for, or none if no table is protected. */
   public List<Integer> getSuspendingIds() {
     return hasProtectedTables(context.getCatalog()) ? suspension.getPendingIds() : List.of();
+  }
+
+  /** The result is updated while the tokens are suspended, also if no table is protected. */
+  public OwnChangeReport getOwnChangeReport() {
+    return suspension.getOwnChangeReport();
   }
 
   /** Returns the oldest calls that have waited for at least a second. */

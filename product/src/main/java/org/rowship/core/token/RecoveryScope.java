@@ -51,9 +51,31 @@ public record RecoveryScope(Topology topology, List<OfficeMove> moves) {
    * can grow with {@code reports}, which must include the one of {@code officeId}.
    */
   public Set<Integer> findRequiredIds(int officeId, Map<Integer, RecoveryReport> reports) {
+    return searchOffices(officeId, List.of(officeId, topology.getHead().id()), reports);
+  }
+
+  /**
+   * Adds the changes of {@code officeId} in {@code reports} to {@code earlierChanges}. The head
+   * office counts as unanswered only if no resumed office is on the path to it.
+   */
+  public OwnChangeReport collectOwnChanges(
+      int officeId, Map<Integer, RecoveryReport> reports, VersionVector earlierChanges) {
+    VersionVector changes = earlierChanges;
+    for (Map.Entry<Integer, RecoveryReport> entry : reports.entrySet()) {
+      if (entry.getKey() != officeId) {
+        changes = changes.union(entry.getValue().versionVector().filterOffice(officeId));
+      }
+    }
+    Set<Integer> unansweredIds = searchOffices(officeId, List.of(officeId), reports);
+    unansweredIds.removeAll(reports.keySet());
+    return new OwnChangeReport(changes, unansweredIds);
+  }
+
+  private Set<Integer> searchOffices(
+      int officeId, List<Integer> startIds, Map<Integer, RecoveryReport> reports) {
     Set<Integer> visitedIds = new HashSet<>();
     Set<Integer> requiredIds = new TreeSet<>();
-    Deque<Integer> queue = new ArrayDeque<>(List.of(officeId, topology.getHead().id()));
+    Deque<Integer> queue = new ArrayDeque<>(startIds);
     while (!queue.isEmpty()) {
       int id = queue.remove();
       Office office = topology.findOffice(id);

@@ -38,6 +38,19 @@ class RecoveryScopeTest {
   }
 
   @Test
+  void searchesOwnChangesOnlyBehindSuspendedOffices() {
+    RecoveryReport settled = createReport(1, false, 10L, 11L);
+    assertThat(findUnansweredIds(Map.of(5, settled))).containsExactly(3);
+    assertThat(findUnansweredIds(Map.of(5, settled, 3, RESUMED))).isEmpty();
+    assertThat(findUnansweredIds(Map.of(5, settled, 3, settled))).containsExactly(1);
+    assertThat(findUnansweredIds(Map.of(5, SUSPENDED, 3, RESUMED))).containsExactly(2);
+  }
+
+  private Set<Integer> findUnansweredIds(Map<Integer, RecoveryReport> reports) {
+    return scope.collectOwnChanges(5, reports, VersionVector.EMPTY).unansweredIds();
+  }
+
+  @Test
   void replacesARetiredOfficeByItsFormerNeighbors() {
     RecoveryScope retired =
         new RecoveryScope(
