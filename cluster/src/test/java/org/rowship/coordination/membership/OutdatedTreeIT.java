@@ -113,6 +113,38 @@ class OutdatedTreeIT {
   }
 
   @Test
+  void restoredChildRefusesItsRetiredParent() throws Exception {
+    try (TestCluster cluster = startCluster(TestCluster.CHAIN)) {
+      Backups backups = new Backups(cluster, "depot-1");
+      Path backup = backups.createBaseBackup();
+      cluster.kill("hub-1", ProcessKind.AGENT);
+      cluster.runCommand("office", "move", "depot-1", "--parent", "head").assertSuccess();
+      cluster.runCommand("office", "retire", "hub-1", "--refuse-late-edits").assertSuccess();
+      Path treeFile =
+          OfficeDirectory.open(cluster.getOffice("depot-1").getDirectory()).getTreeFile();
+      Waits.waitUntilAsserted(() -> assertThat(readRetiredIds(treeFile)).containsExactly(2));
+      cluster.execute("hub-1", "INSERT INTO item VALUES ('late')");
+      backups.restoreBaseBackup(backup);
+      cluster.kill("head", ProcessKind.AGENT);
+      cluster.start("hub-1", ProcessKind.AGENT);
+      cluster.start("depot-1", ProcessKind.BOTH);
+
+      String query = "SELECT count(*) FROM item";
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(
+                      cluster.queryLong("depot-1", query) > 0
+                          || cluster.readAgentLog("hub-1").contains("hub-1 was retired"))
+                  .isTrue());
+      assertThat(cluster.queryLong("depot-1", query)).isZero();
+      cluster.start("head", ProcessKind.AGENT);
+      assertReplicates(cluster, "depot-1", "head");
+      cluster.waitUntilValue("depot-1", "SELECT retired FROM rowship.office WHERE id = 2", "t");
+      assertThat(cluster.queryStrings("depot-1", "TABLE item")).containsExactly("depot-1");
+    }
+  }
+
+  @Test
   void restoredHeadOfficeKeepsTheRefusalOfLateEditsAfterALostMove() throws Exception {
     try (TestCluster cluster = startCluster(PAIR)) {
       cluster.kill("hub-1", ProcessKind.AGENT);

@@ -119,9 +119,10 @@ final class Engine implements Replication {
                   connection, "UPDATE rowship.local_state SET started_origin = ?", office.origin));
     }
     apply.start();
-    LinkManager manager = new LinkManager(getLinkConfig(office.directory), office.topology, peers);
+    LinkManager manager =
+        new LinkManager(
+            getLinkConfig(office.directory), office.topology, peers, office.topology::findRefusal);
     tasks.<AutoCloseable>register(() -> manager.closeAfterFailure(tasks.getCloseCause()));
-    manager.setDialerListener(office.topology::recordDialer);
     links.complete(manager);
     LogWiring.start(office, peers);
     CaptureWiring.start(office, segmentWriter);

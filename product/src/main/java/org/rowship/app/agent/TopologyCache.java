@@ -20,6 +20,7 @@ import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.link.PeerCheck;
 import org.rowship.platform.task.Deadline;
 
 /**
@@ -75,17 +76,31 @@ final class TopologyCache implements Supplier<Topology> {
     updateTopology();
   }
 
+  /** Implements {@link PeerCheck}. */
+  @Nullable String findRefusal(int peerId, boolean isDialed) {
+    return isDialed ? findLostRetirement(peerId) : recordDialer(peerId);
+  }
+
+  /** Returns the reason to refuse {@code peerId} if only its lost row retires it, or else null. */
+  private synchronized @Nullable String findLostRetirement(int peerId) {
+    Office peer = topology.findOffice(peerId);
+    if (peer == null
+        || peer.retired()
+        || listLostOffices().stream().noneMatch(row -> row.id() == peerId && row.retired())) {
+      return null;
+    }
+    return "%s was retired, but the database of %s has lost that change; if no office has it, retire it again, or delete tree.json there and restart that agent"
+        .formatted(peer.name(), topology.getName(officeId));
+  }
+
   /**
    * Makes {@code peerId} a child if its lost row says so. Returns the reason to refuse it if that
    * row has retired it or refused its late edits, or else null.
    */
-  synchronized @Nullable String recordDialer(int peerId) {
-    Office peer = topology.findOffice(peerId);
-    if (peer != null
-        && !peer.retired()
-        && listLostOffices().stream().anyMatch(row -> row.id() == peerId && row.retired())) {
-      return "%s was retired, but the database of %s has lost that change; if no office has it, retire it again, or delete tree.json there and restart that agent"
-          .formatted(peer.name(), topology.getName(officeId));
+  private synchronized @Nullable String recordDialer(int peerId) {
+    String refusal = findLostRetirement(peerId);
+    if (refusal != null) {
+      return refusal;
     }
     if (acceptsLateEdits(peerId)
         && lostRows.stream()

@@ -18,7 +18,6 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
@@ -49,13 +48,19 @@ public final class LinkManager implements AutoCloseable {
    * @throws UncheckedIOException if the credentials are unusable or the address cannot be bound
    */
   public LinkManager(LinkConfig config, Supplier<Topology> topology, LinkAcceptor acceptor) {
+    this(config, topology, acceptor, (peerId, isDialed) -> null);
+  }
+
+  /** Also refuses the peers that {@code peerCheck} refuses, from the first connection on. */
+  public LinkManager(
+      LinkConfig config, Supplier<Topology> topology, LinkAcceptor acceptor, PeerCheck peerCheck) {
     this.config = config;
     try {
       tlsHandlers = new TlsHandlerFactory(config);
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
-    registry = new LinkRegistry(config.officeId(), topology, acceptor);
+    registry = new LinkRegistry(config.officeId(), topology, acceptor, peerCheck);
     eventLoop =
         new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("link", true), NioIoHandler.newFactory())
@@ -77,14 +82,6 @@ public final class LinkManager implements AutoCloseable {
   /** Sets the handler of connections that authenticate with an invitation. */
   public void setEnrolmentHandler(EnrolmentHandler handler) {
     registry.setEnrolmentHandler(handler);
-  }
-
-  /**
-   * {@code listener} gets the ID of each office that dials this one, before its admission is
-   * decided. It returns a reason to refuse that office, or null.
-   */
-  public void setDialerListener(IntFunction<@Nullable String> listener) {
-    registry.setDialerListener(listener);
   }
 
   /** Without a handler, a child's newer link always replaces its older one. */

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
@@ -23,6 +22,7 @@ final class LinkRegistry {
   private final int officeId;
   private final Supplier<Topology> topology;
   private final LinkAcceptor acceptor;
+  private final PeerCheck peerCheck;
   private final Set<Connection> connections = new HashSet<>();
   private final Set<Connection> retiredLinks = new HashSet<>();
   private final Map<Integer, Connection> linksByPeerId = new HashMap<>();
@@ -34,9 +34,9 @@ final class LinkRegistry {
           CompletableFuture.failedFuture(
               new IllegalStateException("the agent is starting; try again"));
 
-  private volatile IntFunction<@Nullable String> dialerListener = peerId -> null;
-
-  LinkRegistry(int officeId, Supplier<Topology> topology, LinkAcceptor acceptor) {
+  LinkRegistry(
+      int officeId, Supplier<Topology> topology, LinkAcceptor acceptor, PeerCheck peerCheck) {
+    this.peerCheck = peerCheck;
     this.officeId = officeId;
     this.topology = topology;
     this.acceptor = acceptor;
@@ -52,10 +52,6 @@ final class LinkRegistry {
 
   void setEnrolmentHandler(EnrolmentHandler handler) {
     enrolmentHandler = handler;
-  }
-
-  void setDialerListener(IntFunction<@Nullable String> listener) {
-    dialerListener = listener;
   }
 
   @Nullable Connection findLink(int peerId) {
@@ -85,8 +81,8 @@ final class LinkRegistry {
    * retired office that may hand over its edits.
    */
   boolean checkAdmission(Connection connection) {
-    if (!connection.isDialed() && !connection.isOpen()) {
-      String refusal = dialerListener.apply(connection.getPeerId());
+    if (!connection.isOpen()) {
+      String refusal = peerCheck.findRefusal(connection.getPeerId(), connection.isDialed());
       if (refusal != null) {
         connection.closeNow(refusal);
         return false;
