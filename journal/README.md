@@ -267,6 +267,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [X230](bug-X230-test-races.md): integration tests acted before their preconditions held.
 - [W231](bug-W231-verify-cached-topology.md): `verify` omitted an office whose membership had just arrived.
 - [L260](bug-L260-cascade-along-another-key.md): a cascade trigger followed another foreign key, and queried the catalog for each row (T260).
+- [W300](bug-W300-wait-cached-topology.md): `wait` passed without an office whose membership had just arrived.
 - [W260](bug-W260-unrelated-sequences.md): sequences that feed no key got an office's range.
 - [W261](bug-W261-refused-in-set-up.md): three valid inputs failed, unlike in 0.2.0.
 - [X240](bug-X240-test-races.md): races in the integration tests from M to Z.

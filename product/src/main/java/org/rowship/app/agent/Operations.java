@@ -6,6 +6,7 @@ import org.rowship.app.console.ConsoleSite;
 import org.rowship.app.console.OverviewEndpoint;
 import org.rowship.app.console.TokenEndpoints;
 import org.rowship.app.extension.Extension;
+import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.coordination.token.TokenService;
 import org.rowship.coordination.upgrade.ReleaseExchange;
 import org.rowship.operations.antientropy.AntiEntropy;
@@ -94,6 +95,10 @@ final class Operations implements AutoCloseable {
             merger::requestDrain,
             () -> antiEntropy.expediteUrgentWork() || tokens.isRestoringEdits(),
             () -> pool.call(DatabaseProbes::hasUnadoptedRows),
+            () ->
+                pool.call(
+                    connection ->
+                        OfficeTable.readActiveOffices(connection, replication.getTopology())),
             office.topology::getUnknownDialerIds,
             tasks);
     tasks.start("loss-detector", tasks.isolateFailures(() -> lossDetector.run(pool, probes)));

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.OfficeMove;
@@ -35,6 +36,16 @@ public final class OfficeTable {
   public static List<Office> readOffices(Connection connection) throws SQLException {
     return Sql.query(
         connection, SELECT_COLUMNS + " FROM rowship.office ORDER BY id", OfficeTable::readOffice);
+  }
+
+  /** Returns the active offices of {@code cached}, and those whose rows are newer than it. */
+  public static List<Office> readActiveOffices(Connection connection, Topology cached)
+      throws SQLException {
+    return Stream.concat(
+            cached.getActiveOffices().stream(),
+            readOffices(connection).stream()
+                .filter(office -> !office.retired() && cached.findOffice(office.id()) == null))
+        .toList();
   }
 
   public static List<TreeFile.Row> readStampedRows(Connection connection) throws SQLException {

@@ -4,10 +4,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.core.topology.Office;
-import org.rowship.core.topology.Topology;
 import org.rowship.platform.admin.AdminException;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.config.Json;
@@ -78,14 +76,9 @@ public final class ComparisonService {
         "verify-expiry", EXPIRY_INTERVAL, tasks.isolateFailures(snapshots::closeExpiredSnapshots));
   }
 
-  /** The cached topology can lack an office whose row a snapshot already has. */
   private List<Office> readActiveOffices() throws SQLException {
-    Topology cached = replication.getTopology();
-    return Stream.concat(
-            cached.getActiveOffices().stream(),
-            pool.call(OfficeTable::readOffices).stream()
-                .filter(office -> !office.retired() && cached.findOffice(office.id()) == null))
-        .toList();
+    return pool.call(
+        connection -> OfficeTable.readActiveOffices(connection, replication.getTopology()));
   }
 
   private void serveReads() {

@@ -5,12 +5,14 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.merge.Merger;
 import org.rowship.platform.admin.AdminException;
@@ -32,6 +34,7 @@ public final class ProbeService {
   private final Supplier<CompletableFuture<Boolean>> lossChecks;
   private final RepairCheck repairCheck;
   private final AdoptionCheck adoptionCheck;
+  private final MemberReader memberReader;
   private final Supplier<Set<Integer>> unknownDialerIds;
   private volatile boolean closed;
 
@@ -47,6 +50,12 @@ public final class ProbeService {
     boolean hasUnadoptedRows() throws SQLException;
   }
 
+  /** Reads the active offices, including those that the cached topology still lacks. */
+  @FunctionalInterface
+  public interface MemberReader {
+    List<Office> readActiveOffices() throws SQLException;
+  }
+
   /**
    * {@code lossChecks} is {@link LossDetector#requestCheck}, and {@code mergeDrains} is {@link
    * Merger#requestDrain}.
@@ -58,10 +67,12 @@ public final class ProbeService {
       Supplier<CompletableFuture<VersionVector>> mergeDrains,
       RepairCheck repairCheck,
       AdoptionCheck adoptionCheck,
+      MemberReader memberReader,
       Supplier<Set<Integer>> unknownDialerIds,
       TaskGroup tasks) {
     this.unknownDialerIds = unknownDialerIds;
     this.adoptionCheck = adoptionCheck;
+    this.memberReader = memberReader;
     this.mergeDrains = mergeDrains;
     this.repairCheck = repairCheck;
     this.lossChecks = lossChecks;
@@ -146,6 +157,9 @@ public final class ProbeService {
           repairingIds.add(replication.getOfficeId());
         } else if (adoptionCheck.hasUnadoptedRows()) {
           unadoptedIds.add(replication.getOfficeId());
+        }
+        if (probe.visitedIds().isEmpty()) {
+          memberReader.readActiveOffices().forEach(office -> activeIds.add(office.id()));
         }
       } catch (SQLException e) {
         throw AdminException.createUnavailable(String.valueOf(e.getMessage()));

@@ -69,6 +69,7 @@ class ConvergenceTest {
               () -> CompletableFuture.completedFuture(VersionVector.EMPTY),
               () -> false,
               () -> false,
+              List::of,
               Set::of,
               tasks);
       if (office.id() == 4) {
