@@ -274,7 +274,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [L270](bug-L270-superseded-eviction.md): `office adopt` brought back an evicted row that was deleted.
 - [W271](bug-W271-orphan-key-change.md): a key change before the queued check hid an orphan.
 - [W272](bug-W272-local-parent.md): an orphan stayed open after its local parent was inserted.
-- [W273](bug-W273-old-primary.md): the agent stays on an old primary after a promotion (open).
+- [W273](bug-W273-old-primary.md): the agent stayed on an old primary after a promotion.
 - [C274](bug-C274-password-before-rebuild.md): a base backup from before a rebuild refuses the agent's password (open).
 - [W275](bug-W275-dump-with-orphan.md): a dump with an orphan restores without its foreign key (open).
 - [C260](bug-C260-local-foreign-key.md): a local foreign key fails while the default partition is emptied.

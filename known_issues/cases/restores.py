@@ -58,7 +58,7 @@ def join_hub(cluster):
     cluster.assert_converged()
 
 
-def run_promotion(stops_old_primary):
+def run_promotion(refuses_agent):
     with SmallCluster(("head",), ITEM_SCHEMA, ["item"], build_seed_sql(1)) as cluster:
         cluster.join_office(HUB_A)
         primary_port = get_hub_port(cluster)
@@ -70,9 +70,11 @@ def run_promotion(stops_old_primary):
         standby_directory, standby_port = create_base_backup(cluster, HUB_A, "standby"), find_free_ports(1)[0]
         cluster.run_server_program("touch", standby_directory / "standby.signal")
         start_hub_server(cluster, standby_directory, standby_port)
-        if stops_old_primary:
-            stop_hub_server(cluster)
         cluster.run_server_program(cluster.postgres_bin / "pg_ctl", "-D", standby_directory, "promote")
+        if refuses_agent:
+            standby_url = cluster.urls[HUB_A]["admin_url"].replace(f":{primary_port}/", f":{standby_port}/")
+            agent_role = cluster.get_value(HUB_A, "SELECT relowner::regrole::text FROM pg_class WHERE oid = 'rowship.local_state'::regclass")
+            cluster.run_client_program("psql", standby_url, "-c", f"ALTER ROLE {agent_role} CONNECTION LIMIT 0")
         proxy.target_port = standby_port
         cluster.urls[HUB_A] = {key: url.replace(f":{primary_port}/", f":{proxy.port}/") for key, url in cluster.urls[HUB_A].items()}
         update_items(cluster, HUB_A, "promoted", [1])
@@ -83,14 +85,14 @@ def run_promotion(stops_old_primary):
 
 @register_case
 def check_promotion_beside_running_primary():
-    """`wait` passes only with a promoted standby's edits, although the old primary still runs behind the proxy."""
-    run_promotion(stops_old_primary=False)
+    """`wait` passes only with a promoted standby's edits, although it refuses the agent and the old primary still runs."""
+    run_promotion(refuses_agent=True)
 
 
 @register_case
 def check_promotion_beside_running_primary_control():
-    """The same if the old primary is stopped first."""
-    run_promotion(stops_old_primary=True)
+    """The same if the new primary accepts the agent."""
+    run_promotion(refuses_agent=False)
 
 
 @register_case

@@ -86,6 +86,8 @@ final class Operations implements AutoCloseable {
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
     tasks.register(monitoring.attachSession(status, replication));
+    ServerCheck serverCheck = new ServerCheck();
+    tasks.start("server-check", () -> serverCheck.run(office.database, tasks));
     LossDetector lossDetector = new LossDetector(replication, merger);
     ProbeService probes =
         new ProbeService(
@@ -99,6 +101,7 @@ final class Operations implements AutoCloseable {
                 pool.call(
                     connection ->
                         OfficeTable.readActiveOffices(connection, replication.getTopology())),
+            serverCheck::requestCheck,
             office.topology::getUnknownDialerIds,
             tasks);
     tasks.start("loss-detector", tasks.isolateFailures(() -> lossDetector.run(pool, probes)));

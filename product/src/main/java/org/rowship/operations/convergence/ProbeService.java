@@ -35,6 +35,7 @@ public final class ProbeService {
   private final RepairCheck repairCheck;
   private final AdoptionCheck adoptionCheck;
   private final MemberReader memberReader;
+  private final Supplier<CompletableFuture<Void>> serverChecks;
   private final Supplier<Set<Integer>> unknownDialerIds;
   private volatile boolean closed;
 
@@ -58,7 +59,8 @@ public final class ProbeService {
 
   /**
    * {@code lossChecks} is {@link LossDetector#requestCheck}, and {@code mergeDrains} is {@link
-   * Merger#requestDrain}.
+   * Merger#requestDrain}. A result of {@code serverChecks} completes unless the database URL leads
+   * to another primary.
    */
   public ProbeService(
       Replication replication,
@@ -68,11 +70,13 @@ public final class ProbeService {
       RepairCheck repairCheck,
       AdoptionCheck adoptionCheck,
       MemberReader memberReader,
+      Supplier<CompletableFuture<Void>> serverChecks,
       Supplier<Set<Integer>> unknownDialerIds,
       TaskGroup tasks) {
     this.unknownDialerIds = unknownDialerIds;
     this.adoptionCheck = adoptionCheck;
     this.memberReader = memberReader;
+    this.serverChecks = serverChecks;
     this.mergeDrains = mergeDrains;
     this.repairCheck = repairCheck;
     this.lossChecks = lossChecks;
@@ -125,7 +129,9 @@ public final class ProbeService {
       this.probe = probe;
       capture =
           probe.target() == null
-              ? replication.captureCommitted()
+              ? replication
+                  .captureCommitted()
+                  .thenCombine(serverChecks.get(), (progress, unused) -> progress)
               : CompletableFuture.completedFuture(MigrationProgress.EMPTY);
       answeredIds.addAll(probe.visitedIds());
     }

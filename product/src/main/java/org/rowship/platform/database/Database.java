@@ -6,6 +6,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -78,6 +79,12 @@ public final class Database {
           .put("assumeMinServerVersion", "15")
           .put("preferQueryMode", "simple")
           .buildOrThrow();
+
+  private static final ImmutableMap<String, String> SERVER_CHECK_PROPERTIES =
+      ImmutableMap.<String, String>builder()
+          .putAll(DEFAULT_PROPERTIES)
+          .put("ApplicationName", "rowship-server-check")
+          .buildKeepingLast();
 
   private final String url;
   private final DatabaseUrl parsedUrl;
@@ -164,6 +171,24 @@ public final class Database {
     return openForAgent(REPLICATION_PROPERTIES, tasks);
   }
 
+  /**
+   * Returns whether a new connection reaches a primary that lacks the backend of {@link #bindTo}. A
+   * failed connection gives false, because the open ones still work at {@code max_connections}.
+   */
+  public boolean leadsToOtherPrimary(TaskGroup tasks) {
+    Backend backend = Objects.requireNonNull(requiredBackend);
+    try (Connection connection =
+        new Database(url, parsedUrl, null)
+            .open(SERVER_CHECK_PROPERTIES, opened -> registerAbort(opened, tasks))) {
+      return !Sql.queryBoolean(connection, "SELECT pg_catalog.pg_is_in_recovery()")
+          && !backend.isRunning(connection);
+    } catch (SQLException e) {
+      LoggerFactory.getLogger(Database.class)
+          .debug("cannot check the server of the database URL", e);
+      return false;
+    }
+  }
+
   /** Makes a session independent of the server's defaults. */
   public static void applySettings(Connection connection) throws SQLException {
     StringBuilder script =
@@ -183,12 +208,16 @@ public final class Database {
     return open(
         defaults,
         connection -> {
-          tasks.registerUntilClosed(
-              () -> connection.abort(Runnable::run),
-              connection.unwrap(BaseConnection.class).getQueryExecutor()::isClosed);
+          registerAbort(connection, tasks);
           initializeSession(connection);
           Sql.execute(connection, AGENT_SETTINGS);
         });
+  }
+
+  private static void registerAbort(Connection connection, TaskGroup tasks) throws SQLException {
+    tasks.registerUntilClosed(
+        () -> connection.abort(Runnable::run),
+        connection.unwrap(BaseConnection.class).getQueryExecutor()::isClosed);
   }
 
   private Connection open(Map<String, String> defaults, ConnectionPool.Update initializer)

@@ -70,6 +70,7 @@ class ConvergenceTest {
               () -> false,
               () -> false,
               List::of,
+              () -> CompletableFuture.completedFuture(null),
               Set::of,
               tasks);
       if (office.id() == 4) {

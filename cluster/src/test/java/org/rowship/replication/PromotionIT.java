@@ -1,0 +1,84 @@
+package org.rowship.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import org.rowship.cluster.ProcessKind;
+import org.rowship.cluster.postgres.PostgresServer;
+import org.rowship.platform.database.Database;
+import org.rowship.platform.database.Sql;
+import org.rowship.testing.Standby;
+import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
+
+/** The agent follows its database URL to a promoted standby, although the old primary runs. */
+class PromotionIT {
+  private static final String HUB = "hub-1";
+
+  @Test
+  void waitIncludesTheEditsOfThePromotedStandby() throws Exception {
+    try (TestCluster cluster = startCluster();
+        Standby standby = Standby.start(cluster, HUB)) {
+      promoteStandby(cluster, standby);
+      cluster.runCommand("wait", "--timeout", "2m").assertSuccess();
+      assertThat(cluster.queryStrings("head", "TABLE item")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void idleAgentMovesToThePromotedStandby() throws Exception {
+    try (TestCluster cluster = startCluster();
+        Standby standby = Standby.start(cluster, HUB)) {
+      promoteStandby(cluster, standby);
+      cluster.waitUntilValue("head", "SELECT count(*) FROM item", 1);
+    }
+  }
+
+  private static TestCluster startCluster() throws Exception {
+    return new TestCluster(
+            "head: {id: 1}\nhub-1: {id: 2, parent: head}",
+            "item: {}",
+            "CREATE TABLE item (id int PRIMARY KEY)")
+        .start();
+  }
+
+  /**
+   * Gives the agent a URL that prefers the standby once it is writable, and inserts a row there.
+   */
+  private static void promoteStandby(TestCluster cluster, Standby standby) throws Exception {
+    Path file = cluster.getOffice(HUB).getDirectory().resolve("office.yaml");
+    String hosts =
+        getAddress(standby.server()) + "," + getAddress(cluster.getOffice(HUB).getServer());
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replaceFirst(
+                "@[^/]+(/\\w+)",
+                "@" + hosts + "$1?target_session_attrs=primary&hostRecheckSeconds=0"));
+    assertThat(file).content().contains(hosts);
+    cluster.kill(HUB, ProcessKind.AGENT);
+    cluster.start(HUB, ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+    cluster.waitUntilFirstCopyCleanedUp(HUB);
+    try (Connection connection = new Database(standby.server().getAdminUrl()).connect()) {
+      String position = cluster.queryString(HUB, "SELECT pg_current_wal_flush_lsn()");
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(
+                      Sql.queryBoolean(
+                          connection, "SELECT pg_last_wal_replay_lsn() >= ?::pg_lsn", position))
+                  .isTrue());
+      assertThat(Sql.queryBoolean(connection, "SELECT pg_promote(true, 120)")).isTrue();
+      Sql.execute(connection, "INSERT INTO public.item VALUES (1)");
+    }
+  }
+
+  private static String getAddress(PostgresServer server) {
+    URI url = URI.create(server.getAdminUrl());
+    return url.getHost() + ":" + url.getPort();
+  }
+}
