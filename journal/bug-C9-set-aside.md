@@ -18,8 +18,25 @@ violation. The job wrote its replacement like any update.
   0.2.0 or no first copy.
 - The retry delay of a rejected batch grows with its size, up to a minute. A set-aside cancels it.
 
-**Limit.** Another office whose trigger refuses every update of the row refuses the replacement too. The case is `two_offices_refuse_update`.
-
 **Tests.** `SetAsideTriggerIT`, `ApplySchedulerTest.largeRejectedBatchIsRetriedRarelyUntilItsDelayIsCancelled`.
 
 **Cost.** After its cause is removed, a large transaction can wait up to a minute for its next attempt.
+
+## Two offices refused each other's replacements
+
+**Cause.** If the triggers of two offices refused every update of a row, each also refused the other's replacement. Setting that aside made
+another replacement, without end.
+
+**Fix.** Apply writes a winner as an update of only the stamp if it has the stored values, comes from another office than the stored row, and is
+exactly 2 µs later, or has the same edit time and version. An office makes one replacement for all rejected changes of a row, that of the highest.
+
+**Rejected, not built.** Hiding each update that repeats the stored values: `rowship.force_edit` exists to make such edits. Looking up the
+marker: that is a query for each observed update.
+
+**Test.** `SharedRejectionIT`.
+
+**Cost.** A replica trigger misses an update that changes no value if two offices save the same values at those times, as concurrent backfills do.
+A replacement that was itself set aside is a second open conflict. An office before 0.3.0 still refuses.
+
+**Seen, not changed.** If the link to a blocked office fails just before or during the command, the command waits for its timeout of 30 minutes.
+Interrupt it and run it again.

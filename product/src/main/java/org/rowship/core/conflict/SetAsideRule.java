@@ -1,5 +1,6 @@
 package org.rowship.core.conflict;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.Stamp;
@@ -7,7 +8,24 @@ import org.rowship.core.version.ChangeId;
 
 /** Creates the change that makes a rejected change a loser. */
 public final class SetAsideRule {
+  /** By how much the edit time of a replacement with values exceeds that of the rejected change. */
+  private static final long ROW_OFFSET_MICROS = 2;
+
   private SetAsideRule() {}
+
+  /**
+   * Returns whether {@code winner} is another office's replacement with the values of {@code
+   * stored}, which is a replacement too. That office has set aside the same change, or {@code
+   * stored} itself.
+   */
+  public static boolean repeatsReplacement(Change winner, Change stored) {
+    long offsetMicros = winner.stamp().editedAtMicros() - stored.stamp().editedAtMicros();
+    return (offsetMicros == ROW_OFFSET_MICROS
+            || (offsetMicros == 0 && winner.stamp().version() == stored.stamp().version()))
+        && winner.id().getOfficeId() != stored.id().getOfficeId()
+        && !winner.isDelete()
+        && Arrays.equals(winner.values(), stored.values());
+  }
 
   /**
    * Returns a change that barely outranks {@code rejected}, so that its origin's next edit wins
@@ -29,7 +47,7 @@ public final class SetAsideRule {
         new Stamp(
             id,
             version,
-            rank.editedAtMicros() + (values == null ? 1 : 2),
+            rank.editedAtMicros() + (values == null ? 1 : ROW_OFFSET_MICROS),
             rank.tokenHolder(),
             rank.tokenEpoch());
     return new Change(

@@ -2,10 +2,12 @@ package org.rowship.operations.conflict;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -67,12 +69,18 @@ public record SetAsideService(
                   rejections.add(
                       new Rejection(row, "violates a constraint of the next migration")));
     }
+    int storedCount = rejections.size();
     for (ApplyTrial trial : trials.get()) {
       runJob(trial);
       rejections.addAll(trial.getRejections());
     }
     if (!dryRun && !rejections.isEmpty()) {
-      List<Change> rejected = rejections.stream().map(Rejection::change).toList();
+      List<Change> rejected = new ArrayList<>(Lists.transform(rejections, Rejection::change));
+      // Several channels can have a rejected change of one row. The replacement of the highest
+      // outranks all, so no second one follows that other offices would apply as an ordinary edit.
+      rejected
+          .subList(storedCount, rejected.size())
+          .sort(Comparator.comparing(Change::stamp).reversed());
       // The markers precede the replacements, so the head office has them before the losers.
       try (Connection connection = database.connect()) {
         SetAsideMarkers.insertMarkers(connection, rejected);

@@ -1,12 +1,19 @@
 package org.rowship.replication.apply;
 
+import static java.util.Objects.requireNonNull;
+
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.conflict.RowHeads;
+import org.rowship.core.conflict.SetAsideRule;
 import org.rowship.core.token.EmptyToken;
 import org.rowship.platform.database.RetryException;
 import org.rowship.replication.constraint.TransactionChecks;
@@ -25,6 +32,10 @@ final class MergeWriter {
   private final List<Change> removals = new ArrayList<>();
 
   private final List<Change> updates = new ArrayList<>();
+
+  /** The keys of the updates that change only the stamp, which no replica trigger may refuse. */
+  private final Set<RowKey> restampedKeys = new HashSet<>();
+
   private final List<Change> inserts = new ArrayList<>();
   private final List<Change> tombstones = new ArrayList<>();
   private final ConflictWriter conflicts = new ConflictWriter();
@@ -80,6 +91,9 @@ final class MergeWriter {
       removals.add(winner.withBase(stored.id()));
     } else if (stored != null && isInTable) {
       (winner.isDelete() ? deletes : updates).add(winner.withBase(stored.id()));
+      if (SetAsideRule.repeatsReplacement(winner, stored)) {
+        restampedKeys.add(winner.key());
+      }
     } else if (!winner.isDelete()) {
       inserts.add(winner);
     }
@@ -103,12 +117,13 @@ final class MergeWriter {
       new TombstoneStore(transaction.getConnection(), group.getKey())
           .writeTombstones(group.getValue());
     }
-    for (Map.Entry<SchemaVersion, List<Change>> group :
-        transaction.groupBySchemaVersion(updates).entrySet()) {
-      checkWritten(
-          transaction
-              .getRowStore(group.getKey())
-              .updateRows(group.getValue(), transaction.getArrivals()));
+    Map<Boolean, List<Change>> updatesByIsRestamp =
+        updates.stream()
+            .collect(Collectors.partitioningBy(update -> restampedKeys.contains(update.key())));
+    updateRows(requireNonNull(updatesByIsRestamp.get(false)));
+    List<Change> restamps = requireNonNull(updatesByIsRestamp.get(true));
+    if (!restamps.isEmpty()) {
+      InternalWrite.STAMP.runMarked(transaction.getConnection(), () -> updateRows(restamps));
     }
     for (Map.Entry<SchemaVersion, List<Change>> group :
         transaction.groupBySchemaVersion(inserts).entrySet()) {
@@ -124,6 +139,16 @@ final class MergeWriter {
       transaction.getCatalog().getSchemaVersion(schemaVersion.tableId(), loser.schemaVersionId());
     }
     conflicts.writeDifferences(new ConflictStore(transaction.getConnection()), schemaVersion);
+  }
+
+  private void updateRows(List<Change> changes) throws SQLException {
+    for (Map.Entry<SchemaVersion, List<Change>> group :
+        transaction.groupBySchemaVersion(changes).entrySet()) {
+      checkWritten(
+          transaction
+              .getRowStore(group.getKey())
+              .updateRows(group.getValue(), transaction.getArrivals()));
+    }
   }
 
   private void deleteRows(List<Change> changes) throws SQLException {

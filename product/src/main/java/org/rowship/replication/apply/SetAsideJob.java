@@ -16,7 +16,7 @@ import org.rowship.storage.store.OutboxStore;
  * Turns changes into losers. For each, this office saves a concurrent change that outranks it, so
  * every office logs it as an ordinary conflict and never has to write it to the table.
  *
- * @param changes of distinct rows; each is either the stored winner or not applied yet
+ * @param changes each is either the stored winner or not applied yet
  */
 public record SetAsideJob(List<Change> changes) implements LocalJob {
   @Override
