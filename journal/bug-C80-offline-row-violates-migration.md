@@ -23,5 +23,15 @@ its net effect in one transaction, so transactions stay whole and in order.
 
 A correction beyond the batch's limits, or in a table with a replica trigger, which must see each change, also still needs `set-aside`.
 
-**Also open.** The tester of this fix found that a correction does not help if the backlog has a unique swap or collision. By reading, the
-search for the collision splits the batch between the row and its correction. No fix was tried. The case is `correction_after_swap`.
+## A correction after a swap
+
+**Found by** the tester of the first fix. A correction did not help if the backlog had a unique swap or collision.
+
+**Cause.** The search for a collision writes the changes in order or splits them, and so wrote the invalid state.
+
+**Fix.** The larger batch is split only between rows, and each row gets its net effect. A swap then evicts one row, which returns before any replica
+trigger runs. If the table refuses that return, the batch fails, so an invalid row never passes as an eviction.
+
+**Test.** `CorrectedRowIT`.
+
+**Cost.** Such a batch deletes and inserts one row of each swap, with the table lock of any [eviction and return](../docs/locks.md). Other batches are unchanged.

@@ -34,6 +34,11 @@ public interface ApplyJob {
     return false;
   }
 
+  /** See {@link ApplyChannel#isLookaheadNext}. */
+  default boolean isLookahead() {
+    return false;
+  }
+
   /** Waits for each earlier job that {@link #apply} could wait for. */
   default void awaitPredecessors() throws SQLException, InterruptedException {}
 

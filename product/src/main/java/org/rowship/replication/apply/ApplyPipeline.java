@@ -74,7 +74,11 @@ final class ApplyPipeline {
     if (checks.expectsCollision()) {
       // Finding a collision rolls back and splits the changes, which needs all rows at once.
       order.releaseEdits(edits, released -> {}, null);
-      applyBisecting(transaction, unobserved, false);
+      if (transaction.isLookahead()) {
+        applyNetEffects(transaction, RowEdit.groupByRow(unobserved));
+      } else {
+        applyBisecting(transaction, unobserved, false);
+      }
       applyBisecting(transaction, observed, true);
       return;
     }
@@ -122,6 +126,26 @@ final class ApplyPipeline {
               }
             },
             areObserved ? null : part -> writeInOrder(transaction, part));
+  }
+
+  /**
+   * Splits {@code edits} only between rows, so that no invalid state is written that a later change
+   * corrects. A swap of unique values then evicts one of its rows, which returns before any trigger
+   * runs.
+   */
+  private static void applyNetEffects(ApplyTransaction transaction, List<RowEdit> edits)
+      throws SQLException {
+    transaction.beginSequence(edits.stream().flatMap(edit -> edit.getChanges().stream()).toList());
+    transaction
+        .getChecks()
+        .applyBisecting(
+            edits,
+            RowEdit::getKey,
+            part -> {
+              transaction.setSequencePosition(part.get(0).getChanges().get(0));
+              writeEdits(transaction, part, new ObservedWriter(transaction, List.of()));
+            });
+    transaction.getChecks().returnEvictedRows();
   }
 
   private static void writeInOrder(ApplyTransaction transaction, List<Change> changes)

@@ -162,7 +162,7 @@ public final class ApplyScheduler {
     }
     if (!entries.isEmpty()) {
       rateLimiter.recordStart(nowNanos);
-      addBatch(entries, true, LockPolicy.SHORT_TIMEOUT, nowNanos);
+      addBatch(entries, true, /* isLookahead= */ false, LockPolicy.SHORT_TIMEOUT, nowNanos);
     }
   }
 
@@ -191,12 +191,13 @@ public final class ApplyScheduler {
       }
       // Smaller batches isolate a failing transaction. A lock that took a wait serves a full one.
       int shift = policy.isQueued() ? 0 : Math.min(30, 2 * channel.getFailureCount());
+      boolean isLookahead = channel.isLookaheadNext() && !ScheduledBatch.isStreamed(next.segment());
       List<LogEntry> entries =
-          channel.isLookaheadNext() && !ScheduledBatch.isStreamed(next.segment())
+          isLookahead
               ? channel.takeEntries(applied, LOOKAHEAD_ROW_COUNT, LOOKAHEAD_IMAGE_BYTES)
               : channel.takeEntries(
                   applied, Math.max(1, batchRowCount >> shift), BATCH_IMAGE_BYTES);
-      addBatch(entries, false, policy, nowNanos);
+      addBatch(entries, false, isLookahead, policy, nowNanos);
       roundRobin.remove(channel);
       roundRobin.add(channel);
       return true;
@@ -204,11 +205,16 @@ public final class ApplyScheduler {
     return false;
   }
 
-  private void addBatch(List<LogEntry> entries, boolean isLive, LockPolicy policy, long nowNanos) {
+  private void addBatch(
+      List<LogEntry> entries,
+      boolean isLive,
+      boolean isLookahead,
+      LockPolicy policy,
+      long nowNanos) {
     Set<Integer> channelsAwaitingBases =
         Set.copyOf(
             Maps.filterValues(channels, channel -> channel.waitsForBases(nowNanos)).keySet());
-    running.add(new ScheduledBatch(entries, isLive, policy, channelsAwaitingBases));
+    running.add(new ScheduledBatch(entries, isLive, isLookahead, policy, channelsAwaitingBases));
   }
 
   /** A transaction is never split, so it can have many times the rows of a batch. */

@@ -176,6 +176,10 @@ public final class ApplyTransaction {
     return overlapsStream || lockPolicy.locksNewKeys() || job.locksNewKeys();
   }
 
+  boolean isLookahead() {
+    return job.isLookahead();
+  }
+
   boolean overlapsStream() {
     return overlapsStream;
   }

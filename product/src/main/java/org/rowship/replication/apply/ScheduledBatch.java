@@ -26,6 +26,7 @@ public final class ScheduledBatch {
 
   private final List<LogEntry> entries;
   private final boolean isLive;
+  private final boolean isLookahead;
   private final LockPolicy lockPolicy;
   private final Set<Integer> channelsAwaitingBases;
   private final Map<Integer, ChannelPosition> channelEnds = new HashMap<>();
@@ -33,11 +34,13 @@ public final class ScheduledBatch {
   ScheduledBatch(
       List<LogEntry> entries,
       boolean isLive,
+      boolean isLookahead,
       LockPolicy lockPolicy,
       Set<Integer> channelsAwaitingBases) {
     this.channelsAwaitingBases = channelsAwaitingBases;
     this.entries = entries;
     this.isLive = isLive;
+    this.isLookahead = isLookahead;
     this.lockPolicy = lockPolicy;
     entries.forEach(entry -> channelEnds.put(entry.segment().getChannel(), entry.end()));
   }
@@ -85,6 +88,11 @@ public final class ScheduledBatch {
 
   boolean isLive() {
     return isLive;
+  }
+
+  /** See {@link ApplyChannel#isLookaheadNext}. */
+  boolean isLookahead() {
+    return isLookahead;
   }
 
   /** See {@link ApplyChannel#waitsForBases}. */

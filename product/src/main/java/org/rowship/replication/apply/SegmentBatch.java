@@ -87,6 +87,11 @@ final class SegmentBatch implements ApplyJob {
   }
 
   @Override
+  public boolean isLookahead() {
+    return scheduled.isLookahead();
+  }
+
+  @Override
   public Arrival getArrival(Change change) {
     return arrivals.getOrDefault(change.id().getOfficeId(), NO_ARRIVAL);
   }

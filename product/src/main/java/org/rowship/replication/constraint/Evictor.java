@@ -210,8 +210,9 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
   }
 
   /** See {@link Reinstater#settleEvictions}. */
-  void settleEvictions(ViolationStore.Scope scope, VersionVector applied) throws SQLException {
-    new Reinstater(connection, table, this).settleEvictions(scope, applied);
+  @Nullable SQLException settleEvictions(ViolationStore.Scope scope, VersionVector applied)
+      throws SQLException {
+    return new Reinstater(connection, table, this).settleEvictions(scope, applied);
   }
 
   /** Seeded rows share a change ID, so it identifies a version only with the key. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.constraint.CollisionRule;
@@ -33,6 +34,7 @@ final class Reinstater {
   private final Evictor evictor;
   private final ViolationStore violations;
   private boolean hasReinstated;
+  private @Nullable SQLException lastRefusal;
 
   Reinstater(Connection connection, TableConstraints table, Evictor evictor) {
     this.connection = connection;
@@ -43,8 +45,9 @@ final class Reinstater {
 
   /**
    * Reinstates the rows in {@code scope} that nothing blocks, and reports the certain evictions.
+   * Returns the last error with which the table has refused a row, or null.
    */
-  void settleEvictions(Scope scope, VersionVector applied) throws SQLException {
+  @Nullable SQLException settleEvictions(Scope scope, VersionVector applied) throws SQLException {
     do {
       hasReinstated = false;
       violations.forEachPage(scope, page -> reinstatePage(page, scope));
@@ -57,6 +60,7 @@ final class Reinstater {
                     .filter(entry -> entry.needsReport(applied))
                     .map(Entry::change)
                     .toList()));
+    return lastRefusal;
   }
 
   private void reinstatePage(List<Entry> page, Scope scope) throws SQLException {
@@ -99,6 +103,7 @@ final class Reinstater {
       } else if (TransactionChecks.isCollision(e) && collisionCount < MAX_COLLISION_COUNT) {
         reinstateBisecting(rows, collisionCount + 1);
       } else {
+        lastRefusal = e;
         violations.markRefused(
             rows.get(0), String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
       }

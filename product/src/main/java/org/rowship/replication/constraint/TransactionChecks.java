@@ -233,6 +233,21 @@ public final class TransactionChecks {
     winners.removeIf(winner -> evictedKeys.contains(winner.key()));
   }
 
+  /** Returns the newly evicted rows that nothing blocks, and throws if the table refuses one. */
+  public void returnEvictedRows() throws SQLException {
+    for (Evictor evictor : evictors.values()) {
+      SQLException refusal = settleNewEvictions(evictor);
+      if (refusal != null) {
+        throw refusal;
+      }
+    }
+  }
+
+  private @Nullable SQLException settleNewEvictions(Evictor evictor) throws SQLException {
+    return evictor.settleEvictions(
+        ViolationStore.Scope.NEW, constraints.getApplied().union(versionVector));
+  }
+
   /** Checks the deferrable constraints and reports the evictions. Call it before the commit. */
   public void finishChecks() throws SQLException {
     for (Map.Entry<Long, TableConstraints> check : deferredChecks.entrySet()) {
@@ -246,8 +261,7 @@ public final class TransactionChecks {
       }
     }
     for (Evictor evictor : evictors.values()) {
-      evictor.settleEvictions(
-          ViolationStore.Scope.NEW, constraints.getApplied().union(versionVector));
+      settleNewEvictions(evictor);
     }
     lockReinsertedTables();
   }

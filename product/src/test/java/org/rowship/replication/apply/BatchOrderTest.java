@@ -52,6 +52,7 @@ class BatchOrderTest {
     return new ScheduledBatch(
         List.of(new LogEntry(segment, channel, new ChannelPosition(1, 1, 0))),
         true,
+        false,
         new LockPolicy(true, 0, 0, false, false),
         Set.of());
   }

@@ -36,7 +36,7 @@ class CatchUpCheckpointTest {
       Segment segment = new Segment(1, CounterSet.EMPTY, rowCounts[index], 0, new byte[0], null);
       LogEntry entry = new LogEntry(segment, 1, ChannelPosition.START);
       checkpoint.recordCommit(
-          new ScheduledBatch(List.of(entry), isLive, LockPolicy.SHORT_TIMEOUT, Set.of()));
+          new ScheduledBatch(List.of(entry), isLive, false, LockPolicy.SHORT_TIMEOUT, Set.of()));
       if (checkpoint.endInterval()) {
         indexes.add(index);
       }
