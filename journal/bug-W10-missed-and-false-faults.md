@@ -18,8 +18,13 @@
 **Cost.** Two more queries in each health measurement, and one request for each page of differences with losers. Decoding a
 transaction for over 20 s also gives the warning.
 
-**Remainder.** If every compared office has either deleted a resolved loser or not yet applied it, nothing links its predecessor
-to a change in transit, and the row is reported until the loser arrives. The case is `deleted_loser_in_transit`, which deletes the loser as retention would.
+**A deleted loser in transit.** If every compared office had either deleted a resolved loser or not yet applied it, nothing linked its predecessor
+to a change in transit, and the row was reported. A conflict ID is a hash of the key and the change ID. So for a key whose losers differ,
+`ResolvedLosers` now asks for the resolution of each change in transit, and one that has a resolution counts as a missing base. The test is
+`ChangesInTransitIT.ignoresThePredecessorOfADeletedLoserInTransit`. It costs one more request, only for such keys.
+
+**Remainder.** A table's comparison tries at most 100,000 pairs of a key and a change, and an office before 0.3.0 cannot be asked. Beyond that the row is
+still reported, because omitting it could hide a real difference. The case is `deleted_loser_in_transit`, which deletes the loser as retention would.
 
 **The exit code.** An agent of 0.1.0 has no request that describes its schema, and `verify` has no connection to its database. So
 `verify` exits with 1 and names the remedy. `UpgradeIT` requires that, and that no row differs. The cost is that `verify` fails until

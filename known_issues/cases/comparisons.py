@@ -42,7 +42,8 @@ def wait_for_loser(cluster, office, value, state):
 
 
 def run_loser_in_transit(deletes_loser):
-    with (SmallCluster(["head", HUB_A, HUB_B], ITEM_SCHEMA, ["item"], SEED) as cluster, ThreadPoolExecutor() as executor,
+    seed = SEED + "; INSERT INTO item SELECT generate_series(101, 34100), 'seed'"
+    with (SmallCluster(["head", HUB_A, HUB_B], ITEM_SCHEMA, ["item"], seed) as cluster, ThreadPoolExecutor() as executor,
           cluster.open_connection("head") as head, cluster.open_connection(HUB_A) as hub_a, cluster.open_connection(HUB_B) as hub_b):
         cluster.assert_converged()
         for row_id, connection in enumerate([head, hub_a, hub_b], 7):
@@ -54,7 +55,8 @@ def run_loser_in_transit(deletes_loser):
         cluster.run_sql(HUB_A, "UPDATE item SET value = 'delayed' WHERE id = 7")
         verification = executor.submit(cluster.run_command, "verify", "--json", check=False)
         time.sleep(8)
-        cluster.run_sql(HUB_B, "UPDATE item SET value = 'second' WHERE id IN (2, 8)")
+        cluster.run_sql(HUB_B, "UPDATE item SET value = 'second' WHERE id IN (2, 8);"
+                        + "UPDATE item SET value = gen_random_uuid() WHERE id > 100;" * 3)
         wait_for_loser(cluster, "head", "second", "open")
         hub_b.close()
         cluster.run_sql("head", "SELECT rowship.resolve_conflict(conflict_id, 'winner') FROM rowship.conflict WHERE state = 'open'")
@@ -71,7 +73,7 @@ def run_loser_in_transit(deletes_loser):
 
 @register_case
 def check_deleted_loser_in_transit():
-    """verify reports no row while a resolved loser is in transit that the other offices have deleted."""
+    """verify reports no row while a resolved loser that the other offices have deleted is in transit with over 100,000 changes."""
     run_loser_in_transit(True)
 
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.testing.Comparisons.findDifferences;
 
 import java.sql.Connection;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -48,20 +49,22 @@ class ChangesInTransitIT {
   void ignoresAResolutionThatOvertakesItsLoser() throws Exception {
     cluster.waitUntilConverged();
     try (Connection atEast = lockRow("east", 8)) {
-      try (Connection atWest = lockRow("west", 9)) {
-        cluster.execute("head", "UPDATE item SET note = gen_random_uuid() WHERE id = 9");
-        for (int index = 0; index < 3; index++) {
-          cluster.execute("head", "UPDATE item SET note = gen_random_uuid() WHERE id = 2");
-        }
-        cluster.execute("west", "UPDATE item SET note = 'first' WHERE id = 2");
-        cluster.waitUntilValue("east", OPEN_LOSERS, "first");
-        cluster.execute("west", "UPDATE item SET note = 'second' WHERE id IN (2, 8)");
-        cluster.waitUntilValue("head", OPEN_LOSERS, "second");
-        atWest.rollback();
+      resolveLoserInTransit(2);
+      assertThat(findDifferences(cluster)).isEmpty();
+      atEast.rollback();
+    }
+  }
+
+  @Test
+  void ignoresThePredecessorOfADeletedLoserInTransit() throws Exception {
+    cluster.waitUntilConverged();
+    try (Connection atEast = lockRow("east", 8)) {
+      resolveLoserInTransit(4);
+      // As retention does with resolved_conflict_age = 0.
+      for (String office : List.of("head", "west")) {
+        cluster.executeAsAdmin(
+            office, "DELETE FROM rowship.conflict_entry WHERE row_key -> 'id' = '4'");
       }
-      cluster.execute("head", RESOLVE);
-      deliverMarker("east");
-      deliverMarker("west");
       assertThat(findDifferences(cluster)).isEmpty();
       atEast.rollback();
     }
@@ -115,6 +118,27 @@ class ChangesInTransitIT {
     } finally {
       cluster.runCommand("office", "retire", "added").assertSuccess();
     }
+  }
+
+  /** Resolves the second of two successive losers, which the caller's lock of row 8 delays. */
+  private static void resolveLoserInTransit(int id) throws Exception {
+    try (Connection atWest = lockRow("west", 9)) {
+      cluster.execute("head", "UPDATE item SET note = gen_random_uuid() WHERE id = 9");
+      for (int index = 0; index < 3; index++) {
+        cluster.execute("head", "UPDATE item SET note = gen_random_uuid() WHERE id = " + id);
+      }
+      cluster.execute("west", "UPDATE item SET note = 'first' WHERE id = " + id);
+      cluster.waitUntilValue("east", OPEN_LOSERS, "first");
+      cluster.execute(
+          "west",
+          "UPDATE item SET note = 'second' WHERE id = %s; UPDATE item SET note = gen_random_uuid() WHERE id = 8"
+              .formatted(id));
+      cluster.waitUntilValue("head", OPEN_LOSERS, "second");
+      atWest.rollback();
+    }
+    cluster.execute("head", RESOLVE);
+    deliverMarker("east");
+    deliverMarker("west");
   }
 
   private static void createConflict(int id) throws Exception {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** An immutable set of positive counters, stored as sorted ranges. */
 public final class CounterSet {
@@ -79,6 +80,13 @@ public final class CounterSet {
   /** Returns the counters below the highest one that are not in this set. */
   public CounterSet getGaps() {
     return ofRange(1, getMax()).subtract(this);
+  }
+
+  /** Returns each counter, in ascending order. */
+  public LongStream streamCounters() {
+    return LongStream.range(0, getBoundCount() / 2)
+        .flatMap(
+            index -> LongStream.range(getBound(2 * (int) index), getBound(2 * (int) index + 1)));
   }
 
   public boolean contains(long counter) {
