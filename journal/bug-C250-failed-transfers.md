@@ -17,5 +17,6 @@ retired office fill a batch, so that the table's other tokens return only on req
 | Option | Why not |
 |---|---|
 | Skip the check | PostgreSQL has no setting for that, and the replica role evaluates it too |
+| Store the move outside the row | The token is the row's stamp, which the guard, the winner order and earlier releases read. Each other office with the check would refuse the transfer too, and block the holder's later changes |
 | Drop and add the check around the transfer | It needs an exclusive table lock at every office, for each move |
 | Refuse a direct `NOT VALID` | `rowship doctor` advises it, 0.2.0 accepts it, and a check that depends on the date needs no DDL |

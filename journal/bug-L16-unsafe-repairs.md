@@ -21,6 +21,18 @@ table. If two neighbors have each lost another seeded row, that looks like a cha
 
 **Limit.** Once the old key is edited or deleted elsewhere, nothing distinguishes the moved row from a lost insert. The case is `changed_key_spreads`.
 
+No comparison can decide it, because no stamp names its key. Let office A have row 99 with change `c`, let B know `c` and lack it, and let both have
+the same edit of row 1. Either A moved row 1 to 99 before that edit, or `c` inserted row 99 and B lost it. The stored heads are the same, since the edit has
+overwritten `c` at B and keeps no base. Delivering spreads the first damage, and not delivering leaves a saved row at one office. Evidence must be
+recorded earlier. These options were judged by reading, and not built:
+
+| Option | Why not |
+|---|---|
+| Apply records each known base for which it finds no row, and a row with that ID is not delivered | A memory rollback reuses IDs and leaves the same record, so a saved edit would be withheld. All seeded rows share one ID, and a snapshot has no bases |
+| A replica trigger marks a row whose key changes | It misses disabled triggers and a damaged disk, and a trigger on the key's columns keeps migrations from retyping them |
+| A hash of the key in each stamp | It rewrites every table, and rows from earlier releases have none |
+| Deliver only what a majority has | The last copy of a saved row is never delivered, and two offices have no majority |
+
 ## Swapped keys
 
 **Symptom.** Two rows' keys were swapped behind the triggers, and a repair made both rows heads of both keys at all offices.
