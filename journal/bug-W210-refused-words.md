@@ -4,16 +4,22 @@
 
 | Refused | Cause | Fix |
 |---|---|---|
-| A function or comment with `REFRESH MATERIALIZED VIEW CONCURRENTLY` | The check searched every literal | It searches statements and `DO` blocks. A refresh inside a called function shows by its lock |
+| A function or comment with `REFRESH MATERIALIZED VIEW CONCURRENTLY` | The check searched every literal | It reads the locks, as described below |
 | `CREATE TABLE AS ... WITH NO DATA` | It counted as a read of rows | That form is exempt |
 | A constant time beside `CHECK (due IN ('today'))`, or a JSON default with `"today"` and a time | Each literal counted as a possible date | `CHECK` expressions and constants of string or JSON types are skipped |
 
 **Tests.** `MigrationReplayIT.acceptsRefusedWordsWhereTheyHaveNoEffect`, and two more rows of `refusesScript`.
 
-**Cost.** The head office accepts a concurrent refresh in a function's branch that it does not take. An office that takes that branch
-retries the migration until its view is populated.
+## Concurrent refreshes
 
-The first version took the `EXCLUSIVE` lock on a view for proof of a concurrent refresh, and so refused every refresh, which
-`FirstCopyMigrationIT` showed. A refusal now needs both that lock and the words in the script or a function that it names.
+Two earlier versions failed. The first took the `EXCLUSIVE` lock on a view for proof of a concurrent refresh, and so refused every refresh.
+The second also needed the words in the script. Its tester showed that it missed a trigger's refresh, and counted comments and uncalled functions.
 
-**Open.** The tester of that change showed that the text search misses a trigger's refresh, and also counts comments and uncalled functions beside a plain refresh.
+**Fix.** Only a concurrent refresh changes a view by DML, so the head office refuses a script that leaves a `ROW EXCLUSIVE` lock on one, and
+searches no text. An office that reaches such a refresh of an unpopulated view, in a branch that the head office did not take or in a
+migration of 0.2.0, populates the view and repeats the script.
+
+**Tests.** `MigrationReplayIT.acceptsAPlainRefreshBesideAnUncalledConcurrentOne`, `populatesAViewThatATriggerRefreshesConcurrently`, and a row of `refusesScript`.
+
+**Cost.** One more savepoint for each script. The error does not name the view, so that office populates each unpopulated view with a unique
+index whose name occurs in the script or its functions.

@@ -98,6 +98,7 @@ final class MigrationReplayIT {
           DO 'BEGIN INSERT INTO archive SELECT max(id) FROM item; END' | reads replicated rows
           CREATE MATERIALIZED VIEW keys AS SELECT id FROM item; CREATE UNIQUE INDEX ON keys (id); REFRESH MATERIALIZED VIEW CONCURRENTLY keys | CONCURRENTLY
           CREATE MATERIALIZED VIEW keys AS SELECT 1 AS id; CREATE UNIQUE INDEX ON keys (id); CREATE PROCEDURE refresh_keys() LANGUAGE sql AS 'REFRESH MATERIALIZED VIEW CONCURRENTLY keys'; CALL refresh_keys() | CONCURRENTLY
+          CREATE MATERIALIZED VIEW keys AS SELECT 1 AS id; CREATE UNIQUE INDEX ON keys (id); DO $$ BEGIN EXECUTE format('REFRESH MATERIALIZED VIEW %s keys', 'CONCURRENTLY'); END $$ | CONCURRENTLY
           ALTER TABLE item ADD days date[] DEFAULT '{today}'; ALTER TABLE archive ADD CHECK (id > 0) NOT VALID | must be a constant
           ALTER FUNCTION is_contract RENAME TO is_contract_kind | token_condition
           ALTER TABLE pickup_0 ADD CHECK (id > 0) | --allow-constraints
@@ -444,6 +445,47 @@ final class MigrationReplayIT {
     waitUntilEqual("item");
     assertThat(cluster.queryStrings("hub-1", "SELECT filter ->> 0 FROM item WHERE id = 1"))
         .containsExactly("today");
+  }
+
+  @Test
+  void acceptsAPlainRefreshBesideAnUncalledConcurrentOne() throws Exception {
+    issueScript(
+        """
+        CREATE MATERIALIZED VIEW constant AS SELECT 7 AS id WITH NO DATA;
+        CREATE UNIQUE INDEX ON constant (id);
+        REFRESH MATERIALIZED VIEW constant; -- Later: REFRESH MATERIALIZED VIEW CONCURRENTLY
+        DO $$ BEGIN
+          CREATE PROCEDURE refresh_constant() LANGUAGE sql AS 'REFRESH MATERIALIZED VIEW CONCURRENTLY constant';
+        END $$""");
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryLong("hub-1", "TABLE constant")).isEqualTo(7);
+  }
+
+  /** The head office has no row that fires the trigger. */
+  @Test
+  void populatesAViewThatATriggerRefreshesConcurrently() throws Exception {
+    issueScript(
+        """
+        CREATE TABLE setting (value int);
+        CREATE MATERIALIZED VIEW "Setting list" AS TABLE setting WITH NO DATA;
+        CREATE MATERIALIZED VIEW unrelated AS TABLE setting WITH NO DATA;
+        CREATE UNIQUE INDEX ON "Setting list" (value);
+        CREATE UNIQUE INDEX ON unrelated (value);
+        CREATE PROCEDURE refresh_list() LANGUAGE sql AS 'REFRESH MATERIALIZED VIEW CONCURRENTLY "Setting list"';
+        CREATE FUNCTION handle_update() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN CALL refresh_list(); RETURN NULL; END';
+        CREATE TRIGGER refresh AFTER UPDATE ON setting FOR EACH ROW EXECUTE FUNCTION handle_update()""");
+    cluster.waitUntilConverged();
+    List<String> offices = List.of("hub-1", "depot-1");
+    for (String office : offices) {
+      cluster.execute(office, "INSERT INTO setting VALUES (1)");
+    }
+    issueScript("UPDATE setting SET value = 2");
+    cluster.waitUntilConverged();
+    for (String office : offices) {
+      assertThat(cluster.queryLong(office, "TABLE \"Setting list\"")).isEqualTo(2);
+      assertThatThrownBy(() -> cluster.execute(office, "TABLE unrelated"))
+          .hasMessageContaining("has not been populated");
+    }
   }
 
   @Test

@@ -1,12 +1,19 @@
 package org.rowship.coordination.migration;
 
+import com.google.common.base.Throwables;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.List;
+import org.postgresql.util.ServerErrorMessage;
 import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.database.SqlStates;
 
-/** Corrects the materialized views that a script has filled while this office lacked rows. */
+/** Handles the materialized views of a script, whose rows and population differ between offices. */
 final class MaterializedViews {
+  private static final String FEATURE_NOT_SUPPORTED = "0A000";
+
   /** The depth orders a view after those that it reads. */
   private static final String FILLED_VIEWS =
       """
@@ -19,7 +26,60 @@ final class MaterializedViews {
       SELECT view_oid::regclass::text FROM source GROUP BY view_oid ORDER BY max(depth)
       """;
 
+  /** Only a concurrent refresh writes a materialized view by DML, which takes this lock. */
+  private static final String HAS_REFRESHED_CONCURRENTLY =
+      """
+      SELECT EXISTS (SELECT FROM pg_catalog.pg_locks l JOIN pg_catalog.pg_class c ON c.oid OPERATOR(pg_catalog.=) l.relation
+        WHERE l.pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND l.mode OPERATOR(pg_catalog.=) 'RowExclusiveLock'
+          AND c.relkind OPERATOR(pg_catalog.=) 'm')""";
+
+  /** The parameter is code that has the view's name. A concurrent refresh needs a unique index. */
+  private static final String UNPOPULATED_VIEWS =
+      """
+      SELECT oid::regclass::text FROM pg_class
+      WHERE relkind = 'm' AND NOT relispopulated AND strpos(lower(?), lower(relname)) > 0 AND pg_has_role(relowner, 'USAGE')
+        AND EXISTS (SELECT FROM pg_index WHERE indrelid = oid AND indisunique) ORDER BY oid
+      """;
+
   private MaterializedViews() {}
+
+  static boolean hasRefreshedConcurrently(Connection connection) throws SQLException {
+    return Sql.queryBoolean(connection, HAS_REFRESHED_CONCURRENTLY);
+  }
+
+  /**
+   * Runs {@code execution} of {@code script}. If it reaches a concurrent refresh that the head
+   * office did not, and the view is unpopulated, it runs again after a plain refresh.
+   */
+  static void runWithPopulatedViews(Connection connection, String script, Sql.Action execution)
+      throws SQLException {
+    for (boolean isDone = false; !isDone; ) {
+      Savepoint start = connection.setSavepoint();
+      try {
+        execution.run();
+        isDone = true;
+      } catch (SQLException e) {
+        ServerErrorMessage error = SqlStates.getServerError(Throwables.getRootCause(e));
+        if (error == null
+            || !SqlStates.hasState(e, FEATURE_NOT_SUPPORTED)
+            || !String.valueOf(error.getRoutine()).contains("RefreshMatView")) {
+          throw e;
+        }
+        connection.rollback(start);
+        // The error does not name the view, but its context has the statement or its function.
+        List<String> sources = ScriptText.readSources(connection, script + "\n" + error.getWhere());
+        List<String> names =
+            Sql.queryStrings(connection, UNPOPULATED_VIEWS, String.join("\n", sources));
+        if (names.isEmpty()) {
+          throw e;
+        }
+        for (String name : names) {
+          ApplicationSettings.executeScript(connection, "REFRESH MATERIALIZED VIEW " + name);
+        }
+      }
+      connection.releaseSavepoint(start);
+    }
+  }
 
   /** Without {@code hasRows}, the views become unpopulated, as they are after a join. */
   static void refreshViews(Connection connection, boolean hasRows) throws SQLException {

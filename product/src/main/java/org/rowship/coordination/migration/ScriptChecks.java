@@ -8,8 +8,6 @@ import org.rowship.platform.database.Sql;
 
 /** Runs a script, and refuses statements that act differently at an office that lacks rows. */
 final class ScriptChecks {
-  private static final Pattern CONCURRENT_REFRESH =
-      Pattern.compile("(?i)\\bREFRESH\\s+MATERIALIZED\\s+VIEW\\s+CONCURRENTLY\\b");
   private static final Pattern CREATE_TABLE_AS =
       Pattern.compile(
           "(?is)CREATE(\\s+\\w+){0,2}\\s+TABLE\\b.*\\bAS[\\s(]+(SELECT|WITH|TABLE)\\b.*");
@@ -23,13 +21,6 @@ final class ScriptChecks {
 
   private static final Pattern ROW_WRITE =
       Pattern.compile("(?is)\\s*(WITH|INSERT|UPDATE|DELETE|MERGE)\\b.*");
-
-  /** Each refresh takes this lock on its materialized view, also without CONCURRENTLY. */
-  private static final String HAS_REFRESHED_VIEW =
-      """
-      SELECT EXISTS (SELECT FROM pg_catalog.pg_locks l JOIN pg_catalog.pg_class c ON c.oid OPERATOR(pg_catalog.=) l.relation
-        WHERE l.pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND l.mode OPERATOR(pg_catalog.=) 'ExclusiveLock'
-          AND c.relkind OPERATOR(pg_catalog.=) 'm')""";
 
   private final Connection connection;
 
@@ -53,10 +44,6 @@ final class ScriptChecks {
     List<ScriptText.Statement> statements = new ScriptText(script).getStatements();
     for (int index = 0; index < statements.size(); index++) {
       ScriptText.Statement statement = statements.get(index);
-      refuseConcurrentRefresh(
-          CONCURRENT_REFRESH.matcher(statement.code()).lookingAt()
-              || (new Tokens(statement.code()).matches(0, "do")
-                  && new ScriptText(statement.text()).containsCode(CONCURRENT_REFRESH)));
       boolean isInnerSelectInto =
           SELECT_INTO.matcher(statement.code()).matches()
               && statements.stream().skip(index + 1L).anyMatch(later -> !later.code().isEmpty());
@@ -69,14 +56,7 @@ final class ScriptChecks {
                 + statement.code().replaceAll("\\s+", " "));
       }
     }
-    refuseConcurrentRefresh(
-        Sql.queryBoolean(connection, HAS_REFRESHED_VIEW)
-            && ScriptText.readSources(connection, script).stream()
-                .anyMatch(CONCURRENT_REFRESH.asPredicate()));
-  }
-
-  private static void refuseConcurrentRefresh(boolean isConcurrentRefresh) {
-    if (isConcurrentRefresh) {
+    if (MaterializedViews.hasRefreshedConcurrently(connection)) {
       throw new IllegalArgumentException(
           "CONCURRENTLY fails at an office whose materialized view is not populated; refresh the view without it, or after the migration");
     }

@@ -42,6 +42,13 @@ final class ScriptRunner {
   /** Runs a script that the head office has accepted. */
   static void runScript(Connection connection, SchemaChange change) throws SQLException {
     RangedSequences sequences = new RangedSequences(connection, change.script());
+    MaterializedViews.runWithPopulatedViews(
+        connection, change.script(), () -> replayStatements(connection, change));
+    sequences.restoreRanges();
+  }
+
+  private static void replayStatements(Connection connection, SchemaChange change)
+      throws SQLException {
     if (LocalState.hasRows(connection) && readWrittenTables(connection).isEmpty()) {
       runAsOwner(
           connection, change, () -> RestrictedSearchPath.runScript(connection, change.script()));
@@ -49,7 +56,6 @@ final class ScriptRunner {
       ScriptChecks checks = new ScriptChecks(connection);
       runAsOwner(connection, change, () -> checks.replayWithoutRows(change.script()));
     }
-    sequences.restoreRanges();
   }
 
   /** Runs a script at the head office, and refuses what another office could not repeat. */
