@@ -18,3 +18,8 @@ The manual shows how to remove the range where nothing calls `nextval`, and `Seq
 `loaddata` passed. Its tester found that a plain literal selects that overload too. So an SQL-body function no longer bound its sequence
 at creation, and set another schema's. With default privileges, a dump also had the overload's ACL without the function, and its
 restore failed. No other argument type attracts Django's `text` but not a literal. A refused `loaddata` is the smaller fault.
+
+**No setting of the sequence can fix it.** For an empty table, Django calls `setval(sequence, 1, false)`, and otherwise passes `max(id)`, which is equal
+at converged offices. A sequence that accepts the first call returns 1 next at each office, whatever its increment, bounds or `CYCLE`. So the
+sequence that `pg_get_serial_sequence` names either refuses the call, or gives two offices one key as soon as a client calls `nextval` on it. The
+catalog does not show whether a client does, which is why the operator has to declare it.

@@ -13,8 +13,20 @@ The tester of this fix broke its first version both ways. It followed a value th
 or that had the table's name in the singular. It now follows only unchanged copies, and those two guesses are back.
 
 **Open as W262.** The catalog does not show which sequence an application calls. Set-up still guesses for a key `(id, day)`, as
-0.2.0 does for `id` alone, and takes `hibernate_sequence` for a source of keys. Without a range their keys would collide, which is
+0.2.0 does for `id` alone. Without a range their keys would collide, which is
 worse than a failing insert. Beside another key column, it misses a sequence with an unrelated name, as 0.2.0 does.
-A second tester showed that a variable with an initial value, or an expression around it, hides a trigger's key sequence, also as in 0.2.0.
+An expression around a variable hides a trigger's key sequence, also as in 0.2.0; the case is `key_from_expression`.
 
 **Test.** `SequenceRangeIT`. **Cost.** Not measured: one more scan of the triggers' text.
+
+## W262: an initial value, and Hibernate's shared sequence
+
+A second tester of clients found both.
+
+| Trigger | Cause | Fix | Test in `SequenceRangeIT` |
+|---|---|---|---|
+| A trigger copies its key from a variable with an initial value, and rows collide | The initial value counted as a second assignment, which ended the search | A copy takes the last assignment before it | `followsAKeyThroughAVariableWithAnInitialValue` |
+| `hibernate_sequence` feeds a local `int` key beside a replicated `bigserial`, and inserts fail after set-up | Since [W103](bug-W103-sequence-beside-default.md), it counts as a source of keys that have a default | If an `int` primary key without a default exists too, `init` and `table add` refuse until the use is declared | `refusesAHibernateSequenceThatMayAlsoFeedALocalIntegerKey` |
+
+**Cost.** Such a schema needs one statement before set-up, which 0.2.0 did not. `join` is not refused: in a network that 0.2.0 has set up, the new
+office gets the range, because without it rows could collide unnoticed.

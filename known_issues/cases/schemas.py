@@ -13,14 +13,6 @@ def apply_fix_script(cluster, table):
 
 
 @register_case
-def check_hibernate_sequence_of_local_table():
-    """A local table's integer key from hibernate_sequence works beside a replicated bigserial key."""
-    schema = "CREATE TABLE shipment (id bigserial PRIMARY KEY); CREATE SEQUENCE hibernate_sequence; CREATE TABLE revision (id int PRIMARY KEY)"
-    with Cluster(schema, ["shipment"]) as cluster:
-        assert_equal(cluster.try_sql("head", "INSERT INTO revision VALUES (nextval('hibernate_sequence'))"), None, "insert error")
-
-
-@register_case
 def check_cascade_catalog_queries():
     """A delete of parents without referencing rows does not query the catalog for each row."""
     schema = """CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE port (id int PRIMARY KEY, name text);

@@ -4,15 +4,13 @@ import sys
 
 from harness import Cluster, assert_equal, register_case, run_cases
 
-TRIGGER = """CREATE FUNCTION set_columns() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE {declaration} BEGIN {body}; RETURN NEW; END $$;
-CREATE TRIGGER set_columns BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION set_columns();"""
-KEY_ASSIGNMENT = "SELECT nextval('key_seq') INTO next_id; NEW.id := next_id"
+SCHEMA = """CREATE SEQUENCE key_seq; CREATE TABLE orders (id bigint PRIMARY KEY DEFAULT 0, customer text);
+CREATE FUNCTION set_key() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE next_id bigint := nextval('key_seq'); BEGIN NEW.id := {}; RETURN NEW; END $$;
+CREATE TRIGGER set_key BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION set_key();"""
 
 
-def run_inserts(key_type, declaration, body):
-    schema = (f"CREATE SEQUENCE key_seq; CREATE SEQUENCE receipt_seq; CREATE TABLE orders (id {key_type} PRIMARY KEY, receipt int, customer text);"
-              + TRIGGER.format(declaration=declaration, body=body))
-    cluster = Cluster(schema, ["orders"])
+def run_inserts(key_expression):
+    cluster = Cluster(SCHEMA.format(key_expression), ["orders"])
     cluster.offices = ["head", "hub-1"]
     with cluster:
         cluster.cut_link("hub-1")
@@ -24,22 +22,15 @@ def run_inserts(key_type, declaration, body):
 
 
 @register_case
-def check_key_from_initialized_variable():
-    """Both offices keep their order if a trigger copies its key from a variable with an initial value."""
-    run_inserts("bigint DEFAULT 0", "next_id bigint := 0;", KEY_ASSIGNMENT)
+def check_key_from_expression():
+    """Both offices keep their order if a trigger computes its key from a variable that a sequence has set."""
+    run_inserts("next_id + 1000")
 
 
 @register_case
-def check_receipt_beside_initialized_variable():
-    """The sequence of an int column gets no range if the key is copied from a variable with an initial value."""
-    run_inserts("bigint", "next_id bigint := 0;", KEY_ASSIGNMENT + "; NEW.receipt := nextval('receipt_seq')")
-
-
-@register_case
-def check_initialized_variable_control():
-    """Both schemas work if the variable has no initial value."""
-    run_inserts("bigint DEFAULT 0", "next_id bigint;", KEY_ASSIGNMENT)
-    run_inserts("bigint", "next_id bigint;", KEY_ASSIGNMENT + "; NEW.receipt := nextval('receipt_seq')")
+def check_key_from_expression_control():
+    """The same if the trigger copies the variable."""
+    run_inserts("next_id")
 
 
 if __name__ == "__main__":

@@ -113,6 +113,22 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
   WHERE (is_bound OR NOT is_bound_only) AND NOT rowship.has_office_range(s) AND (pg_get_expr(adbin, adrelid) ~ '\mnextval\(') IS NOT TRUE
   GROUP BY sequence HAVING NOT bool_or(is_assignable AND relation NOT IN (SELECT relation FROM rowship.replicated_table))
   UNION ALL
+  -- A key with a default needs no hibernate_sequence, so neither use is certain. Liquibase and Flyway number their own rows.
+  SELECT format('the sequence %1$s may feed %2$s, which needs a 64-bit range at each office, or %3$s, which is too narrow for one; '
+      'run ALTER SEQUENCE %1$s OWNED BY %2$s and widen each column that it feeds, '
+      'or if it feeds no replicated key, COMMENT ON SEQUENCE %1$s IS ''rowship: local''', sequence, key_column, narrow_column), NULL
+  FROM (
+    SELECT sequence, min(format('%s.%I', relation, column_name)) AS key_column
+    FROM rowship.get_key_sequences(tables, omits_ranged => true) JOIN pg_attribute ON attrelid = relation AND attname = column_name
+    WHERE NOT is_bound_only AND relation NOT IN (SELECT relation FROM rowship.replicated_table) GROUP BY sequence
+    HAVING bool_and(is_assignable AND NOT is_bound AND (atthasdef OR attidentity <> ''))) guessed, (
+    SELECT min(format('%s.%I', attrelid::regclass, attname)) AS narrow_column
+    FROM pg_index JOIN pg_class c ON c.oid = indrelid JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
+    WHERE indisprimary AND indnkeyatts = 1 AND atttypid IN ('int2'::regtype, 'int4'::regtype) AND NOT atthasdef AND attidentity = ''
+      AND rowship.is_application_object('pg_class', c.oid, relnamespace) AND relname NOT IN ('databasechangeloglock', 'flyway_schema_history')
+      AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'f' AND attnum = ANY (conkey))) narrow
+  WHERE narrow_column IS NOT NULL
+  UNION ALL
   SELECT DISTINCT format('table %s computes the unique column %I from a sequence, so offices would use the same values; use rowship.next_key() in its default',
       adrelid::regclass, attname),
     CASE WHEN atttypid = ANY ('{int2,int4,int8}'::regtype[]) THEN format('ALTER TABLE %s ALTER %I SET DEFAULT nextval(', adrelid::regclass, attname)

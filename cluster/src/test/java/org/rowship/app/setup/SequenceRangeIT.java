@@ -283,6 +283,42 @@ final class SequenceRangeIT {
         .containsExactly("key_counter");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DECLARE n bigint := 0; BEGIN SELECT nextval('key_counter') INTO n; NEW.id := n; NEW.ticket := nextval('ticket_counter');",
+        "DECLARE n bigint DEFAULT NEW.id; BEGIN IF n = 0 THEN n := nextval('key_counter'); END IF; NEW.id := n;",
+        "DECLARE n bigint := nextval('ticket_counter'); BEGIN NEW.ticket := n; n := nextval('key_counter'); NEW.id := n;",
+        "DECLARE n bigint := nextval('key_counter'); BEGIN NEW.id := n; n := nextval('ticket_counter'); NEW.ticket := n;"
+      })
+  void followsAKeyThroughAVariableWithAnInitialValue(String body) throws Exception {
+    assertThat(
+            listKeySequences(
+                """
+                CREATE SEQUENCE key_counter; CREATE SEQUENCE ticket_counter;
+                CREATE TABLE bill (id bigint PRIMARY KEY DEFAULT 0, ticket int);
+                """
+                    + BILL_TRIGGER.formatted(body)))
+        .containsExactly("key_counter");
+  }
+
+  @Test
+  void refusesAHibernateSequenceThatMayAlsoFeedALocalIntegerKey() throws Exception {
+    applyMigration(
+        """
+        CREATE TABLE carrier (id bigserial PRIMARY KEY);
+        CREATE SEQUENCE hibernate_sequence;
+        CREATE TABLE revinfo (rev int PRIMARY KEY)""");
+    cluster
+        .runCommand("table", "add", "carrier", "--assume-current")
+        .assertFailure("hibernate_sequence may feed public.carrier.id");
+    applyMigration("COMMENT ON SEQUENCE hibernate_sequence IS 'rowship: local'");
+    cluster.runCommand("table", "add", "carrier", "--assume-current").assertSuccess();
+    cluster.waitUntilConverged();
+    cluster.execute("depot", "INSERT INTO revinfo VALUES (nextval('hibernate_sequence'))");
+    applyMigration("DROP TABLE revinfo; DROP SEQUENCE hibernate_sequence");
+  }
+
   @Test
   void guessesTheSequenceOfAKeyThatTheApplicationSupplies() throws Exception {
     assertThat(
