@@ -272,6 +272,9 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W261](bug-W261-refused-in-set-up.md): three valid inputs failed, unlike in 0.2.0.
 - [X240](bug-X240-test-races.md): races in the integration tests from M to Z.
 - [L270](bug-L270-superseded-eviction.md): `office adopt` brought back an evicted row that was deleted.
+- [S300](bug-S300-links-of-replaced-authority.md): links of a replaced authority stayed open.
+- [W301](bug-W301-status-at-retired-office.md): `status` and `doctor` passed at a retired office.
+- [W302](bug-W302-local-identity-restarts.md): set-up restarted a local identity's sequence.
 - [W271](bug-W271-orphan-key-change.md): a key change before the queued check hid an orphan.
 - [W272](bug-W272-local-parent.md): an orphan stayed open after its local parent was inserted.
 - [W273](bug-W273-old-primary.md): the agent stayed on an old primary after a promotion.

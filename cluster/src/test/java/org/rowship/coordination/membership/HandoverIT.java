@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** A retired office hands over all that only it has, once. Each test retires one more office. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -111,6 +113,21 @@ class HandoverIT {
     cluster.runCommand("office", "retire", DEPOT).assertSuccess();
     cluster.start(DEPOT, ProcessKind.AGENT);
     cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id = 13", 1);
+  }
+
+  @Test
+  @Order(5)
+  void statusAndDoctorReportTheRetirement() throws Exception {
+    Waits.waitUntilAsserted(
+        () -> {
+          CommandResult status = cluster.runCommand("status", "--office", DEPOT);
+          assertThat(status.exitCode()).isEqualTo(2);
+          assertThat(status.stdout()).contains("it is retired");
+          assertThat(
+                  cluster.runCommand("doctor", "--office", DEPOT).assertFailure("error").stdout())
+              .contains("this office gets no changes");
+        });
+    assertThat(cluster.runCommand("status").stdout()).doesNotContain("it is retired");
   }
 
   /** A delete gets its edit time after the rows that its statement has written. */

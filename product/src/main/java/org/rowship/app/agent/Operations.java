@@ -80,7 +80,8 @@ final class Operations implements AutoCloseable {
             tokens::getWaitingCalls,
             releases::getReleases,
             antiEntropy::getStatus,
-            office.topology::getUnknownDialerIds);
+            office.topology::getUnknownDialerIds,
+            tokens::isRetired);
     Merger merger = ConflictWiring.startMerger(office, replication);
     status.start(pool, office.directory.getTlsDirectory(), merger::getFailures, tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));

@@ -40,6 +40,10 @@ public final class TokenService {
     return hasProtectedTables(context.getCatalog()) ? suspension.getPendingIds() : List.of();
   }
 
+  public boolean isRetired() {
+    return context.isRetired().getAsBoolean();
+  }
+
   /** The result is updated while the tokens are suspended, also if no table is protected. */
   public OwnChangeReport getOwnChangeReport() {
     return suspension.getOwnChangeReport();

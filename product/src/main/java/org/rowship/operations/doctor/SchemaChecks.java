@@ -34,6 +34,7 @@ final class SchemaChecks {
         return checks;
       }
       checks.add(checkHalt(connection));
+      checks.add(checkRetirement(connection));
       checks.addAll(checkTables(connection));
       checks.addAll(MergeChecks.checkFunctions(connection));
       checks.add(checkEventTriggers(connection));
@@ -125,6 +126,16 @@ final class SchemaChecks {
         "none",
         halt.map(Halt::message).orElse("none"),
         "see 'rowship office recover --help'");
+  }
+
+  private static Check checkRetirement(Connection connection) throws SQLException {
+    boolean isRetired = Sql.queryBoolean(connection, "SELECT rowship.is_retired()");
+    return Check.require(
+        "membership",
+        !isRetired,
+        "active",
+        isRetired ? "retired" : "active",
+        "this office gets no changes; stop its applications");
   }
 
   private static Check checkUnadoptedRows(Connection connection) throws SQLException {

@@ -64,6 +64,13 @@ final class ProblemFinder {
             .formatted(officeId, topology.getHead().name()));
   }
 
+  static Problem describeRetirement(String officeName) {
+    return new Problem(
+        Severity.CRITICAL,
+        officeName,
+        "it is retired, so it gets no changes and its edits lose every conflict; stop its applications");
+  }
+
   private void checkDelay(StatusRequest thresholds) {
     double lagMillis = Objects.requireNonNullElse(office.lagSeconds(), -1.0) * 1000;
     boolean hasDatabaseFault = DelayText.describeDatabaseFault(office) != null;

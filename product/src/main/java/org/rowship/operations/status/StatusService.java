@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.token.TokenCall;
@@ -37,6 +38,7 @@ public final class StatusService {
   private final Replication replication;
   private final Supplier<Map<Integer, OfficeRelease>> releases;
   private final Supplier<Set<Integer>> unknownDialerIds;
+  private final BooleanSupplier isRetired;
   private final HealthMonitor health;
   private final ReportSampler sampler;
   private final ReportExchange exchange;
@@ -50,7 +52,9 @@ public final class StatusService {
       Supplier<List<TokenCall>> tokenCalls,
       Supplier<Map<Integer, OfficeRelease>> releases,
       Supplier<@Nullable AntiEntropyStatus> antiEntropy,
-      Supplier<Set<Integer>> unknownDialerIds) {
+      Supplier<Set<Integer>> unknownDialerIds,
+      BooleanSupplier isRetired) {
+    this.isRetired = isRetired;
     this.unknownDialerIds = unknownDialerIds;
     this.releases = releases;
     this.replication = replication;
@@ -131,6 +135,9 @@ public final class StatusService {
             maxReportAge.plus(ReportSet.MAX_RESPONSE_TIME));
     List<OfficeStatus> offices = TreeAnalyzer.analyzeOffices(topology, reports, releases.get());
     List<Problem> problems = new ArrayList<>();
+    if (isRetired.getAsBoolean()) {
+      problems.add(ProblemFinder.describeRetirement(ownName));
+    }
     for (OfficeStatus office : offices) {
       problems.addAll(ProblemFinder.findProblems(office, request));
       problems.addAll(ProblemFinder.findIncompleteUpgrade(office, releases.get().get(office.id())));

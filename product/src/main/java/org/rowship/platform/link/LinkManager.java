@@ -135,6 +135,7 @@ public final class LinkManager implements AutoCloseable {
 
   private void checkLinks() {
     try {
+      checkAuthority();
       for (Connection connection : registry.getConnections()) {
         if (!connection.isOpen() || registry.checkAdmission(connection)) {
           connection.checkLiveness();
@@ -145,6 +146,19 @@ public final class LinkManager implements AutoCloseable {
     } catch (RuntimeException e) {
       // An exception that escaped would cancel the periodic check, and with it all redialing.
       LOG.error("Link check failed", e);
+    }
+  }
+
+  /** A replaced authority can be stolen, so no connection that it has authenticated stays open. */
+  private void checkAuthority() {
+    try {
+      if (tlsHandlers.takeAuthorityReplacement()) {
+        registry
+            .getConnections()
+            .forEach(connection -> connection.closeNow("the certificate authority was replaced"));
+      }
+    } catch (IOException e) {
+      LOG.debug("The credentials are unreadable; the next handshake reports it", e);
     }
   }
 

@@ -15,6 +15,7 @@ final class TlsHandlerFactory {
   private OfficeCredentials credentials;
   private SSLContext context;
   private FileTime loadedModificationTime;
+  private boolean isAuthorityReplaced;
 
   TlsHandlerFactory(LinkConfig config) throws IOException {
     this.config = config;
@@ -24,16 +25,33 @@ final class TlsHandlerFactory {
   }
 
   SslHandler createHandler(boolean isClient) throws IOException {
-    FileTime modificationTime = getModificationTime(config);
-    if (!modificationTime.equals(loadedModificationTime)) {
-      credentials = readCredentials(config);
-      context = credentials.createSslContext();
-      loadedModificationTime = modificationTime;
-    }
+    reloadCredentials();
     if (isClient) {
       checkValidity();
     }
     return createHandler(context, isClient);
+  }
+
+  /** Returns whether the authority's key has changed since the last call. */
+  boolean takeAuthorityReplacement() throws IOException {
+    reloadCredentials();
+    boolean wasReplaced = isAuthorityReplaced;
+    isAuthorityReplaced = false;
+    return wasReplaced;
+  }
+
+  private void reloadCredentials() throws IOException {
+    FileTime modificationTime = getModificationTime(config);
+    if (!modificationTime.equals(loadedModificationTime)) {
+      OfficeCredentials next = readCredentials(config);
+      context = next.createSslContext();
+      isAuthorityReplaced |=
+          !next.authorityCertificate()
+              .getPublicKey()
+              .equals(credentials.authorityCertificate().getPublicKey());
+      credentials = next;
+      loadedModificationTime = modificationTime;
+    }
   }
 
   static SslHandler createHandler(SSLContext context, boolean isClient) {

@@ -60,7 +60,8 @@ class ConvergenceTest {
               List::of,
               Map::of,
               () -> null,
-              Set::of);
+              Set::of,
+              () -> false);
       ProbeService probes =
           new ProbeService(
               replication,

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,31 @@ class LinkManagerTest {
     // The issuer's clock is a month ahead.
     writeCertificate(2, Instant.now().plus(Duration.ofDays(30)));
     takeEvent(head.links);
+  }
+
+  @Test
+  void closesTheLinksOfAReplacedAuthority() throws Exception {
+    TestOffice head = network.startOffice(1);
+    TestOffice hub = network.startOffice(2);
+    takeEvent(head.links);
+    CertificateAuthority other = CertificateAuthority.create(network.directory.resolve("other"));
+    other.issueCredentials(1, network.getTlsDirectory(1));
+    assertThat(takeEvent(head.closeReasons)).isEqualTo("the certificate authority was replaced");
+    hub.waitForError(1, "TLS failure");
+    assertThat(head.links).isEmpty();
+    other.issueCredentials(2, network.getTlsDirectory(2));
+    takeEvent(head.links);
+  }
+
+  @Test
+  void keepsTheLinksAfterARenewal() throws Exception {
+    TestOffice head = network.startOffice(1);
+    TestOffice hub = network.startOffice(2);
+    takeEvent(head.links);
+    writeCertificate(1, Instant.now());
+    takeEvent(network.startOffice(3).links);
+    assertThat(hub.closeReasons.poll(1, TimeUnit.SECONDS)).isNull();
+    assertThat(head.closeReasons).isEmpty();
   }
 
   private void writeCertificate(int officeId, Instant issuedAt) throws IOException {
