@@ -18,6 +18,10 @@ earlier releases understand it.
 
 **Cost.** A duplicate is an open conflict until its original arrives. A snapshot hands over only the net effect.
 
-**Open.** A dump on a standby can still lack outbox entries, because the primary cannot see its snapshot. That can make a false
-conflict, and no longer loses a retired office's rows. The case `dump_from_standby` shows it: one neighbor lacks the changes, and a
-later one replays them.
+**Dumps on a standby.** The primary cannot see a standby's snapshots, and truncated the outbox under them unless the standby sent
+`hot_standby_feedback`. The dump then lacked outbox entries, which made false conflicts. Now any standby that reports a replay position prevents
+the truncation, up to 1 GiB of outbox. `StandbyDumpIT.doesNotTruncateOutboxBesideStandbyWithoutFeedback` shows it. The cost is that such a
+primary empties its outbox by deletes and vacuums; its effect on throughput was not measured.
+
+**Open.** The primary does not know of a standby that is disconnected or replays an archive. The case `dump_from_standby` shows it: one neighbor
+lacks the changes, and a later one replays them. Never truncating would put the cost on every office.

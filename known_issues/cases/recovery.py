@@ -192,8 +192,13 @@ def start_standby(cluster, office):
     cluster.urls["standby"] = {"admin_url": re.sub(r":\d+/", f":{port}/", url)}
 
 
+def set_primary_url(cluster, url):
+    cluster.run_client_program("psql", cluster.urls["standby"]["admin_url"], "-c", f"ALTER SYSTEM SET primary_conninfo = '{url}'",
+                               "-c", "SELECT pg_reload_conf()")
+
+
 def dump_standby_across_truncation(cluster):
-    """Starts the agent of hub-1, which truncates the outbox between the snapshot of the returned dump and its locks."""
+    """Starts the agent of hub-1, which truncates the outbox while the standby is disconnected, after the snapshot of the returned dump."""
     files_query = "SELECT array_agg(pg_relation_filenode('rowship.outbox_' || i)) FROM generate_series(0, 2) i"
     with cluster.open_connection(HUB_A) as reader, cluster.open_connection("standby", is_admin=True) as exporter:
         # Without this snapshot, the replay of pruning would cancel the standby's.
@@ -201,8 +206,12 @@ def dump_standby_across_truncation(cluster):
         cursor = exporter.cursor()
         cursor.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()")
         files = cluster.get_value("standby", files_query, is_admin=True)
+        set_primary_url(cluster, "")
+        require_condition(lambda: not cluster.get_value("standby", "SELECT count(*) FROM pg_stat_wal_receiver", is_admin=True), "the disconnection")
         start_agent(cluster, HUB_A)
-        require_condition(lambda: cluster.get_value("standby", files_query, is_admin=True) != files, "the truncation of the outbox", 90)
+        require_condition(lambda: cluster.get_value(HUB_A, files_query, is_admin=True) != files, "the truncation of the outbox", 90)
+        set_primary_url(cluster, cluster.urls[HUB_A]["admin_url"])
+        require_condition(lambda: cluster.get_value("standby", files_query, is_admin=True) != files, "the replay of the truncation", 90)
         return cluster.run_client_program("pg_dump", cluster.urls["standby"]["admin_url"], f"--snapshot={cursor.fetchone()[0]}")
 
 

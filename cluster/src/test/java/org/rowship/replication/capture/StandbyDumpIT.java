@@ -17,10 +17,33 @@ class StandbyDumpIT {
   private static final String OUTBOX_FILES =
       "SELECT array_agg(pg_relation_filenode('rowship.outbox_' || i))::text FROM generate_series(0, 2) i";
 
-  @RegisterExtension
-  static final TestCluster cluster =
-      new TestCluster(
-          "head: {id: 1}", "item: {}", "CREATE TABLE item (id bigint PRIMARY KEY, body text)");
+  @RegisterExtension static final TestCluster cluster = createCluster();
+
+  private static TestCluster createCluster() {
+    return new TestCluster(
+        "head: {id: 1}", "item: {}", "CREATE TABLE item (id bigint PRIMARY KEY, body text)");
+  }
+
+  /** A dump whose snapshot precedes the replay of a {@code TRUNCATE} would lack outbox entries. */
+  @Test
+  void doesNotTruncateOutboxBesideStandbyWithoutFeedback() throws Exception {
+    try (TestCluster primary = createCluster().start();
+        Standby standby = Standby.start(primary, "head")) {
+      try (Connection connection = new Database(standby.server().getAdminUrl()).connect()) {
+        Sql.execute(connection, "ALTER SYSTEM SET hot_standby_feedback = off");
+        Sql.execute(connection, "SELECT pg_reload_conf()");
+      }
+      primary.waitUntilValue(
+          "head",
+          "SELECT count(backend_xmin) FROM pg_stat_activity WHERE backend_type = 'walsender' AND datname IS NULL",
+          0);
+      String files = primary.queryString("head", OUTBOX_FILES);
+      primary.execute("head", INSERT_2_MB);
+      primary.waitUntilValue("head", "SELECT count(*) FROM rowship.outbox WHERE table_id <> 0", 0);
+
+      assertThat(primary.queryString("head", OUTBOX_FILES)).isEqualTo(files);
+    }
+  }
 
   @Test
   void emptiesOutboxWithoutTruncationBesideStandby() throws Exception {

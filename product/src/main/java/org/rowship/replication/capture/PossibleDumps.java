@@ -29,20 +29,23 @@ final class PossibleDumps {
         OR ? AND bool_or(l.relation >= 16384) IS NOT TRUE
       """;
 
-  private static final String HAS_STANDBY_FEEDBACK =
+  /** A base backup and {@code pg_receivewal} report no replay position. */
+  private static final String HAS_STANDBY =
       """
       SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical' AND active AND xmin IS NOT NULL)
-        OR EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND datname IS NULL AND backend_xmin IS NOT NULL)
+        OR EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND datname IS NULL
+          AND (backend_xmin IS NOT NULL OR pid IN (SELECT pid FROM pg_stat_replication WHERE replay_lsn IS NOT NULL)))
       """;
 
   private PossibleDumps() {}
 
   /**
-   * Returns whether a standby with {@code hot_standby_feedback} may run a dump, which the replay of
-   * an exclusive lock would cancel. Its feedback is seconds old, so it cannot rule one out.
+   * Returns whether a connected standby may run a dump, which the replay of a {@code TRUNCATE}
+   * would cancel or leave incomplete. Its feedback is absent or seconds old, so it cannot rule one
+   * out.
    */
   static boolean mayRunOnStandby(Connection connection, long outboxBytes) throws SQLException {
-    return outboxBytes < MAX_OUTBOX_BYTES && Sql.queryBoolean(connection, HAS_STANDBY_FEEDBACK);
+    return outboxBytes < MAX_OUTBOX_BYTES && Sql.queryBoolean(connection, HAS_STANDBY);
   }
 
   /**
