@@ -21,3 +21,7 @@ start of the agent. That failure is now logged, and replication continues. The s
 
 **Limit.** A dump from before `rowship upgrade` has no record. `ALTER DATABASE ... OWNER TO` lets its migration continue. The case is
 `dump_from_before_upgrade`.
+
+That limit has no safe fix. Release 0.2.0 stores the owner nowhere inside the database, and a dump without `--create` omits it. So a database that
+belongs to the tables' owner, and one that a superuser keeps from that role on purpose, restore to the same state. Guessing would give
+that role `CREATE` in `public` and the right to drop the database in the second case. A neighbor cannot tell either, since owners may differ between offices.
