@@ -129,6 +129,31 @@ halts if it has another change under such an ID, or lacks one of its running ori
 
 **Cost.** A few samples in a hello, and a read of the unacknowledged log up to them.
 
-**Remainder.** The samples are of the first history's end. They miss a depot that was restarted after a shorter second history, one that
-connected before the head office did, and a grandchild. The case is `rollback_during_hub_catch_up`. Repeating the handshake whenever two
-neighbors deliver the same ID would still race with apply, and was not built.
+## A depot that was restarted after a shorter second history
+
+**Found by** reading that fix, and shown by the former case `rollback_during_hub_catch_up`.
+
+**Cause.** The forwarded samples are of the first history's end. The restarted depot lacks those IDs, as any restored office does.
+
+**Fix.** If a neighbor lacks own changes that another neighbor claims, and both claim IDs that the hub lacks, the hub requests samples of
+those and repeats the handshake (`PendingSamples.requestOlderSamples`). The depot halts before the hub takes its second history.
+
+**Test.** `RestoredParentHistoryIT.haltsAfterARestartWhileTheHubIsReceivingALongerFirstHistory`.
+
+**Cost.** If two neighbors were both restored, one request of up to 5 s and one reconnection. A hub that is restored alone pays nothing.
+
+**Remainder.** Nothing is compared if the depot connected before the head office and is still sending (case `rollback_before_hub_catch_up`),
+if the rolled-back office is a grandchild, or if the request times out or meets an earlier release. Two options were considered and not built.
+Repeating the depot's handshake at the head office's hello would race with the frames that are being logged. Refusing the later link until
+the hub has the shared IDs would cut off a plainly restored hub from its parent or its depots for a whole catch-up.
+
+## Why `rollback_below_restored_hub` has no general fix
+
+The hub has the depot's edit of a row under some ID. The rebuilt head office claims that ID, has a later version of the row, and has no
+sample. In one history, that edit is the one that the head office once had and replaced; the hub was restored, and got it again from the
+depot. In the other, the head office had a different edit under that ID. A row names only its last change, so after two further edits
+all disks can be equal in both, but only the second needs a conflict. The case itself has one further edit, which a comparison of version
+numbers could expose; that was not built. In general, the hub can only choose which answer is wrong. Staging would keep the
+edit, and would make false conflicts of a depot's replaced edits whenever a restored hub gets them before a parent without their log
+connects. That needs no memory snapshot, so it was not chosen. A fix for both needs a record of each replaced change that outlives the
+log and a rebuild; [rollback-detection.md](rollback-detection.md) has its cost.

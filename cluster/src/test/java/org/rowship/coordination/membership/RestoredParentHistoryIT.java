@@ -88,13 +88,26 @@ class RestoredParentHistoryIT {
   @Test
   void haltsWhileTheHubIsReceivingTheFirstHistory() throws Exception {
     reuseChangeId(6, 10_000, /* replacesFirstEdit= */ true);
+    startDepotDuringHubCatchUp(6);
+    assertRecoveryKeepsSecondEdit(6);
+  }
+
+  /** The head office's newest samples are beyond the end of the restarted depot's log. */
+  @Test
+  void haltsAfterARestartWhileTheHubIsReceivingALongerFirstHistory() throws Exception {
+    reuseChangeId(7, 10_000, /* replacesFirstEdit= */ true, /* laterSegmentCount= */ 3);
+    cluster.executeAsAdmin(DEPOT, originDefinition);
+    startDepotDuringHubCatchUp(7);
+    assertRecoveryKeepsSecondEdit(7);
+  }
+
+  private static void startDepotDuringHubCatchUp(int id) throws Exception {
     cluster.kill(HUB, ProcessKind.AGENT);
     cluster.healLink(HUB);
     cluster.slowLink(HUB, 0, 0.1);
     cluster.start(HUB, ProcessKind.AGENT);
-    cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = 6", "later");
+    cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = " + id, "later");
     cluster.start(DEPOT, ProcessKind.AGENT);
-    assertRecoveryKeepsSecondEdit(6);
   }
 
   private void assertRecoveryKeepsSecondEdit(int id) throws Exception {
@@ -142,6 +155,12 @@ class RestoredParentHistoryIT {
    * its origin.
    */
   private void reuseChangeId(int id, int insertCount, boolean replacesFirstEdit) throws Exception {
+    reuseChangeId(id, insertCount, replacesFirstEdit, /* laterSegmentCount= */ 0);
+  }
+
+  /** The first history ends with {@code laterSegmentCount} further segments. */
+  private void reuseChangeId(
+      int id, int insertCount, boolean replacesFirstEdit, int laterSegmentCount) throws Exception {
     originDefinition = HaltIT.pinOrigin(cluster, DEPOT);
     cluster.execute(DEPOT, "UPDATE item SET name = 'shared' WHERE id = 0");
     cluster.waitUntilConverged();
@@ -157,6 +176,10 @@ class RestoredParentHistoryIT {
     cluster.start(HUB, ProcessKind.BOTH);
     cluster.start(DEPOT, ProcessKind.AGENT);
     cluster.waitUntilConverged();
+    for (int index = 0; index < laterSegmentCount; index++) {
+      cluster.execute(DEPOT, "UPDATE item SET name = 'first " + index + "' WHERE id = 10");
+      cluster.waitUntilConverged();
+    }
     if (replacesFirstEdit) {
       cluster.execute("head", "UPDATE item SET name = 'later' WHERE id = " + id);
     }

@@ -139,6 +139,12 @@ public final class HistoryGuard implements HistoryCheck {
               .formatted(peerId));
     }
     samples.prepareOlderSamples(peerId, hello);
+    if (replication.hasRows()
+        && pendingSamples.requestOlderSamples(peerId, hello, samples.getRemoteSamples())) {
+      throw new LinkException(
+          "office %d may have gone back in time; reconnecting to compare its changes with another neighbor's"
+              .formatted(peerId));
+    }
     if (pool.call(
         connection ->
             recordUnprovenChanges(new UnprovenHistory(connection, peerId), claimed, mark, proof))) {
