@@ -41,8 +41,8 @@ def check_restore_without_sample():
 
 
 @register_case
-def check_restore_with_late_proof():
-    """A hub's replaced edit is no conflict after a restore, although a neighbor without its log connects before the one with it."""
+def check_restore_with_offline_proof():
+    """A hub's replaced edit is no conflict after a restore, although the only neighbor with its log is offline for a minute."""
     with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(2)) as cluster:
         stop_agent(cluster, HUB_A)
         update_items(cluster, HUB_A, "in backup", [1])
@@ -57,6 +57,7 @@ def check_restore_with_late_proof():
         restore_data_directory(cluster, HUB_A, backup_directory)
         cluster.run_command("cluster", "start", HUB_A)
         require_condition(lambda: get_item_value(cluster, HUB_A, 1) == "later", "the later edit at hub-1", 90)
+        poll_condition(lambda: cluster.run_sql("head", LOSERS_QUERY), 90)
         start_agent(cluster, DEPOT_A)
         cluster.assert_converged()
         assert_equal(cluster.run_sql("head", LOSERS_QUERY), [], "the conflicts")
@@ -148,30 +149,33 @@ def check_rollback_below_restored_hub():
 
 
 @register_case
-def check_rollback_during_hub_catch_up():
-    """An edit after a memory rollback is kept, although it reaches a restored hub while that is receiving the first history."""
+def check_rollback_before_hub_catch_up():
+    """An edit after a memory rollback is kept, although it is on its way to a restored hub when the head office connects there."""
     with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(3)) as cluster:
         origin_definition = cluster.get_value(DEPOT_A, "SELECT pg_get_functiondef('rowship.get_origin'::regproc)")
         counter, backups = back_up_hub_and_depot(cluster)
-        edit_with_counter(cluster, counter, secrets.token_hex(4 << 20), 1)
+        edit_with_counter(cluster, counter, "first", 1)
+        update_items(cluster, DEPOT_A, "first", [2])
         for office in backups:
             cluster.run_command("cluster", "start", office)
-        # A hello has samples of the last three segments.
-        for index in range(3):
-            cluster.run_command("wait")
-            update_items(cluster, DEPOT_A, f"first {index}", [2])
-        update_items(cluster, "head", "later", [1])
         cluster.assert_converged()
+        update_items(cluster, "head", "later", [1, 2])
+        cluster.assert_converged()
+        stop_agent(cluster, "head")
         for office, backup_directory in backups.items():
             restore_data_directory(cluster, office, backup_directory)
-        edit_with_counter(cluster, counter, "second", 1)
+        # The size of the first edit delays the second on the slow link.
+        edit_with_counter(cluster, counter, secrets.token_hex(4 << 20), 1)
+        update_items(cluster, DEPOT_A, "second", [2])
         cluster.run_sql(DEPOT_A, origin_definition, is_admin=True)
-        cluster.slow_link(HUB_A, 0.5)
-        cluster.run_command("cluster", "start", HUB_A)
-        require_condition(lambda: get_item_value(cluster, HUB_A, 1) == "later", "the later edit at hub-1")
-        start_agent(cluster, DEPOT_A)
-        require_condition(lambda: not cluster.run_sql(HUB_A, "TABLE rowship.missing_base", is_admin=True), "the second edit at hub-1")
-        cluster.heal_link(HUB_A)
+        cluster.slow_link(DEPOT_A, 0.5)
+        byte_count = cluster.get_sent_byte_count(DEPOT_A)
+        for office in backups:
+            cluster.run_command("cluster", "start", office)
+        require_condition(lambda: cluster.get_sent_byte_count(DEPOT_A) > byte_count + 100_000, "the start of the depot's transfer")
+        start_agent(cluster, "head")
+        require_condition(lambda: get_item_value(cluster, HUB_A, 2) == "later", "the later edit at hub-1")
+        cluster.heal_link(DEPOT_A)
         assert_second_edit_is_kept(cluster)
 
 
