@@ -115,6 +115,7 @@ DECLARE
   key_condition text := rowship.get_key_condition(conflict.relation, conflict.row_key);
   is_eviction boolean := conflict.colliders IS NOT NULL AND conflict.state = 'open' AND NOT row_exists;
   deleted_condition text := CASE WHEN conflict.losing_row IS NULL THEN key_condition END;
+  earlier_force_edit text := coalesce(pg_catalog.current_setting('rowship.force_edit', true), '');
 BEGIN
   -- A migration converts only the entries that this office has derived itself.
   IF EXISTS (SELECT FROM pg_catalog.jsonb_object_keys(conflict.losing_row) k (name) WHERE k.name NOT LIKE '% (dropped by migration %)'
@@ -140,7 +141,7 @@ BEGIN
     -- Another office may keep the winner meanwhile. If its delete won, both rows would be gone; a second edit outranks it.
     SET LOCAL rowship.force_edit = on;
     EXECUTE format('UPDATE %s t SET _version = _version WHERE %s', conflict.relation, key_condition);
-    SET LOCAL rowship.force_edit = off;
+    PERFORM pg_catalog.set_config('rowship.force_edit', earlier_force_edit, true);
   END IF;
 END $$;
 

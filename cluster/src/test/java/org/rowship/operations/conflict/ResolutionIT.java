@@ -213,6 +213,23 @@ class ResolutionIT {
   }
 
   @Test
+  void keepingAnEvictedRowPreservesForceEdit() throws Exception {
+    cluster.execute("head", "INSERT INTO item VALUES (90, 'seed')");
+    editConcurrently(
+        cluster,
+        "INSERT INTO account VALUES (91, 'e91')",
+        "INSERT INTO account VALUES (92, 'e91')");
+    cluster.execute(
+        "head",
+        "SET LOCAL rowship.force_edit = on;"
+            + resolveConflict("account", 91, "loser")
+            + "UPDATE item SET note = note WHERE id = 90");
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT id FROM account WHERE email = 'e91'", "91");
+    assertEverywhere(cluster, "SELECT _version FROM item WHERE id = 90", "2");
+  }
+
+  @Test
   void keepingALoserReplacesAndLogsAnEvictedWinner() throws Exception {
     cluster.execute("head", "INSERT INTO account VALUES (41), (42), (43), (44)");
     editConcurrently(
