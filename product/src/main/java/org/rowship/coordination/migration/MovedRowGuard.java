@@ -24,7 +24,7 @@ final class MovedRowGuard {
   private static final String DROP_CHECKS =
       """
       SELECT format('DROP STATISTICS IF EXISTS rowship.%I', stxname) FROM pg_statistic_ext
-      WHERE stxnamespace = 'rowship'::regnamespace AND starts_with(stxname, 'moved_row_check_')
+      WHERE stxnamespace = 'rowship'::regnamespace AND stxname ~ '^(moved_row|rewrite)_check_'
       """;
 
   /**
@@ -60,11 +60,14 @@ final class MovedRowGuard {
 
   /**
    * Removes the checks' copies, and the checks if each MVCC snapshot includes the migrations,
-   * unless a lock conflicts. Takes an auto-commit connection.
+   * unless a lock conflicts. A running dump would lack the definition of a dropped check. Takes an
+   * auto-commit connection.
    */
   static void tryRemoveChecks(Connection connection) throws SQLException {
     List<String> statements = new ArrayList<>(Sql.queryStrings(connection, DROP_CHECKS));
-    if (!statements.isEmpty() && !SnapshotHorizon.isAllVisible(connection, "rowship.migration")) {
+    if (!statements.isEmpty()
+        && (!SnapshotHorizon.isAllVisible(connection, "rowship.migration")
+            || RewriteGuard.isDumpRunning(connection))) {
       statements.clear();
     }
     statements.addAll(Sql.queryStrings(connection, DROP_COPIES, false));

@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.storage.catalog.LockBackoff;
@@ -12,7 +13,9 @@ import org.rowship.storage.catalog.LockBackoff;
 /**
  * Keeps a table rewrite from emptying a dump. pg_dump takes its MVCC snapshot before its locks, and
  * a rewritten table has no rows in an older snapshot. So the migration yields to a dump that has
- * started meanwhile. A dump that it cannot see, as on a standby, fails at a renamed table.
+ * started meanwhile. A dump that it cannot see, as on a standby, fails at a renamed table. Other
+ * transactions with an older snapshot fail at a planner check, which {@link MovedRowGuard} removes
+ * together with its own.
  */
 final class RewriteGuard {
   private static final String TABLE_PREFIX = "rewrite_guard_";
@@ -26,6 +29,15 @@ final class RewriteGuard {
       SELECT EXISTS (SELECT FROM pg_locks l JOIN pg_stat_get_activity(NULL) a USING (pid)
         WHERE a.datid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND pid <> pg_backend_pid()
           AND a.backend_xmin IS NOT NULL AND (l.relation = 'pg_catalog.pg_extension'::regclass OR a.application_name = 'pg_dump'))
+      """;
+
+  /** The name includes the file node, so that the removal of an earlier check spares this one. */
+  private static final String CREATE_CHECKS =
+      """
+      SELECT format('CREATE STATISTICS IF NOT EXISTS rowship.%I ON (rowship.refuse_snapshot_before_rewrite(%L)) FROM %s',
+        concat_ws('_', 'rewrite_check', oid, relfilenode), oid, oid::regclass)
+      FROM pg_class WHERE oid::int8 = ANY (?::int8[])
+        AND coalesce(pg_partition_root(oid), oid::regclass) IN (SELECT relation FROM rowship.replicated_table)
       """;
 
   private final Connection connection;
@@ -42,11 +54,12 @@ final class RewriteGuard {
    * frequent dumps would otherwise starve a long rewrite.
    */
   void protectDumps(LockBackoff backoff) throws SQLException {
-    if (Maps.difference(fileNodes, readFileNodes()).entriesDiffering().isEmpty()) {
+    Set<Long> rewrittenOids =
+        Maps.difference(fileNodes, readFileNodes()).entriesDiffering().keySet();
+    if (rewrittenOids.isEmpty()) {
       return;
     }
-    Sql.execute(connection, "SELECT pg_stat_clear_snapshot()");
-    if (Sql.queryBoolean(connection, IS_DUMP_RUNNING) && backoff.tryYield()) {
+    if (isDumpRunning(connection) && backoff.tryYield()) {
       throw SqlStates.createLockTimeout("a dump has started, which would lack the rewritten rows");
     }
     String name =
@@ -57,8 +70,18 @@ final class RewriteGuard {
     long number = Long.parseLong(name.substring(TABLE_PREFIX.length()));
     Sql.execute(
         connection,
-        "SET LOCAL session_replication_role = replica; ALTER TABLE rowship.%s RENAME TO %s; SET LOCAL session_replication_role = origin"
+        "SET LOCAL session_replication_role = replica; ALTER TABLE rowship.%s RENAME TO %s"
             .formatted(name, TABLE_PREFIX + (number + 1)));
+    Sql.executeGenerated(
+        connection,
+        CREATE_CHECKS,
+        (Object) rewrittenOids.stream().mapToLong(Long::longValue).toArray());
+    Sql.execute(connection, "SET LOCAL session_replication_role = origin");
+  }
+
+  static boolean isDumpRunning(Connection connection) throws SQLException {
+    Sql.execute(connection, "SELECT pg_stat_clear_snapshot()");
+    return Sql.queryBoolean(connection, IS_DUMP_RUNNING);
   }
 
   private Map<Long, Long> readFileNodes() throws SQLException {
