@@ -280,6 +280,10 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W273](bug-W273-old-primary.md): the agent stayed on an old primary after a promotion.
 - [C274](bug-C274-password-before-rebuild.md): a base backup from before a rebuild refuses the agent's password (open).
 - [W275](bug-W275-dump-with-orphan.md): a dump with an orphan restored without its foreign key.
+- [L310](bug-L310-reserved-keys.md): a block of keys that was reserved after a restore repeats earlier keys (open).
+- [W310](bug-W310-snapshot-before-rewrite.md): an older snapshot saw a rewritten table as empty.
+- [W311](bug-W311-force-edit-reset.md): a resolution turned `rowship.force_edit` off.
+- [W312](bug-W312-stale-currval.md): `currval` returns an earlier key (open).
 - [C260](bug-C260-local-foreign-key.md): a local foreign key fails while the default partition is emptied.
 - [S290](bug-S290-move-undoes-retirement.md): a restored head office's move undid a retirement.
 - [S291](bug-S291-tree-file-lacks-refusal.md): `tree.json` lacked a retirement or its refusal of late edits.
