@@ -22,7 +22,7 @@ case `late_value_after_upgrade` showed that. `MigrationIT` showed one value list
 
 **Tests.** `DiscardedValuesIT.keepsTheLateValuesOfARetiredOffice` and `keepsALateValueWhoseOriginHasNotRunTheMigration`.
 
-**Cost.** Up to two more entries for each late change, also for one that a later change replaced. Those two offices merge a snapshot or a
+**Cost.** Up to two more entries for each late change of a discarded value, also for one that a later change replaced. Those two offices merge a snapshot or a
 large transaction with such values in place.
 
 **Open.** Release 0.2.0 recorded no columns, so late changes for its migrations cannot be decoded. That is listed under L10.
@@ -30,5 +30,7 @@ large transaction with such values in place.
 The tester of this fix found two more effects:
 - A late `regconfig` value blocked its origin if the migration had also dropped the named object. Such values now fall back on their
   text (`DiscardedValuesIT.keepsALateValueThatNamesADroppedObject`).
-- **Open as T261.** 1 million late edits of 10,000 rows made 1,988,501 entries (689 MB) and converged in 78 s, against 10,001 and 18 s
-  before, in one run each on a busy machine. The fix stays, because it ends a loss. Skipping a stored value needs an index on the entries.
+- **T261.** 1 million late edits of 10,000 rows made 1,988,501 entries (689 MB) and converged in 78 s, against 10,001 and 18 s
+  before, in one run each on a busy machine. An edit is now skipped if the preceding one of its row and origin has the same values, which
+  an index on the entries finds (`DiscardedValuesIT.storesALateValueOnlyWhenItChanges`). Skipping any stored value would give a value that returns
+  its earlier time. Unless the origin saves the value too, `edited_at` is that of the first of the equal edits. The timing was not repeated.

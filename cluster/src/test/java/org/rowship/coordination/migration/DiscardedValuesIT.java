@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.MethodOrderer;
@@ -125,6 +126,43 @@ final class DiscardedValuesIT {
     waitUntilMigrated("hub-1");
     cluster.healLink("depot-1");
     assertDiscarded(99, "depot-1 {\"language\": \"public.plain\"}");
+  }
+
+  /** The lock keeps depot-1 from running the migration, so all of its edits are late. */
+  @Test
+  void storesALateValueOnlyWhenItChanges() throws Exception {
+    cluster.applyMigration("ALTER TABLE parcel ADD label text").assertSuccess();
+    cluster.waitUntilConverged();
+    cluster.cutLink("depot-1");
+    cluster.execute("depot-1", "INSERT INTO parcel (id, label) VALUES (98, 'first')");
+    for (int index = 0; index < 10; index++) {
+      cluster.execute("depot-1", "UPDATE parcel SET status = '" + index + "' WHERE id = 98");
+    }
+    cluster.applyMigration("ALTER TABLE parcel DROP label").assertSuccess();
+    waitUntilMigrated("hub-1");
+    try (Connection blocker = cluster.connect("depot-1")) {
+      Sql.execute(blocker, "BEGIN; LOCK TABLE parcel IN ACCESS SHARE MODE");
+      cluster.healLink("depot-1");
+      for (String label : List.of("first", "first", "second", "second", "first", "first")) {
+        String status = UUID.randomUUID().toString();
+        cluster.execute(
+            "depot-1",
+            "UPDATE parcel SET label = '%s', status = '%s' WHERE id = 98".formatted(label, status));
+        cluster.waitUntilValue("head", "SELECT max(status) FROM parcel WHERE id = 98", status);
+      }
+      cluster.executeAsAdmin(
+          "head",
+          """
+          DO $$ BEGIN
+            ASSERT (SELECT count(*) <= 6 FROM rowship.discarded_entry WHERE row_key -> 'id' = '98'), 'more than 3 entries for each of 2 offices';
+          END $$""");
+      assertThat(
+              cluster.queryStrings(
+                  "head",
+                  "SELECT row_values ->> 'label' FROM rowship.discarded_value WHERE row_key -> 'id' = '98' ORDER BY edited_at"))
+          .containsExactly("second", "first");
+    }
+    cluster.waitUntilConverged();
   }
 
   @Test

@@ -81,7 +81,7 @@ public final class LateValues {
         ChangeRelation.ofRows(table, changes)
             .withStamp()
             .withNumber("is_delete", WireType.INT4, change -> change.isDelete() ? 1 : 0);
-    DiscardedEntries.insertEntries(
+    DiscardedEntries.insertChangedEntries(
         connection.get(),
         discarded.migrationVersion(),
         table,
