@@ -275,7 +275,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [S300](bug-S300-links-of-replaced-authority.md): links of a replaced authority stayed open.
 - [W301](bug-W301-status-at-retired-office.md): `status` and `doctor` passed at a retired office.
 - [W302](bug-W302-local-identity-restarts.md): set-up restarted a local identity's sequence.
-- [W271](bug-W271-orphan-key-change.md): a key change before the queued check hid an orphan.
+- [W271](bug-W271-orphan-key-change.md): a key change before the queued check hid an orphan, and the first fix scanned tables (T271).
 - [W272](bug-W272-local-parent.md): an orphan stayed open after its local parent was inserted.
 - [W273](bug-W273-old-primary.md): the agent stayed on an old primary after a promotion.
 - [C274](bug-C274-password-before-rebuild.md): a base backup from before a rebuild refuses the agent's password (open).

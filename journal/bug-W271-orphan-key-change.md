@@ -5,13 +5,13 @@ reported the orphan.
 
 **Cause.** The queue had the old key, and PostgreSQL does not check an unchanged foreign key. Only a key change after the check was handled.
 
-**Fix.** A queued key with a local tombstone queues a check of the whole table, as a logged orphan's does.
+**Fix.** The capture trigger queues the new key, in the transaction that changes it, if the table has a foreign key.
 
-**Test.** `ConstraintIT.reportsAnOrphanWhoseKeyChangesBeforeItsCheck`.
+**Failed attempt (T271).** At first, a queued key with a local tombstone queued a check of the whole table. A plain delete looks the same.
+With 20 such deletes a second in a table of 500,000 rows, the tester of that fix measured 16 to 18 million rows read in 10 s, against under 2 million.
+A `PERIOD` key's pass queues every row, so any local delete during it queued the next pass. It also missed an old key that was inserted again.
 
-**Cost.** One tombstone probe for each checked key. A plain delete before the check looks the same, so an application that
-deletes rows as they arrive causes up to one anti-join of that table for each foreign key and pass. That is open as T271.
-With 20 such deletes a second in a table of 500,000 rows, the tester of this fix measured 16 to 18 million rows read in 10 s, against under 2 million.
-A `PERIOD` key's pass queues every row, so any local delete during it queues the next pass.
+**Tests.** `ConstraintIT.reportsAnOrphanWhoseKeyChangesBeforeItsCheck`, and `QueuedRowCheckIT`, which fails with the first attempt.
 
-**Limit.** By reading, there is no tombstone if the old key is also inserted again before the check.
+**Cost.** A statement that changes primary keys makes one catalog query and one queue entry for each 10,000 keys. In a partitioned table,
+each changed key does. Not measured.

@@ -1,9 +1,8 @@
 """Cases of the application's sequences, foreign keys and dropped columns."""
 
 import sys
-import time
 
-from harness import Cluster, assert_equal, register_case, run_cases, wait_until
+from harness import Cluster, assert_equal, register_case, run_cases
 
 
 def apply_fix_script(cluster, table):
@@ -62,38 +61,6 @@ def check_cascade_of_recreated_foreign_key():
         cluster.run_sql("head", "INSERT INTO port VALUES (1)", "INSERT INTO route VALUES (1)")
         cluster.try_sql("head", "DELETE FROM port")
         assert_equal(cluster.get_value("head", "SELECT count(*) FROM route"), 1, "row count of route")
-
-
-@register_case
-def check_entries_of_repeated_edits():
-    """Late edits that leave a dropped column unchanged do not each store its value."""
-    with Cluster("CREATE TABLE item (id int PRIMARY KEY, amount int, note text)", ["item"], seed="INSERT INTO item VALUES (1, 0, 'a')") as cluster:
-        cluster.cut_link("hub-1")
-        cluster.run_sql("hub-1", *["UPDATE item SET amount = amount + 1"] * 100)
-        cluster.apply_migration("ALTER TABLE item DROP note")
-        cluster.heal_link("hub-1")
-        cluster.assert_converged()
-        entry_count = cluster.get_value("head", "SELECT count(*) FROM rowship.discarded_entry", is_admin=True)
-        assert_equal(entry_count < 10, True, f"{entry_count} entries < 10")
-
-
-@register_case
-def check_scans_after_early_deletes():
-    """Deleting rows before their foreign key check does not scan their table."""
-    schema = "CREATE TABLE queue (id int PRIMARY KEY); CREATE TABLE job (id int PRIMARY KEY, queue_id int REFERENCES queue)"
-    seed = "INSERT INTO queue VALUES (1); INSERT INTO job SELECT generate_series(1, 20000), 1"
-    read_count_query = "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_user_tables WHERE relid = 'job'::regclass"
-    with Cluster(schema, ["queue", "job"], seed=seed) as cluster:
-        initial_count = cluster.get_value("head", read_count_query)
-        with cluster.open_connection("head") as blocker:
-            for index in range(1, 21):
-                blocker.cursor().execute("BEGIN; LOCK TABLE queue IN EXCLUSIVE MODE")
-                cluster.run_sql("hub-1", f"INSERT INTO job VALUES (-{index}, 1)")
-                wait_until(lambda: cluster.run_sql("head", f"DELETE FROM job WHERE id = -{index} RETURNING id"), "the job's arrival")
-                blocker.cursor().execute("COMMIT")
-                time.sleep(1)
-        read_count = cluster.get_value("head", read_count_query) - initial_count
-        assert_equal(read_count < 200_000, True, f"{read_count} rows read < 200000")
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ IF row_count < cardinality(base_counters) THEN
       ${capture_old_keys}
       ${capture_new_keys}
       ${restamp_old_keys}
+      ${queue_checks}
     END IF;
   END;
 END IF;

@@ -14,4 +14,7 @@ ELSE
   IF TG_OP <> 'DELETE' THEN
     ${capture_insert}
   END IF;
+  IF TG_OP = 'UPDATE' THEN
+    ${queue_checks}
+  END IF;
 END IF;

@@ -167,7 +167,7 @@ public final class ConstraintMonitor {
     startNanos = System.nanoTime();
     settleViolations(connection, definitions, ViolationStore.ORPHAN, applied);
     AwaitedDependencies.deleteCovered(connection, applied.countByOffice());
-    hasWork = new PendingChecks(connection).readLastId() > 0;
+    hasWork = new PendingChecks(connection).readLastId() != 0;
     commitIfCurrent(connection, definitions);
     retriesRefused = false;
     checkedVersionVector = applied;

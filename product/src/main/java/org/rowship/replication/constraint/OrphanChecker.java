@@ -52,9 +52,6 @@ final class OrphanChecker {
       checks.addRows(result.undecided(), dependencyVector);
     }
     logOrphans(result.orphans());
-    if (!table.foreignKeys().isEmpty() && containsLocalDelete(keys)) {
-      queueWholeTable();
-    }
   }
 
   /**
@@ -84,7 +81,7 @@ final class OrphanChecker {
     }
   }
 
-  /** Such a delete may be a change of an orphan's primary key, whose new key is not queued. */
+  /** Such a delete may be a change of an orphan's primary key, which format 2 did not queue. */
   private boolean containsLocalDelete(List<Change> keys) throws SQLException {
     return new TombstoneStore(connection, table.schemaVersion())
         .readStamps(keys).stream().anyMatch(tombstone -> tombstone.id().getOfficeId() == officeId);

@@ -23,7 +23,8 @@ import org.rowship.storage.store.ChangeRelation;
 
 /**
  * The queue {@code rowship.pending_check}. The replica role checks no foreign key and no deferrable
- * constraint, so an apply transaction records here what it may have violated.
+ * constraint, so an apply transaction records here what it may have violated. The capture triggers
+ * add the rows whose primary key changes, with negative IDs.
  */
 final class PendingChecks {
   private static final int PAGE_KEY_COUNT = 10_000;

@@ -71,8 +71,9 @@ final class CaptureSql {
       Map<String, String> variables = new HashMap<>();
       variables.put("capture_update", captureUpdates(selectFields("OLD"), selectFields("NEW")));
       variables.put("capture_delete", captureDeletes(oldRow, restampRows(oldRow)));
-      variables.put(
-          "capture_insert", captureInserts(selectRows(selectFields("NEW"), getImageColumns())));
+      String newRow = selectRows(selectFields("NEW"), getImageColumns());
+      variables.put("capture_insert", captureInserts(newRow));
+      variables.put("queue_checks", queueChecks(newRow));
       bodies.put("row", renderFragment("row", oldRow, variables));
     }
     return bodies;
@@ -220,7 +221,12 @@ final class CaptureSql {
             "is_changed", IS_CHANGED,
             "capture_old_keys", captureDeletes(oldKeys, ""),
             "capture_new_keys", captureInserts(filter.formatted(newRows)),
-            "restamp_old_keys", restampRows(oldKeys)));
+            "restamp_old_keys", restampRows(oldKeys),
+            "queue_checks", queueChecks(filter.formatted(newRows))));
+  }
+
+  private String queueChecks(String rows) {
+    return renderFragment("queue_checks", rows, Map.of());
   }
 
   private String captureDeletes(String rows, String restamp) {
