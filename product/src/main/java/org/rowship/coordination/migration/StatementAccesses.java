@@ -27,6 +27,8 @@ final class StatementAccesses {
   private boolean writesLocalTable;
   private boolean hasImplicitScans;
   private boolean hasUnknownReads;
+  private boolean hasComputedSql;
+  private boolean readsLocalTable;
 
   /** A row of {@code rowship.resolve_relation}. */
   private record ResolvedRelation(
@@ -35,7 +37,7 @@ final class StatementAccesses {
       boolean isReferenced,
       boolean isReferencing,
       String viewQuery,
-      List<String> triggerFunctions) {}
+      List<String> triggerFunctions, boolean isLocalTable) {}
 
   /** Runs with the script's role and search path, after {@code statement}. */
   StatementAccesses(Connection connection, String tableOids, String statement, boolean isReplay)
@@ -58,6 +60,11 @@ final class StatementAccesses {
     return writesLocalTable;
   }
 
+  /** Returns whether the text of its dynamic SQL can come from a local table. */
+  boolean mayExecuteStoredSql() {
+    return hasComputedSql && readsLocalTable;
+  }
+
   private void addSource(String source) throws SQLException {
     if (!visitedSources.add(source)) {
       return;
@@ -71,12 +78,14 @@ final class StatementAccesses {
             relation.isRowSource() || relation.isReferenced() || relation.isReferencing();
       }
     }
-    hasUnknownReads |= accesses.hasComputedSql();
+    hasComputedSql |= accesses.hasComputedSql();
+    hasUnknownReads |= hasComputedSql;
     for (CodeAccesses.Relation read : accesses.getReads()) {
       List<ResolvedRelation> relations = resolveRelation(read, 0);
       hasUnknownReads |= relations.isEmpty();
       for (ResolvedRelation relation : relations) {
         readsReplicatedRows |= relation.isRowSource();
+        readsLocalTable |= relation.isLocalTable();
         addSource(relation.viewQuery());
       }
     }
@@ -126,7 +135,7 @@ final class StatementAccesses {
                 row.getBoolean(3),
                 row.getBoolean(4),
                 row.getString(5),
-                Sql.getStrings(row, 6)),
+                Sql.getStrings(row, 6), row.getBoolean(7)),
         relation.schema(),
         relation.name(),
         eventMask,
