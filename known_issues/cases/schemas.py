@@ -38,13 +38,14 @@ def check_timestamp_reference_in_another_time_zone():
 
 @register_case
 def check_local_foreign_key_beside_moved_row():
-    """A migration whose constraints all rows satisfy passes at an office that must move a row."""
+    """A DO block whose constraints all rows satisfy passes at an office that must move a row."""
     schema = """CREATE TABLE item (id bigint PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE item_default PARTITION OF item DEFAULT;
         CREATE TABLE note (item_id int REFERENCES item)"""
     with Cluster(schema, ["item"], seed="INSERT INTO item VALUES (1)") as cluster:
         cluster.cut_link("hub-1")
         cluster.run_sql("hub-1", "INSERT INTO note VALUES (1)", "INSERT INTO item VALUES (150)")
-        cluster.apply_migration("CREATE TABLE item_high PARTITION OF item FOR VALUES FROM (100) TO (200); ALTER TABLE note ALTER item_id TYPE bigint")
+        cluster.apply_migration(
+            "DO 'BEGIN CREATE TABLE item_high PARTITION OF item FOR VALUES FROM (100) TO (200); ALTER TABLE note ALTER item_id TYPE bigint; END'")
         cluster.heal_link("hub-1")
         cluster.assert_converged(20)
 

@@ -299,13 +299,15 @@ final class MigrationReplayIT {
         "137 | TABLE step_137 | INSERT INTO scan_note SELECT id FROM scan",
         "138 | TABLE staged_step | CREATE TABLE scan_ids AS SELECT id FROM scan WHERE id > 137"
       })
-  void failsStoredSqlThatReadsRowsWhichAreBeingMoved(int id, String query, String storedSql) throws Exception {
+  void failsStoredSqlThatReadsRowsWhichAreBeingMoved(int id, String query, String storedSql)
+      throws Exception {
     issueScript("CREATE TABLE step_%s (code text)".formatted(id));
     cluster.waitUntilConverged();
     cluster.kill("depot-1", ProcessKind.AGENT);
     cluster.execute(
         "depot-1",
-        "INSERT INTO scan VALUES (%1$s, 1); INSERT INTO step_%1$s VALUES ('%2$s')".formatted(id, storedSql));
+        "INSERT INTO scan VALUES (%1$s, 1); INSERT INTO step_%1$s VALUES ('%2$s')"
+            .formatted(id, storedSql));
     issueScript(
         """
         CREATE TABLE scan_%1$s PARTITION OF scan FOR VALUES FROM (%1$s) TO (%1$s + 1);
@@ -337,7 +339,9 @@ final class MigrationReplayIT {
         END $$""");
     cluster.start("depot-1", ProcessKind.AGENT);
     waitUntilEqual("scan");
-    assertThat(cluster.queryStrings("depot-1", "DELETE FROM scan WHERE id = 139 RETURNING tableoid::regclass"))
+    assertThat(
+            cluster.queryStrings(
+                "depot-1", "DELETE FROM scan WHERE id = 139 RETURNING tableoid::regclass"))
         .containsExactly("scan_139");
     waitUntilEqual("scan");
   }
@@ -409,6 +413,48 @@ final class MigrationReplayIT {
     assertThat(cluster.queryStrings("depot-1", "TABLE item_note")).containsExactly("1");
     cluster.execute("depot-1", "DELETE FROM scan WHERE id = 65; DELETE FROM scan_note");
     cluster.waitUntilConverged();
+  }
+
+  @Test
+  void validatesALocalForeignKeyWithTheRowsThatAreBeingMoved() throws Exception {
+    issueScript(
+        "CREATE TABLE retyped_note (scan_id int REFERENCES scan ON DELETE CASCADE); CREATE TABLE unchecked_note (scan_id int)");
+    cluster.waitUntilConverged();
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    cluster.execute(
+        "depot-1",
+        """
+        INSERT INTO scan VALUES (150, 1), (250, 2);
+        INSERT INTO retyped_note VALUES (150), (250);
+        INSERT INTO unchecked_note VALUES (150), (151)""");
+    issueScript(
+        """
+        CREATE TABLE scan_150 PARTITION OF scan FOR VALUES FROM (150) TO (160);
+        ALTER TABLE scan ADD lane text DEFAULT 'east';
+        ALTER TABLE retyped_note ALTER scan_id TYPE bigint;
+        SET search_path = pg_catalog;
+        ALTER TABLE public.unchecked_note ADD FOREIGN KEY (scan_id) REFERENCES public.scan;
+        SET search_path = public;
+        ALTER TABLE retyped_note ALTER scan_id TYPE int;
+        CREATE TABLE later_note (scan_id int)""");
+    cluster.start("depot-1", ProcessKind.AGENT);
+    waitUntilFailure("depot-1", "(scan_id)=(151)");
+    cluster.execute("depot-1", "DELETE FROM unchecked_note WHERE scan_id = 151");
+    waitUntilEqual("scan");
+    assertThat(
+            cluster.queryStrings(
+                "depot-1",
+                "SELECT (s.tableoid::regclass, id, lane)::text FROM retyped_note JOIN scan s ON id = scan_id"))
+        .containsExactlyInAnyOrder("(scan_150,150,east)", "(scan_default,250,east)");
+    assertThat(
+            cluster.queryStrings(
+                "depot-1",
+                "SELECT DISTINCT relowner FROM pg_class WHERE relname IN ('scan', 'later_note')"))
+        .hasSize(1);
+    issueScript("DROP TABLE retyped_note, unchecked_note");
+    cluster.waitUntilConverged();
+    cluster.execute("depot-1", "DELETE FROM scan WHERE id IN (150, 250)");
+    waitUntilEqual("scan");
   }
 
   @Test

@@ -84,10 +84,10 @@ final class MigrationTransaction {
       Migration migration, boolean defersConstraints, PublicationCheck publicationCheck)
       throws SQLException {
     DiscardedValues.saveUnseenValues(connection, migration, catalog, officeId);
-    Sql.Action reproduction = () -> reproduceChange(migration);
+    TableCopy.Attempt reproduction = currentCopies -> reproduceChange(migration, currentCopies);
     List<TableCopy> copies = List.of();
     if (migration.change().script().isEmpty()) {
-      reproduction.run();
+      reproduction.run(copies);
     } else if (defersConstraints) {
       copies = TableCopy.runOnEmptiedTables(connection, catalog, "", reproduction);
     } else {
@@ -149,9 +149,9 @@ final class MigrationTransaction {
     return new Effect(steps, seen);
   }
 
-  private void reproduceChange(Migration migration) throws SQLException {
+  private void reproduceChange(Migration migration, List<TableCopy> copies) throws SQLException {
     SchemaChange change = migration.change();
-    List<TableDefinition> definitions = runScript(change, () -> replayScript(migration));
+    List<TableDefinition> definitions = runScript(change, () -> replayScript(migration, copies));
     List<SchemaVersionStep> steps =
         adaptTables(definitions, change, migration.version(), migration.id(), true, migration);
     if (!Json.MAPPER.valueToTree(steps).equals(Json.MAPPER.valueToTree(migration.steps()))) {
@@ -164,14 +164,16 @@ final class MigrationTransaction {
     }
   }
 
-  private void replayScript(Migration migration) throws SQLException {
+  private void replayScript(Migration migration, List<TableCopy> copies) throws SQLException {
     SchemaChange change = migration.change();
-    ScriptRunner.runScript(connection, change);
+    ScriptRunner.runScript(connection, change, copies);
     if (migration.newPartitions() != null) {
       String correction = NewPartitions.buildCorrection(connection, migration.newPartitions());
       if (!correction.isEmpty()) {
         ScriptRunner.runScript(
-            connection, SchemaChange.ofScript(change.description(), correction, change.role()));
+            connection,
+            SchemaChange.ofScript(change.description(), correction, change.role()),
+            copies);
       }
     }
   }

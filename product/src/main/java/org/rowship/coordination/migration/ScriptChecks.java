@@ -66,15 +66,19 @@ final class ScriptChecks {
    * Runs an accepted script while replicated rows are absent. The head office cannot see the
    * accesses of dynamic SQL that its own rows did not reach.
    */
-  void replayWithoutRows(String script) throws SQLException {
+  void replayWithoutRows(String script, List<TableCopy> copies) throws SQLException {
     for (ScriptText.Statement statement : new ScriptText(script).getStatements()) {
-      Execution execution =
-          runStatement(statement, ScriptRunner.toInnerStatement(statement.text()), true);
-      if (execution.hasScanned() && execution.derivesLocalRows()) {
-        throw new IllegalArgumentException(
-            "a statement may write a local table while this office lacks replicated rows that it reads; if local rows cause that read, move those local rows to another table until the migration has run, or else rebuild this office: "
-                + statement.code().replaceAll("\\s+", " "));
-      }
+      LocalForeignKeys.runStatement(connection, copies, () -> replayStatement(statement));
+    }
+  }
+
+  private void replayStatement(ScriptText.Statement statement) throws SQLException {
+    Execution execution =
+        runStatement(statement, ScriptRunner.toInnerStatement(statement.text()), true);
+    if (execution.hasScanned() && execution.derivesLocalRows()) {
+      throw new IllegalArgumentException(
+          "a statement may write a local table while this office lacks replicated rows that it reads; if local rows cause that read, move those local rows to another table until the migration has run, or else rebuild this office: "
+              + statement.code().replaceAll("\\s+", " "));
     }
   }
 
@@ -96,11 +100,14 @@ final class ScriptChecks {
         new StatementAccesses(connection, tableOids, statement.text(), isReplay);
     boolean hasScanned = after.scanCount() > before.scanCount();
     boolean hasWritten = createsTable || after.writeCount() > before.writeCount();
-    // Neither the tokens nor the counts show a write of no rows by SQL that only this office stores.
-    boolean mayHaveWritten = isReplay && after.localReadCount() > 0 && accesses.mayExecuteStoredSql();
+    // Neither the tokens nor the counts show a write of no rows by SQL that only this office
+    // stores.
+    boolean mayHaveWritten =
+        isReplay && after.localReadCount() > 0 && accesses.mayExecuteStoredSql();
     return new Execution(
         hasScanned,
-        accesses.readsReplicatedRows(hasScanned) && (hasWritten || mayHaveWritten || accesses.writesLocalTable()));
+        accesses.readsReplicatedRows(hasScanned)
+            && (hasWritten || mayHaveWritten || accesses.writesLocalTable()));
   }
 
   /** Unlike the counts, the plan also shows the accesses that no row causes at this office. */

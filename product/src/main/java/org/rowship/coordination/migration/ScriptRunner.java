@@ -39,22 +39,23 @@ final class ScriptRunner {
 
   private ScriptRunner() {}
 
-  /** Runs a script that the head office has accepted. */
-  static void runScript(Connection connection, SchemaChange change) throws SQLException {
+  /** Runs a script that the head office has accepted, while {@code copies} hold rows. */
+  static void runScript(Connection connection, SchemaChange change, List<TableCopy> copies)
+      throws SQLException {
     RangedSequences sequences = new RangedSequences(connection, change.script());
     MaterializedViews.runWithPopulatedViews(
-        connection, change.script(), () -> replayStatements(connection, change));
+        connection, change.script(), () -> replayStatements(connection, change, copies));
     sequences.restoreRanges();
   }
 
-  private static void replayStatements(Connection connection, SchemaChange change)
-      throws SQLException {
+  private static void replayStatements(
+      Connection connection, SchemaChange change, List<TableCopy> copies) throws SQLException {
     if (LocalState.hasRows(connection) && readWrittenTables(connection).isEmpty()) {
       runAsOwner(
           connection, change, () -> RestrictedSearchPath.runScript(connection, change.script()));
     } else {
       ScriptChecks checks = new ScriptChecks(connection);
-      runAsOwner(connection, change, () -> checks.replayWithoutRows(change.script()));
+      runAsOwner(connection, change, () -> checks.replayWithoutRows(change.script(), copies));
     }
   }
 

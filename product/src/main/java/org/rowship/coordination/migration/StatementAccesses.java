@@ -37,7 +37,8 @@ final class StatementAccesses {
       boolean isReferenced,
       boolean isReferencing,
       String viewQuery,
-      List<String> triggerFunctions, boolean isLocalTable) {}
+      List<String> triggerFunctions,
+      boolean isLocalTable) {}
 
   /** Runs with the script's role and search path, after {@code statement}. */
   StatementAccesses(Connection connection, String tableOids, String statement, boolean isReplay)
@@ -135,7 +136,8 @@ final class StatementAccesses {
                 row.getBoolean(3),
                 row.getBoolean(4),
                 row.getString(5),
-                Sql.getStrings(row, 6), row.getBoolean(7)),
+                Sql.getStrings(row, 6),
+                row.getBoolean(7)),
         relation.schema(),
         relation.name(),
         eventMask,

@@ -56,6 +56,12 @@ final class TableCopy {
   private final String selectClause;
   private final List<String> constraintIds;
 
+  /** Runs while {@code copies} hold the rows. */
+  @FunctionalInterface
+  interface Attempt {
+    void run(List<TableCopy> copies) throws SQLException;
+  }
+
   /** A replicated table or one of its partitions. */
   private record Source(int tableId, String relationName) {}
 
@@ -79,13 +85,13 @@ final class TableCopy {
   }
 
   /**
-   * Creates the deferred constraints and runs {@code action}. Each table whose rows make that fail
+   * Creates the deferred constraints and runs {@code attempt}. Each table whose rows make that fail
    * is emptied for the next attempt. {@code orderClause} numbers the rows of the alias {@code t}.
    */
   static List<TableCopy> runOnEmptiedTables(
-      Connection connection, Catalog catalog, String orderClause, Sql.Action action)
+      Connection connection, Catalog catalog, String orderClause, Attempt attempt)
       throws SQLException {
-    return runOnEmptiedRelations(connection, catalog, orderClause, true, action);
+    return runOnEmptiedRelations(connection, catalog, orderClause, true, attempt);
   }
 
   /**
@@ -93,8 +99,8 @@ final class TableCopy {
    * partition, and the tables that then fail without those rows.
    */
   static List<TableCopy> runOnEmptiedDefaultPartitions(
-      Connection connection, Catalog catalog, Sql.Action action) throws SQLException {
-    return runOnEmptiedRelations(connection, catalog, "", false, action);
+      Connection connection, Catalog catalog, Attempt attempt) throws SQLException {
+    return runOnEmptiedRelations(connection, catalog, "", false, attempt);
   }
 
   private static List<TableCopy> runOnEmptiedRelations(
@@ -102,7 +108,7 @@ final class TableCopy {
       Catalog catalog,
       String orderClause,
       boolean emptiesAnyTable,
-      Sql.Action action)
+      Attempt attempt)
       throws SQLException {
     Map<Integer, TableCopy> copies = new LinkedHashMap<>();
     Set<Source> emptiedSources = new HashSet<>();
@@ -123,7 +129,7 @@ final class TableCopy {
       Savepoint start = connection.setSavepoint();
       try {
         DeferredConstraints.createConstraints(connection);
-        action.run();
+        attempt.run(List.copyOf(copies.values()));
         return List.copyOf(copies.values());
       } catch (SQLException e) {
         connection.rollback(start);
@@ -165,6 +171,20 @@ final class TableCopy {
 
   void restoreRows() throws SQLException {
     runWithoutTriggers(() -> ApplicationSettings.executeScript(connection, buildInsert()));
+  }
+
+  /** Undoes {@link #restoreRows}. */
+  void deleteRestoredRows() throws SQLException {
+    Table table = readCurrentTable();
+    String delete =
+        "DELETE FROM %s t WHERE %s IN (SELECT key_image FROM %s)"
+            .formatted(table.name(), table.schemaVersion().getKeyImage("t"), name);
+    runWithoutTriggers(() -> Sql.execute(connection, delete));
+  }
+
+  static boolean namesReplicatedTable(Connection connection, SQLException failure)
+      throws SQLException {
+    return !findViolatingSource(connection, failure, false).isEmpty();
   }
 
   void runWithoutTriggers(Sql.Action action) throws SQLException {

@@ -105,9 +105,9 @@ public final class ViolatingRows {
             connection,
             catalog,
             orderClause,
-            () -> {
+            currentCopies -> {
               if (change != null && !change.script().isEmpty()) {
-                ScriptRunner.runScript(connection, change);
+                ScriptRunner.runScript(connection, change, currentCopies);
               }
             });
     for (TableCopy copy : copies) {
