@@ -4,14 +4,8 @@ import sys
 
 import psycopg2
 
-from harness import CheckFailed, assert_equal, register_case, run_cases
+from harness import CheckFailed, register_case, run_cases
 from operator_tools import BRANCH, SmallCluster
-
-SCAN_SCHEMA = """
-CREATE TABLE scan (id bigint, year int, PRIMARY KEY (id, year)) PARTITION BY LIST (year);
-CREATE TABLE scan_default PARTITION OF scan DEFAULT;
-"""
-NEW_PARTITION = "CREATE TABLE scan_2028 PARTITION OF scan FOR VALUES IN (2028);"
 
 
 def run_column_rename(seeded_kind):
