@@ -128,8 +128,23 @@ final class UninstallIT {
     cluster.executeAsAdmin("depot", "REASSIGN OWNED BY new_owner TO " + owner);
   }
 
+  /** The outage is below the link's timeout, so the head office measures it as a round trip. */
   @Test
   @Order(3)
+  void findsNoUnshippedEditAfterAShortOutage() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.cutLink("depot");
+    cluster.execute("head", INSERTS);
+    Thread.sleep(12_000);
+    cluster.healLink("depot");
+    Thread.sleep(1000);
+    cluster.execute("depot", INSERTS);
+    cluster.waitUntilConverged();
+    cluster.runCommand("uninstall", "--dry-run", "--office", "depot").assertSuccess();
+  }
+
+  @Test
+  @Order(4)
   void refusesUntilTheEditsAreShipped() throws Exception {
     cluster.cutLink("depot");
     cluster.execute("depot", INSERTS + "DELETE FROM item WHERE id = (SELECT min(id) FROM item)");

@@ -85,6 +85,24 @@ class OutdatedTreeIT {
   }
 
   @Test
+  void savesARetirementAfterAFailedWrite() throws Exception {
+    try (TestCluster cluster = startCluster(PAIR)) {
+      Path treeFile = OfficeDirectory.open(cluster.getOffice("head").getDirectory()).getTreeFile();
+      cluster.kill("head", ProcessKind.AGENT);
+      cluster.kill("hub-1", ProcessKind.AGENT);
+      Files.deleteIfExists(treeFile);
+      Files.createDirectory(treeFile);
+      cluster.start("head", ProcessKind.AGENT);
+      cluster.runCommand("office", "retire", "hub-1").assertSuccess();
+      // The agent reads the tree five times a second.
+      Thread.sleep(2000);
+      Files.delete(treeFile);
+      Waits.waitUntilAsserted(() -> assertThat(treeFile).exists());
+      Waits.waitUntilAsserted(() -> assertThat(readRetiredIds(treeFile)).containsExactly(2));
+    }
+  }
+
+  @Test
   void restoredHeadOfficeRefusesTheChildThatItHadRetired() throws Exception {
     try (TestCluster cluster = startCluster(PAIR + "\ndepot-1: {id: 3, parent: head}")) {
       Backups backups = new Backups(cluster, "head");

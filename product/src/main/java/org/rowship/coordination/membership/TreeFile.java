@@ -40,6 +40,7 @@ public final class TreeFile {
   private final int officeId;
   private final IntFunction<VersionVector> peerVersionVectors;
   private final Map<Integer, Row> rowsById = new TreeMap<>();
+  private boolean hasWriteFailed;
 
   public TreeFile(Path file, int officeId, IntFunction<VersionVector> peerVersionVectors) {
     this.file = file;
@@ -73,7 +74,7 @@ public final class TreeFile {
         hasChanged = true;
       }
     }
-    if (hasChanged) {
+    if (hasChanged || hasWriteFailed) {
       writeFile();
     }
     return rowsById.values().stream()
@@ -115,8 +116,12 @@ public final class TreeFile {
   private void writeFile() {
     try {
       PrivateFiles.writeBytes(file, Json.encode(rowsById.values()));
+      hasWriteFailed = false;
     } catch (IOException e) {
-      LOG.warn("cannot write {}: {}", file, e.toString());
+      if (!hasWriteFailed) {
+        LOG.warn("cannot write {}: {}", file, e.toString());
+      }
+      hasWriteFailed = true;
     }
   }
 }

@@ -83,7 +83,7 @@ public final class PeerSession implements LinkListener {
 
   private long receivedFrameCount;
 
-  private long reportAtNanos;
+  private long reportedAtNanos;
 
   PeerSession(
       LocalOffice local,
@@ -99,7 +99,7 @@ public final class PeerSession implements LinkListener {
     this.isCaughtUp = isCaughtUp;
     this.router = router;
     ticker = local.ticker();
-    reportAtNanos = ticker.read();
+    reportedAtNanos = ticker.read() - REPORT_INTERVAL.toNanos();
     acknowledger = new Acknowledger(this::sendFrame, ticker);
     frames = new FrameWriter(this::sendFrame, acknowledger, ticker);
     markTracker = new MarkTracker(local, link.getPeerId(), peer);
@@ -332,13 +332,13 @@ public final class PeerSession implements LinkListener {
   }
 
   private void sendDueReport(ProgressReporter reporter) {
-    if (ticker.read() - reportAtNanos < 0 || !frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
+    // On a slow link, there is one report for each round trip. A round trip that has spanned an
+    // outage counts only until the next acknowledgement.
+    long intervalNanos = Math.max(REPORT_INTERVAL.toNanos(), frames.getWindow().getLastRoundTripNanos());
+    if (ticker.read() - reportedAtNanos < intervalNanos || !frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
       return;
     }
-    // On a slow link, there is one report for each round trip.
-    reportAtNanos =
-        ticker.read()
-            + Math.max(REPORT_INTERVAL.toNanos(), frames.getWindow().getLastRoundTripNanos());
+    reportedAtNanos = ticker.read();
     Message.Progress progress =
         reporter.createReport(isChild.getAsBoolean(), isCaughtUp.getAsBoolean());
     if (progress != null) {
