@@ -272,6 +272,10 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W261](bug-W261-refused-in-set-up.md): three valid inputs failed, unlike in 0.2.0.
 - [X240](bug-X240-test-races.md): races in the integration tests from M to Z.
 - [L270](bug-L270-superseded-eviction.md): `office adopt` brought back an evicted row that was deleted.
+- [T300](bug-T300-report-after-outage.md): `uninstall` refused although `wait` had passed.
+- [S301](bug-S301-failed-tree-write.md): a failed write of `tree.json` was not repeated.
+- [T301](bug-T301-lost-set-aside-request.md): `conflict set-aside` waits for a lost request (open).
+- [T302](bug-T302-passed-unique-values.md): backlogs that pass unique values between offices are slow (open).
 - [S300](bug-S300-links-of-replaced-authority.md): links of a replaced authority stayed open.
 - [W301](bug-W301-status-at-retired-office.md): `status` and `doctor` passed at a retired office.
 - [W302](bug-W302-local-identity-restarts.md): set-up restarted a local identity's sequence.

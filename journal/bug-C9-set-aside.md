@@ -38,5 +38,4 @@ marker: that is a query for each observed update.
 **Cost.** A replica trigger misses an update that changes no value if two offices save the same values at those times, as concurrent backfills do.
 A replacement that was itself set aside is a second open conflict. An office before 0.3.0 still refuses.
 
-**Seen, not changed.** If the link to a blocked office fails just before or during the command, the command waits for its timeout of 30 minutes.
-Interrupt it and run it again.
+The work on it found [T301](bug-T301-lost-set-aside-request.md).

@@ -193,10 +193,6 @@ final class Engine implements Replication {
     return peers.getStatedVersionVector(peerId);
   }
 
-  boolean hasPeerCaughtUp(int peerId) {
-    return peers.getFirstVersionVector(peerId) != null;
-  }
-
   Router getRouter() {
     return peers.getRouter();
   }

@@ -334,8 +334,10 @@ public final class PeerSession implements LinkListener {
   private void sendDueReport(ProgressReporter reporter) {
     // On a slow link, there is one report for each round trip. A round trip that has spanned an
     // outage counts only until the next acknowledgement.
-    long intervalNanos = Math.max(REPORT_INTERVAL.toNanos(), frames.getWindow().getLastRoundTripNanos());
-    if (ticker.read() - reportedAtNanos < intervalNanos || !frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
+    long intervalNanos =
+        Math.max(REPORT_INTERVAL.toNanos(), frames.getWindow().getLastRoundTripNanos());
+    if (ticker.read() - reportedAtNanos < intervalNanos
+        || !frames.hasRoom(MAX_ROUTED_EXTRA_BYTES)) {
       return;
     }
     reportedAtNanos = ticker.read();

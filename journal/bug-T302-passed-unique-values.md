@@ -1,0 +1,19 @@
+# T302: backlogs that pass unique values between offices are slow (open)
+
+**Found by** the tester of the core. Four offices in turn released a unique value and took it for a new row, while a fifth was offline.
+No edits were concurrent, and no row was wrong or lost.
+
+| Rows, with two changes each | Catch-up, one run each at a load average of 50 to 86 on 32 cores |
+|---|---|
+| 372,712 | 58% after 121 s |
+| 479,712 | 84% after 121 s |
+| 411,768 | 111 s |
+| 421,096, with a non-unique index | 20 s |
+
+**Cause**, by reading. A joined segment has one dependency vector and many inserts of one value, whose releases are in other channels. So it collides
+with itself, apply bisects it, and the channels wait for each other. `CatchUpCosts` assumes 20 µs for a change instead of about 270, so no snapshot
+replaces the replay.
+
+**No fix was tried.** Not joining segments whose dependencies differ would slow every backlog of several origins.
+
+**Case.** `passed_unique_values`.
