@@ -1,4 +1,4 @@
-# L20: false conflicts after a restore, although a neighbor has the log
+# L20: false conflicts after a restore, although a neighbor has the log (open)
 
 **Found by** the tester of the fix for L20. A hub and the head office were restored. The backup's last five edits, which the hub had replaced
 since, became losers, although a child with their log connected within 0.2 s of a child without it. The build before that fix fails too.
@@ -6,14 +6,14 @@ since, became losers, although a child with their log connected within 0.2 s of 
 **Cause**, by reading. The hub stages the rows for the neighbor that cannot prove them. `StagedRowProof.requestSamples` asks only the offices
 behind that neighbor. Another neighbor's proof only prevents later requests (`HistoryGuard.recordUnprovenChanges`).
 
-**Fix.** `InitialClaims` keeps each neighbor's first hello of the session. One that had changes which the office had lost at its first
-handshake has the history that continued. Had it connected first, nothing would have been staged. `StagedRowProof` asks it too, for the
-IDs in that hello only, since it may have got others from this office.
+**Attempt, reverted (7f249430).** `InitialClaims` kept each neighbor's first hello of the session. One that had changes which the office had
+lost at its first handshake counted as the history that continued, and `StagedRowProof` asked it too, waiting up to 30 s. The case passed.
 
-**Tests.** `RebuiltParentHistoryIT.restoreMakesNoConflictIfTheNeighborWithTheSampleConnectsLast` and `InitialClaimsTest`. The former case
-`restore_with_late_proof` passed.
+The tester of this fix found lost data. `office recover` empties a hub's log, so the head office counted as a continued history. Its sample
+"proved" the rows that the hub had just copied from it, and had staged against a depot with the second history. The staged rows were deleted,
+and an edit that had reached the head office was in no table and no conflict log. That is worse than false conflicts whose winners are right.
 
-**Cost.** At an office that has lost changes, unproven rows are published up to 30 s later while a neighbor is offline.
+**Suggested correction**, not tried. A session that starts without rows has no continued histories, so record no neighbor's claims unless
+`replication.hasRows()`. More generally, never use a continued history for a request of `recordDiscardedChanges`.
 
-**Remainder.** The false conflicts remain if that neighbor connects later (case `restore_with_offline_proof`), or if the agent restarts
-between its catch-up and the proof. An unlimited wait would hide true conflicts for as long as one depot is offline. The winners are right.
+**Case.** `restore_with_late_proof` sets the order: the neighbor with the log starts after the hub has caught up from a rebuilt one.

@@ -41,8 +41,8 @@ def check_restore_without_sample():
 
 
 @register_case
-def check_restore_with_offline_proof():
-    """A hub's replaced edit is no conflict after a restore, although the only neighbor with its log is offline for a minute."""
+def check_restore_with_late_proof():
+    """A hub's replaced edit is no conflict after a restore, although a neighbor without its log connects before the one with it."""
     with SmallCluster(THREE_OFFICES, ITEM_SCHEMA, ["item"], build_seed_sql(2)) as cluster:
         stop_agent(cluster, HUB_A)
         update_items(cluster, HUB_A, "in backup", [1])
@@ -57,7 +57,6 @@ def check_restore_with_offline_proof():
         restore_data_directory(cluster, HUB_A, backup_directory)
         cluster.run_command("cluster", "start", HUB_A)
         require_condition(lambda: get_item_value(cluster, HUB_A, 1) == "later", "the later edit at hub-1", 90)
-        poll_condition(lambda: cluster.run_sql("head", LOSERS_QUERY), 90)
         start_agent(cluster, DEPOT_A)
         cluster.assert_converged()
         assert_equal(cluster.run_sql("head", LOSERS_QUERY), [], "the conflicts")

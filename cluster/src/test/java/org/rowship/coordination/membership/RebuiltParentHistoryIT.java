@@ -60,35 +60,6 @@ class RebuiltParentHistoryIT {
   }
 
   @Test
-  void restoreMakesNoConflictIfTheNeighborWithTheSampleConnectsLast() throws Exception {
-    cluster.kill(HUB, ProcessKind.AGENT);
-    cluster.execute(HUB, "UPDATE item SET name = 'in backup' WHERE id = 8");
-    Backups backups = new Backups(cluster, HUB);
-    Path backup = backups.createBaseBackup();
-    cluster.start(HUB, ProcessKind.AGENT);
-    cluster.waitUntilConverged();
-    cluster.execute(HUB, "UPDATE item SET name = 'later' WHERE id = 8");
-    cluster.waitUntilConverged();
-    cluster.deleteDisk("head");
-    cluster.start("head", ProcessKind.BOTH);
-    cluster.waitUntilValue("head", "SELECT has_rows FROM rowship.local_state", "t");
-    cluster.waitUntilConverged();
-    cluster.kill(DEPOT, ProcessKind.AGENT);
-    backups.restoreBaseBackup(backup);
-    cluster.start(HUB, ProcessKind.BOTH);
-    cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = 8", "later");
-    // An offline head office delays the publication however long the depot takes to connect.
-    cluster.kill("head", ProcessKind.AGENT);
-    cluster.start(DEPOT, ProcessKind.AGENT);
-    cluster.execute(DEPOT, "UPDATE item SET name = 'connected' WHERE id = 9");
-    cluster.waitUntilValue(HUB, "SELECT name FROM item WHERE id = 9", "connected");
-    cluster.start("head", ProcessKind.AGENT);
-
-    cluster.waitUntilConverged();
-    UncheckedRollbackIT.assertValues(cluster, 8, "later");
-  }
-
-  @Test
   void keepsEditUnderReusedIdOfWhichNoOfficeHasASample() throws Exception {
     String definition = HaltIT.pinOrigin(cluster, DEPOT);
     long sharedCounter =

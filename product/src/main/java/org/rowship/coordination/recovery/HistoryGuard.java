@@ -43,7 +43,6 @@ public final class HistoryGuard implements HistoryCheck {
   private final Map<Integer, VersionVector> formerMarks = new ConcurrentHashMap<>();
 
   private final PendingSamples pendingSamples;
-  private final InitialClaims initialClaims = new InitialClaims();
 
   public HistoryGuard(long origin, SegmentLog log, ConnectionPool pool, Replication replication) {
     this.origin = origin;
@@ -63,7 +62,7 @@ public final class HistoryGuard implements HistoryCheck {
   /** Must succeed before the rows that were staged for {@code peerId} are published. */
   public void deleteProvenRows(int peerId) throws IOException, SQLException, InterruptedException {
     try {
-      new StagedRowProof(replication, pool, samples, initialClaims).deleteProvenRows(peerId);
+      new StagedRowProof(replication, pool, samples).deleteProvenRows(peerId);
     } catch (ExecutionException e) {
       throw new IOException(e);
     }
@@ -104,11 +103,6 @@ public final class HistoryGuard implements HistoryCheck {
       formerMarks.merge(peerId, mark.versionVector().filterOffice(officeId), VersionVector::union);
     }
     VersionVector claimed = hello.logged().filterOffice(officeId);
-    initialClaims.recordHello(
-        peerId,
-        claimed.filterOrigins(earlier -> earlier != origin),
-        log.getLogged(),
-        replication.getNeighborIds());
     pendingSamples.recordHello(peerId, hello);
     List<History.Sample> forwarded = PendingSamples.findForwardedSamples(hello, officeId);
     VersionVector running =

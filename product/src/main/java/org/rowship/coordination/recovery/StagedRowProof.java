@@ -5,10 +5,8 @@ import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.rowship.core.shipping.History.Sample;
@@ -22,14 +20,9 @@ import org.rowship.storage.store.StoredChanges;
 
 /**
  * Tries to prove the staged rows of an {@link UnprovenHistory} before they are published. Unlike
- * the handshake, it can wait for the head office, and asks all offices behind the neighbor, and the
- * other neighbors with {@link InitialClaims}.
+ * the handshake, it can wait for the head office, and asks all offices behind the neighbor.
  */
-record StagedRowProof(
-    Replication replication,
-    ConnectionPool pool,
-    SampleSelector selector,
-    InitialClaims initialClaims) {
+record StagedRowProof(Replication replication, ConnectionPool pool, SampleSelector selector) {
   /** An office may read a channel's whole log for its answer. */
   private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(1);
 
@@ -46,25 +39,21 @@ record StagedRowProof(
       """
           .formatted(CounterBlocks.FIRST_COUNTER, IS_STAGED, SampleSelector.SAMPLE_COUNT);
 
-  /**
-   * Throws {@link IOException} while the head office is behind {@code peerId} and offline, or a
-   * neighbor that may prove the remaining rows is awaited.
-   */
+  /** Throws {@link IOException} while the head office is behind {@code peerId} and offline. */
   void deleteProvenRows(int peerId)
       throws IOException, SQLException, InterruptedException, ExecutionException {
-    List<Sample> staged = readStagedSamples(peerId);
+    List<Sample> staged =
+        pool.call(
+            connection ->
+                Sql.query(
+                    connection,
+                    LAST_STAGED_CHANGES,
+                    row -> new Sample(new ChangeId(row.getLong(1), row.getLong(2)), row.getLong(3)),
+                    peerId));
     if (staged.isEmpty()) {
       return;
     }
-    Map<Integer, VersionVector> continued = initialClaims.getContinuedHistories();
-    Set<Integer> answeredIds = selector.getRemoteSamples().findReachableOffices(continued.keySet());
-    // It is read before the requests, since a neighbor that connects during them is not asked.
-    boolean isNeighborAwaited = initialClaims.isNeighborAwaited(answeredIds);
-    Set<Sample> remoteSamples =
-        requestSamples(
-            peerId,
-            HistorySamples.collectIds(staged),
-            Maps.filterKeys(continued, answeredIds::contains));
+    Set<Sample> remoteSamples = requestSamples(peerId, HistorySamples.collectIds(staged));
     Set<Sample> localSamples = new HashSet<>(staged);
     localSamples.addAll(selector.findLoggedSamples(HistorySamples.collectIds(remoteSamples)));
     Set<Long> contradicted = HistorySamples.findContradictedOrigins(remoteSamples, localSamples);
@@ -86,27 +75,10 @@ record StagedRowProof(
                         StoredChanges.getUnknownCondition(
                             proven.build(), "a.unproven_origin", "a.unproven_counter")),
                 peerId));
-    if (isNeighborAwaited && !readStagedSamples(peerId).isEmpty()) {
-      throw new IOException("a neighbor has not yet answered a request for history samples");
-    }
   }
 
-  private List<Sample> readStagedSamples(int peerId) throws SQLException {
-    return pool.call(
-        connection ->
-            Sql.query(
-                connection,
-                LAST_STAGED_CHANGES,
-                row -> new Sample(new ChangeId(row.getLong(1), row.getLong(2)), row.getLong(3)),
-                peerId));
-  }
-
-  /**
-   * The offices in other directions may have got these IDs from this office, so they are asked only
-   * for their changes in {@code continuedHistories}.
-   */
-  private Set<Sample> requestSamples(
-      int peerId, VersionVector stagedIds, Map<Integer, VersionVector> continuedHistories)
+  /** The offices in other directions may have got these IDs from this office, and prove nothing. */
+  private Set<Sample> requestSamples(int peerId, VersionVector stagedIds)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     RemoteSamples remote = selector.getRemoteSamples();
     Set<Integer> officeIds = replication.getOfficeIdsBehind(peerId);
@@ -119,10 +91,8 @@ record StagedRowProof(
         pool.call(connection -> new UnprovenHistory(connection, peerId).readChanges());
     Set<Sample> samples = new HashSet<>();
     for (VersionVector candidates : List.of(stagedIds, unproven)) {
-      Map<Integer, VersionVector> candidatesByOfficeId =
-          new HashMap<>(Maps.transformValues(continuedHistories, candidates::intersect));
-      reachableIds.forEach(id -> candidatesByOfficeId.put(id, candidates));
-      samples.addAll(remote.requestSamples(candidatesByOfficeId, SEARCH_TIMEOUT));
+      samples.addAll(
+          remote.requestSamples(Maps.toMap(reachableIds, unused -> candidates), SEARCH_TIMEOUT));
     }
     return samples;
   }
