@@ -283,7 +283,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [W272](bug-W272-local-parent.md): an orphan stayed open after its local parent was inserted.
 - [W273](bug-W273-old-primary.md): the agent stayed on an old primary after a promotion.
 - [C274](bug-C274-password-before-rebuild.md): a base backup from before a rebuild refuses the agent's password (open).
-- [W275](bug-W275-dump-with-orphan.md): a dump with an orphan restored without its foreign key.
+- [W275](bug-W275-dump-with-orphan.md): a dump with an orphan restores without its foreign key (open).
 - [L310](bug-L310-reserved-keys.md): a block of keys that was reserved after a restore repeats earlier keys (open).
 - [W310](bug-W310-snapshot-before-rewrite.md): an older snapshot saw a rewritten table as empty.
 - [W311](bug-W311-force-edit-reset.md): a resolution turned `rowship.force_edit` off.

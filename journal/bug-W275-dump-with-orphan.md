@@ -1,20 +1,22 @@
-# W275: a dump with an orphan restored without its foreign key
+# W275: a dump with an orphan restores without its foreign key (open)
 
 **Found by** the tester of operator tools. `pg_restore` reports the error and continues. The office then accepts rows without a parent.
 
 **Cause.** The key is marked as validated, so the dump's statement validates it.
 
-**Fix.** Every 5 s the agent records this office's validated foreign keys in `rowship.foreign_key`, which the dump carries. In another database than
-the recorded one, it tries each missing key before apply starts. If an orphan fails the validation, it adds the key as `NOT VALID`. Otherwise it
-rolls back, because `pg_restore` would have created that key, so it was dropped on purpose.
-
 **Rejected.** Marking the key `NOT VALID` while it has an orphan needs writes to `pg_constraint`.
 
-**Test.** `RestoredForeignKeyIT`.
+**Attempt, reverted (6338a62a).** Every 5 s the agent recorded its office's validated foreign keys in a table that the dump carried. In another
+database, `RestoredForeignKeys` added each missing key that had an orphan as `NOT VALID`, before replication started. That could not cover a
+partitioned table before PostgreSQL 18, an unrelated owner's table, or an older dump. The tester of this fix found two regressions:
 
-**Cost.** One catalog query every 5 s. After a restore, each missing key blocks the writers of its two tables for one validation, and
-replication waits for those locks.
+- `Engine.start` waited for the tables' locks before it opened any link, in unlimited attempts of up to 800 ms. Overlapping write transactions of
+  2 to 3 s kept the office disconnected, and `status` blamed the network.
+- The database's identity came from `pg_control_system()`. Where PUBLIC may not execute it, the agent restarted in a loop, without any restore.
 
-**Remainder.** Nothing enforces the key until the agent starts. PostgreSQL before 18 has no `NOT VALID` foreign key on a partitioned table, and the agent
-cannot alter the table of an unrelated owner; it logs the failed statement. The case `dump_with_orphan` shows the first. Dumps from before 0.3.0 have no
-record. A key that was dropped after the last record, and already has an orphan, returns.
+Both are worse than a missing key that `pg_restore` reports and one statement adds.
+
+**Suggested correction**, not tried. Let only apply wait for the keys, and show that wait in `status`. Identify the database without
+a function that the agent's role may lack.
+
+The runbook now has the remedy, after which the key was enforced and `doctor`, `verify` and a migration passed. The case is `dump_with_orphan`.

@@ -118,7 +118,6 @@ final class Engine implements Replication {
               Sql.update(
                   connection, "UPDATE rowship.local_state SET started_origin = ?", office.origin));
     }
-    SetupWiring.startForeignKeyRecord(office);
     apply.start();
     LinkManager manager =
         new LinkManager(

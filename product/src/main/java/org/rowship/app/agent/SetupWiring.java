@@ -1,18 +1,14 @@
 package org.rowship.app.agent;
 
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.rowship.coordination.adoption.AdoptionPublisher;
 import org.rowship.coordination.adoption.DemotedChanges;
 import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.coordination.recovery.DatabaseProperties;
-import org.rowship.coordination.recovery.RestoredForeignKeys;
 import org.rowship.platform.admin.AdminServer;
-import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.routing.Rpc;
-import org.rowship.platform.task.TaskGroup;
 import org.rowship.storage.catalog.SerialColumns;
 
 /** Starts the services for enrolment and adoption. */
@@ -37,18 +33,6 @@ final class SetupWiring {
         "directory-time", PROPERTY_INTERVAL, SerialColumns::recordDirectoryTime);
     engine.setEnrolmentHandler(
         EnrolmentService.startService(office.directory, engine, rpc, admin, office.tasks));
-  }
-
-  /** Returns once a restored dump has its foreign keys, and then keeps their record current. */
-  static void startForeignKeyRecord(OfficeContext office)
-      throws SQLException, InterruptedException {
-    try (ConnectionPool.Lease lease = office.pool.borrow()) {
-      RestoredForeignKeys.addMissingKeys(lease.getConnection());
-    }
-    // The query can fail beside a concurrent DROP.
-    TaskGroup.Task update =
-        office.tasks.isolateFailures(() -> office.pool.run(RestoredForeignKeys::recordKeys));
-    office.tasks.startPeriodic("foreign-keys", PROPERTY_INTERVAL, update);
   }
 
   static void startAdoption(OfficeContext office) {
