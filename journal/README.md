@@ -116,7 +116,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [L15](bug-L15-incomplete-handover.md): a retired office handed over too little, or too much.
 - [L16](bug-L16-unsafe-repairs.md): repairs spread damage or reverted edits, and a snapshot omitted commits.
 - [L17](bug-L17-subscription-trigger.md): a write by a subscription's trigger never replicated.
-- [L18](bug-L18-migration-reads-missing-rows.md): a migration copied no rows at an office that awaited a snapshot.
+- [L18](bug-L18-migration-reads-missing-rows.md): a migration copied no rows at an office that awaited a snapshot (open for stored SQL).
 - [L19](bug-L19-second-writers.md): a key had two writers after a restore, a retirement or a reuse.
 - [L20](bug-L20-history-without-samples.md): a memory rollback lost edits, and a restore made false conflicts.
 - [L21](bug-L21-migration-differs-by-office.md): a migration acted differently at each office.

@@ -35,22 +35,26 @@ was wrong: the office keeps shipping its changes, and can be rebuilt.
 
 **Not built.** Putting the moved rows back after each statement would not help before a first copy, nor inside one `DO` block.
 
+**Open.** SQL whose text comes from another office's table is invisible to the tokens. If it writes no row, and an earlier statement has
+locked its target, the counts miss it too. Taking each computed statement for a write would refuse the common loop over generated DDL.
+
 **Tests.** `CodeAccessesTest`, `MigrationReplayIT.refusesScript` and `failsALocalWriteThatReadsRowsWhichAreBeingMoved`. The latter's branch
 is now dynamic SQL, because the head office refuses its earlier text.
 
 **Cost.** A branch that no office would reach is refused too. Such a statement from 0.2.0 stops an office that lacks rows, instead of
 copying none. One catalog query for each relation in a statement; not measured.
 
-## SQL that only one office has stored
+## A reverted attempt for SQL that only one office has stored
 
-SQL whose text comes from an office's own table is invisible to the tokens. The counts missed it too if it wrote no row, and either created its
-target or found it locked by an earlier statement.
+**Built (89bd3d55).** An office that lacked rows counted a statement as a local write if it had dynamic SQL and read a local table, and the
+transaction had read a row of a permanent local table. The statement failed if it had also scanned a replicated table.
 
-**Fix.** An office that lacks rows counts a statement as a local write if it has dynamic SQL and reads a local table, and the transaction has read
-a row of a permanent local table. As before, the statement fails only if it has also scanned a replicated table.
+**Why it was reverted.** The tester of this fix found a permanent stop. A migration filled a new local table, and created a partition for each
+of its rows with `EXECUTE variable`. PostgreSQL's scan of the default partition counted as the read, so each office with a row for such a
+partition failed forever. The head office had accepted the script, and the printed remedy was impossible, since the script inserts those local
+rows itself. Such a script is more likely than SQL that only one office stores.
 
-**Rejected.** Taking each computed statement for a write would stop the common loops over DDL from the catalog or a temporary table.
+**Suggested correction**, not tried. Omit a table that the transaction has created, like a temporary one. For an existing table that the script
+fills, let the head office refuse by the same rule, while the script can still be changed.
 
-**Tests.** `MigrationReplayIT.failsStoredSqlThatReadsRowsWhichAreBeingMoved`, and `runsGeneratedDdlWhileRowsAreBeingMoved` for those loops.
-
-**Cost.** Stored SQL that only indexes or validates a replicated table fails at such an office too, until its rows are moved aside.
+**Case.** `migration_branch_copies_no_rows`.

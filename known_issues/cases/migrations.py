@@ -4,8 +4,37 @@ import sys
 
 import psycopg2
 
-from harness import CheckFailed, register_case, run_cases
+from harness import CheckFailed, assert_equal, register_case, run_cases
 from operator_tools import BRANCH, SmallCluster
+
+SCAN_SCHEMA = """
+CREATE TABLE scan (id bigint, year int, PRIMARY KEY (id, year)) PARTITION BY LIST (year);
+CREATE TABLE scan_default PARTITION OF scan DEFAULT;
+"""
+NEW_PARTITION = "CREATE TABLE scan_2028 PARTITION OF scan FOR VALUES IN (2028);"
+
+
+def run_conditional_copy(year):
+    with SmallCluster(BRANCH[:2], SCAN_SCHEMA + "CREATE TABLE local_note (scan_id bigint); CREATE TABLE local_step (code text);", ["scan"]) as cluster:
+        cluster.assert_converged()
+        cluster.cut_link("hub-1")
+        cluster.run_sql("hub-1", f"INSERT INTO scan VALUES (1, {year}); INSERT INTO local_step VALUES ('INSERT INTO local_note SELECT id FROM scan')")
+        cluster.apply_migration(NEW_PARTITION + "INSERT INTO local_note VALUES (0); DO 'DECLARE code text; BEGIN FOR code IN TABLE local_step LOOP EXECUTE code; END LOOP; END'")
+        cluster.heal_link("hub-1")
+        cluster.assert_converged()
+        assert_equal(cluster.run_sql("hub-1", "TABLE local_note ORDER BY 1"), [(0,), (1,)], "local_note at hub-1")
+
+
+@register_case
+def check_migration_branch_copies_no_rows():
+    """SQL that only hub-1 has stored copies the rows that the migration moves to a new partition."""
+    run_conditional_copy(2028)
+
+
+@register_case
+def check_migration_branch_copies_no_rows_control():
+    """The same if no row belongs to the new partition."""
+    run_conditional_copy(2027)
 
 
 def run_column_rename(seeded_kind):

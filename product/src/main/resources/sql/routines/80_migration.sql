@@ -59,14 +59,12 @@ RETURN relation.relkind IN ('r', 'p') AND coalesce(pg_partition_root(relation.oi
   AND (relation.relpersistence = 't' OR rowship.is_application_object('pg_class', relation.oid, relation.relnamespace));
 
 -- Counts this transaction's accesses. scan_count has the scans of row sources and their indexes. write_count has the rows written
--- to local tables, and the tables' write locks, which a statement takes even if no row matches. local_read_count has the rows read
--- from local tables that are not temporary.
-CREATE OR REPLACE FUNCTION rowship.count_row_accesses(table_oids oid[], OUT scan_count numeric, OUT write_count numeric, OUT local_read_count numeric)
+-- to local tables, and the tables' write locks, which a statement takes even if no row matches.
+CREATE OR REPLACE FUNCTION rowship.count_row_accesses(table_oids oid[], OUT scan_count numeric, OUT write_count numeric)
 LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   SELECT sum(pg_stat_get_xact_numscans(relation)) FILTER (WHERE rowship.is_row_source(c, c.xmin, table_oids)),
     sum(pg_stat_get_xact_tuples_inserted(relation) + pg_stat_get_xact_tuples_updated(relation) + pg_stat_get_xact_tuples_deleted(relation)
-      + has_write_lock::int) FILTER (WHERE indrelid IS NULL AND rowship.is_local_target(c, table_oids)),
-    sum(pg_stat_get_xact_tuples_returned(relation)) FILTER (WHERE relpersistence <> 't' AND rowship.is_local_target(c, table_oids))
+      + has_write_lock::int) FILTER (WHERE indrelid IS NULL AND rowship.is_local_target(c, table_oids))
   FROM (SELECT relation, bool_or(mode = 'RowExclusiveLock') AS has_write_lock FROM pg_locks WHERE pid = pg_backend_pid() GROUP BY relation) l
     LEFT JOIN pg_index ON indexrelid = relation JOIN pg_class c ON c.oid = coalesce(indrelid, relation);
 $$;
@@ -81,16 +79,14 @@ $$;
 -- Describes the relations that a name in code can mean: the first in path_names, or else those of any schema, since a function can have
 -- its own search path. event_mask has a write's bits of pg_trigger.tgtype. The foreign keys are those from and to table_oids.
 CREATE OR REPLACE FUNCTION rowship.resolve_relation(schema_name name, relation_name name, path_names name[], event_mask int, table_oids oid[])
-RETURNS TABLE (is_row_source boolean, is_local boolean, is_referenced boolean, is_referencing boolean, view_query text, trigger_functions text[],
-  is_local_table boolean)
+RETURNS TABLE (is_row_source boolean, is_local boolean, is_referenced boolean, is_referencing boolean, view_query text, trigger_functions text[])
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   SELECT rowship.is_row_source(c, c.xmin, table_oids), relkind = 'v' OR rowship.is_local_target(c, table_oids),
     EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid AND conrelid = ANY (table_oids)),
     EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND confrelid = ANY (table_oids)),
     CASE WHEN relkind = 'v' AND c.oid >= 16384 THEN pg_get_viewdef(c.oid) ELSE '' END,
     ARRAY(SELECT proname::text FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-      WHERE tgrelid = c.oid AND tgtype & event_mask <> 0 AND tgenabled IN ('O', 'A')),
-    rowship.is_local_target(c, table_oids)
+      WHERE tgrelid = c.oid AND tgtype & event_mask <> 0 AND tgenabled IN ('O', 'A'))
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
   WHERE relname = relation_name AND nspname = coalesce(schema_name, nspname) AND NOT pg_is_other_temp_schema(n.oid)
   ORDER BY array_position(path_names, nspname) FETCH FIRST ROW WITH TIES;

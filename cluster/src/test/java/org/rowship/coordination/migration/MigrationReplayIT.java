@@ -291,61 +291,6 @@ final class MigrationReplayIT {
     waitUntilEqual("scan");
   }
 
-  /** The first insert has the table's write lock already, and the stored one writes no row. */
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "137 | TABLE step_137 | INSERT INTO scan_note SELECT id FROM scan",
-        "138 | TABLE staged_step | CREATE TABLE scan_ids AS SELECT id FROM scan WHERE id > 137"
-      })
-  void failsStoredSqlThatReadsRowsWhichAreBeingMoved(int id, String query, String storedSql)
-      throws Exception {
-    issueScript("CREATE TABLE step_%s (code text)".formatted(id));
-    cluster.waitUntilConverged();
-    cluster.kill("depot-1", ProcessKind.AGENT);
-    cluster.execute(
-        "depot-1",
-        "INSERT INTO scan VALUES (%1$s, 1); INSERT INTO step_%1$s VALUES ('%2$s')"
-            .formatted(id, storedSql));
-    issueScript(
-        """
-        CREATE TABLE scan_%1$s PARTITION OF scan FOR VALUES FROM (%1$s) TO (%1$s + 1);
-        INSERT INTO scan_note SELECT 0 WHERE false;
-        CREATE TEMP TABLE staged_step ON COMMIT DROP AS TABLE step_%1$s;
-        DO 'DECLARE code text; BEGIN FOR code IN %2$s LOOP EXECUTE code; END LOOP; END'"""
-            .formatted(id, query));
-    cluster.start("depot-1", ProcessKind.AGENT);
-    waitUntilFailure("depot-1", "move those local rows");
-    cluster.execute("depot-1", "DELETE FROM step_" + id);
-    waitUntilEqual("scan");
-    cluster.execute("depot-1", "DELETE FROM scan WHERE id = " + id);
-    waitUntilEqual("scan");
-  }
-
-  @Test
-  void runsGeneratedDdlWhileRowsAreBeingMoved() throws Exception {
-    cluster.kill("depot-1", ProcessKind.AGENT);
-    cluster.execute("depot-1", "INSERT INTO scan VALUES (139, 1)");
-    issueScript(
-        """
-        CREATE TABLE scan_139 PARTITION OF scan FOR VALUES FROM (139) TO (140);
-        CREATE TEMP TABLE saved_index ON COMMIT DROP AS SELECT 'CREATE INDEX ON scan (weight)' AS code;
-        DO 'DECLARE code text; BEGIN FOR code IN TABLE saved_index LOOP EXECUTE code; END LOOP; END';
-        CREATE TABLE history AS SELECT 1 AS version;
-        UPDATE history SET version = 2;
-        DO $$ DECLARE code text; BEGIN
-          FOR code IN SELECT format('CREATE INDEX ON %I (id)', tablename) FROM pg_tables WHERE tablename = 'scan' LOOP EXECUTE code; END LOOP;
-        END $$""");
-    cluster.start("depot-1", ProcessKind.AGENT);
-    waitUntilEqual("scan");
-    assertThat(
-            cluster.queryStrings(
-                "depot-1", "DELETE FROM scan WHERE id = 139 RETURNING tableoid::regclass"))
-        .containsExactly("scan_139");
-    waitUntilEqual("scan");
-  }
-
   /** A cursor keeps the MVCC snapshot of its statement. */
   @Test
   void refusesAStableFunctionWhoseStatementLacksTheMovedRows() throws Exception {

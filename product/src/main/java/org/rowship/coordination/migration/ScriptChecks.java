@@ -27,7 +27,7 @@ final class ScriptChecks {
   /** The replicated tables, as an SQL array. */
   private final String tableOids;
 
-  private record AccessCounts(long scanCount, long writeCount, long localReadCount) {}
+  private record AccessCounts(long scanCount, long writeCount) {}
 
   /** {@code derivesLocalRows} also covers the branches that did not run. */
   private record Execution(boolean hasScanned, boolean derivesLocalRows) {}
@@ -77,7 +77,7 @@ final class ScriptChecks {
         runStatement(statement, ScriptRunner.toInnerStatement(statement.text()), true);
     if (execution.hasScanned() && execution.derivesLocalRows()) {
       throw new IllegalArgumentException(
-          "a statement may write a local table while this office lacks replicated rows that it reads; if local rows cause that read, move those local rows to another table until the migration has run, or else rebuild this office: "
+          "a statement would write a local table while this office lacks replicated rows that it reads; if local rows cause that read, move those local rows to another table until the migration has run, or else rebuild this office: "
               + statement.code().replaceAll("\\s+", " "));
     }
   }
@@ -100,14 +100,9 @@ final class ScriptChecks {
         new StatementAccesses(connection, tableOids, statement.text(), isReplay);
     boolean hasScanned = after.scanCount() > before.scanCount();
     boolean hasWritten = createsTable || after.writeCount() > before.writeCount();
-    // Neither the tokens nor the counts show a write of no rows by SQL that only this office
-    // stores.
-    boolean mayHaveWritten =
-        isReplay && after.localReadCount() > 0 && accesses.mayExecuteStoredSql();
     return new Execution(
         hasScanned,
-        accesses.readsReplicatedRows(hasScanned)
-            && (hasWritten || mayHaveWritten || accesses.writesLocalTable()));
+        accesses.readsReplicatedRows(hasScanned) && (hasWritten || accesses.writesLocalTable()));
   }
 
   /** Unlike the counts, the plan also shows the accesses that no row causes at this office. */
@@ -130,7 +125,7 @@ final class ScriptChecks {
     return Sql.queryOne(
         connection,
         "SELECT * FROM rowship.count_row_accesses(?::pg_catalog.oid[])",
-        row -> new AccessCounts(row.getLong(1), row.getLong(2), row.getLong(3)),
+        row -> new AccessCounts(row.getLong(1), row.getLong(2)),
         tableOids);
   }
 }

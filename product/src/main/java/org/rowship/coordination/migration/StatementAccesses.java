@@ -27,8 +27,6 @@ final class StatementAccesses {
   private boolean writesLocalTable;
   private boolean hasImplicitScans;
   private boolean hasUnknownReads;
-  private boolean hasComputedSql;
-  private boolean readsLocalTable;
 
   /** A row of {@code rowship.resolve_relation}. */
   private record ResolvedRelation(
@@ -37,8 +35,7 @@ final class StatementAccesses {
       boolean isReferenced,
       boolean isReferencing,
       String viewQuery,
-      List<String> triggerFunctions,
-      boolean isLocalTable) {}
+      List<String> triggerFunctions) {}
 
   /** Runs with the script's role and search path, after {@code statement}. */
   StatementAccesses(Connection connection, String tableOids, String statement, boolean isReplay)
@@ -61,11 +58,6 @@ final class StatementAccesses {
     return writesLocalTable;
   }
 
-  /** Returns whether the text of its dynamic SQL can come from a local table. */
-  boolean mayExecuteStoredSql() {
-    return hasComputedSql && readsLocalTable;
-  }
-
   private void addSource(String source) throws SQLException {
     if (!visitedSources.add(source)) {
       return;
@@ -79,14 +71,12 @@ final class StatementAccesses {
             relation.isRowSource() || relation.isReferenced() || relation.isReferencing();
       }
     }
-    hasComputedSql |= accesses.hasComputedSql();
-    hasUnknownReads |= hasComputedSql;
+    hasUnknownReads |= accesses.hasComputedSql();
     for (CodeAccesses.Relation read : accesses.getReads()) {
       List<ResolvedRelation> relations = resolveRelation(read, 0);
       hasUnknownReads |= relations.isEmpty();
       for (ResolvedRelation relation : relations) {
         readsReplicatedRows |= relation.isRowSource();
-        readsLocalTable |= relation.isLocalTable();
         addSource(relation.viewQuery());
       }
     }
@@ -136,8 +126,7 @@ final class StatementAccesses {
                 row.getBoolean(3),
                 row.getBoolean(4),
                 row.getString(5),
-                Sql.getStrings(row, 6),
-                row.getBoolean(7)),
+                Sql.getStrings(row, 6)),
         relation.schema(),
         relation.name(),
         eventMask,
