@@ -14,7 +14,8 @@ which removed valid rows, in the cascade trigger, and by reading in the search f
 **Test.** `MixedTypeReferenceIT` and `FixScriptIT`. Without the fix, it had two false orphans, and read 4,504,500 entries to check 3,000 rows.
 
 **Open as W221.** PostgreSQL checks such a `timestamp` in the writing session's time zone, which a change does not carry. If that is not UTC, the row counts as an orphan.
-`conflict set-aside` has a separate, fixable cause: the migration validates the foreign key in the head office's time zone, and
-`ViolatingRows.removeOrphans` compares in UTC. With a server in Europe/Berlin, the office was still blocked 2 minutes after the command.
+
+**`conflict set-aside`** compared in UTC, while the migration validates the foreign key in the head office's time zone. It removed valid rows, and left
+the office blocked. It now uses the script's zone (`MixedTypeReferenceIT.setsAsideOnlyTheTimestampWithoutAParentInTheMigrationsTimeZone`).
 
 **Cost.** Not measured.

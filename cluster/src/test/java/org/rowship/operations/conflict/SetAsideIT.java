@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
 import static org.rowship.testing.Waits.waitUntilAsserted;
 
+import java.sql.Connection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
 /** One command moves the rows that block replication to the conflict log. */
@@ -66,6 +68,29 @@ class SetAsideIT {
         cluster, "SELECT count(*) FROM rowship.conflict WHERE row_key -> 'id' > '100'", "0");
     cluster.execute("depot-1", "DELETE FROM item WHERE id > 100");
     cluster.waitUntilConverged();
+  }
+
+  @Test
+  void repeatsTheSearchForViolatingRowsAfterALockTimeout() throws Exception {
+    cluster.applyMigration("CREATE TABLE crate (id int PRIMARY KEY)").assertSuccess();
+    cluster.runCommand("table", "add", "crate", "--assume-current").assertSuccess();
+    cluster.waitUntilConverged();
+    cluster.cutLink("depot-1");
+    cluster.execute("depot-1", "INSERT INTO crate VALUES (0), (1)");
+    cluster
+        .applyMigration(
+            "ALTER TABLE crate ADD CHECK (id > 0)", "--allow-constraints", "--assume-current")
+        .assertSuccess();
+    cluster.healLink("depot-1");
+    waitUntilBlocked("fails and will be retried");
+    try (Connection reader = cluster.connect("depot-1")) {
+      Sql.execute(
+          reader, "SET idle_in_transaction_session_timeout = '8s'; BEGIN; SELECT FROM crate");
+      cluster.runCommand("conflict", "set-aside", "--office", "depot-1").assertSuccess();
+    }
+    cluster.runCommand("conflict", "set-aside").assertSuccess();
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT id FROM crate", "1");
   }
 
   @Test

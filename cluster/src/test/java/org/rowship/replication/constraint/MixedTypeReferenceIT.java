@@ -20,13 +20,14 @@ class MixedTypeReferenceIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "carrier: {}\ntruck: {}\nslot: {}\nvisit: {}\ncustomer: {}\nshipment: {}\nyard: {}\ntrailer: {}",
+              "carrier: {}\ntruck: {}\nslot: {}\nvisit: {}\ncustomer: {}\nshipment: {}\nyard: {}\ntrailer: {}\ntour: {}",
               """
               CREATE TABLE carrier (id int PRIMARY KEY, code char(8) UNIQUE);
               CREATE TABLE truck (id int PRIMARY KEY, code text REFERENCES carrier (code));
               CREATE TABLE yard (code char(8) PRIMARY KEY); CREATE TABLE trailer (id int PRIMARY KEY, code text);
               CREATE TABLE slot (starts_at timestamptz PRIMARY KEY);
               CREATE TABLE visit (id int PRIMARY KEY, starts_at timestamp REFERENCES slot);
+              CREATE TABLE tour (id int PRIMARY KEY, starts_at timestamp);
               CREATE TABLE customer (code varchar(8) PRIMARY KEY);
               CREATE TABLE shipment (id int PRIMARY KEY, code char(8) REFERENCES customer)
               """)
@@ -58,18 +59,29 @@ class MixedTypeReferenceIT {
     cluster.waitUntilConverged();
     cluster.cutLink("depot");
     cluster.execute("depot", "INSERT INTO trailer VALUES (2, 'gone    ')");
-    cluster
-        .applyMigration(
-            "ALTER TABLE trailer ADD FOREIGN KEY (code) REFERENCES yard",
-            "--allow-constraints",
-            "--assume-current")
-        .assertSuccess();
+    setAsideViolations("ALTER TABLE trailer ADD FOREIGN KEY (code) REFERENCES yard");
+    assertEverywhere(cluster, "SELECT id FROM trailer", "1");
+  }
+
+  @Test
+  void setsAsideOnlyTheTimestampWithoutAParentInTheMigrationsTimeZone() throws Exception {
+    cluster.execute(
+        "head",
+        "INSERT INTO slot VALUES ('2027-02-01 09:00+01'); INSERT INTO tour VALUES (1, '2027-02-01 09:00')");
+    cluster.waitUntilConverged();
+    cluster.cutLink("depot");
+    cluster.execute("depot", "INSERT INTO tour VALUES (2, '2027-02-01 08:00')");
+    setAsideViolations("ALTER TABLE tour ADD FOREIGN KEY (starts_at) REFERENCES slot");
+    assertEverywhere(cluster, "SELECT id FROM tour", "1");
+  }
+
+  private static void setAsideViolations(String migration) throws Exception {
+    cluster.applyMigration(migration, "--allow-constraints", "--assume-current").assertSuccess();
     cluster.healLink("depot");
     Waits.waitUntilAsserted(
         () -> assertThat(cluster.runCommand("status").stdout()).contains("violates"));
     cluster.runCommand("conflict", "set-aside", "--office", "depot").assertSuccess();
     cluster.waitUntilConverged();
-    assertEverywhere(cluster, "SELECT id FROM trailer", "1");
   }
 
   @Test

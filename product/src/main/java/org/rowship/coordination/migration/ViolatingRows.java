@@ -29,6 +29,9 @@ import org.rowship.storage.store.StoredChanges;
 public final class ViolatingRows {
   private static final int BATCH_ROW_COUNT = 4096;
 
+  /** The blocked migration's own attempts take the same locks. */
+  private static final int MAX_ATTEMPT_COUNT = 8;
+
   /** The replica role skips foreign key checks, so this returns a condition for each new key. */
   private static final String ORPHAN_CONDITIONS =
       """
@@ -63,7 +66,23 @@ public final class ViolatingRows {
    * connection} must be in auto-commit mode. The violating tables are locked while their rows are
    * copied twice.
    */
-  public static List<Change> findRows(Connection connection, int officeId) throws SQLException {
+  public static List<Change> findRows(Connection connection, int officeId)
+      throws SQLException, InterruptedException {
+    LockBackoff backoff = new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT);
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return findRowsOnce(connection, officeId, backoff);
+      } catch (SQLException e) {
+        if (!SqlStates.isLockFailure(e) || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        backoff.waitForRetry(connection);
+      }
+    }
+  }
+
+  private static List<Change> findRowsOnce(Connection connection, int officeId, LockBackoff backoff)
+      throws SQLException {
     int version = MigrationStore.readPendingVersion(connection);
     int blockedVersion = MigrationProgress.read(connection).minApplied() + 1;
     if (MigrationStore.readFailure(connection) == null
@@ -82,6 +101,7 @@ public final class ViolatingRows {
     try {
       finder.findKeys(
           officeId,
+          backoff,
           version == 0 ? null : migration.change(),
           "ORDER BY (%s) IS TRUE, t._edited_at".formatted(isUnseen));
     } finally {
@@ -96,9 +116,9 @@ public final class ViolatingRows {
     return SqlStates.hasState(failure, "23.*");
   }
 
-  private void findKeys(int officeId, @Nullable SchemaChange change, String orderClause)
+  private void findKeys(
+      int officeId, LockBackoff backoff, @Nullable SchemaChange change, String orderClause)
       throws SQLException {
-    LockBackoff backoff = new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT);
     Catalog catalog = new MigrationTransaction(connection, officeId, backoff).getCatalog();
     List<TableCopy> copies =
         TableCopy.runOnEmptiedTables(
@@ -112,6 +132,10 @@ public final class ViolatingRows {
             });
     for (TableCopy copy : copies) {
       copy.runWithoutTriggers(() -> insertValidRows(copy));
+    }
+    if (change != null) {
+      // The script validates a timestamp that references a timestamptz in its own time zone.
+      change.applySettings(connection);
     }
     // A removed orphan can be the parent of other rows.
     for (int keyCount = -1; keyCount < keysByTableId.size(); ) {
