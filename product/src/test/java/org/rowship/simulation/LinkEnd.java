@@ -46,7 +46,7 @@ final class LinkEnd implements Link {
   private boolean hasSentHello;
   private boolean isClosed;
 
-  private record Frame(ByteBuffer bytes, List<Message> messages) {}
+  private record Frame(ByteBuffer bytes, ByteBuffer plainBytes, List<Message> messages) {}
 
   private LinkEnd(Agent local, int peerId) {
     this.local = local;
@@ -123,7 +123,8 @@ final class LinkEnd implements Link {
       return;
     }
     environment.trace().recordFrame(frame);
-    List<Message> messages = MessageCodec.decodeFrame(decompressor.decompressFrame(frame));
+    byte[] plainFrame = decompressor.decompressFrame(frame);
+    List<Message> messages = MessageCodec.decodeFrame(plainFrame);
     for (Message message : messages) {
       if (message instanceof Message.SegmentData data) {
         environment.history().checkNoEcho(collectIds(data.segment()), receivedIds);
@@ -135,7 +136,7 @@ final class LinkEnd implements Link {
         environment.trace().recordEvent(Trace.Event.FIRST_COPY_RELAYED);
       }
     }
-    remote.inbox.add(new Frame(ByteBuffer.wrap(frame), messages));
+    remote.inbox.add(new Frame(ByteBuffer.wrap(frame), ByteBuffer.wrap(plainFrame), messages));
   }
 
   @Override
@@ -158,6 +159,9 @@ final class LinkEnd implements Link {
       local.writer.append(peerId, List.of(), List.of(data.segment()));
       session.onFrame(
           encodeFrame(List.of(new Message.SnapshotOffer(VersionVector.EMPTY))).bytes().array());
+    } else if (environment.hasFault(Fault.FORGET_SOURCE)) {
+      // The session has missed frames of the compressed stream, so it gets the others plain.
+      session.onFrame(frame.plainBytes().array());
     } else {
       session.onFrame(frame.bytes().array());
     }
@@ -181,7 +185,8 @@ final class LinkEnd implements Link {
   private static Frame encodeFrame(List<Message> messages) {
     Encoder output = new Encoder();
     messages.forEach(message -> MessageCodec.encode(message, output));
-    return new Frame(ByteBuffer.wrap(output.toByteArray()), messages);
+    ByteBuffer bytes = ByteBuffer.wrap(output.toByteArray());
+    return new Frame(bytes, bytes, messages);
   }
 
   private static RangeSet<ChangeId> collectIds(Segment segment) {
