@@ -35,3 +35,7 @@ trigger runs. If the table refuses that return, the batch fails, so an invalid r
 **Test.** `CorrectedRowIT`.
 
 **Cost.** Such a batch deletes and inserts one row of each swap, with the table lock of any [eviction and return](../docs/locks.md). Other batches are unchanged.
+
+**Limit.** The tester of this fix renumbered 12,000 rows before the correction. Each row collided with its neighbor and was evicted in turn, so writers
+waited over 100 s. Only batches of up to 1,000 changes now take this path (`keepsNoRowLocksBehindALargeRenumbering`). Larger ones stay blocked as
+before, and the case is `correction_after_renumbering`.

@@ -85,6 +85,26 @@ class CorrectedRowIT {
     assertEverywhere(cluster, selectConflicts(20));
   }
 
+  @Test
+  void keepsNoRowLocksBehindALargeRenumbering() throws Exception {
+    cluster.execute(
+        "depot", "INSERT INTO item SELECT id, id, 1 FROM generate_series(1001, 13000) id");
+    saveInvalidRow(35);
+    cluster.execute("depot", "UPDATE item SET code = -code WHERE id > 1000");
+    cluster.execute("depot", "UPDATE item SET code = 1 - code WHERE id > 1000");
+    cluster.execute("depot", "UPDATE item SET amount = 1 WHERE id = 35");
+    for (int attemptCount = 0; attemptCount < 30; attemptCount++) {
+      Thread.sleep(1000);
+      cluster.execute(
+          "head", "SET lock_timeout = '25s'; SELECT FROM item WHERE id = 1001 FOR UPDATE");
+    }
+    cluster.execute("head", "ALTER TABLE item DROP CONSTRAINT item_amount_check");
+    cluster.waitUntilConverged();
+    addCheck();
+    assertEverywhere(
+        cluster, "SELECT count(*) FROM item WHERE code = id + 1 AND id > 1000", "12000");
+  }
+
   private static void saveInvalidRow(int id) throws Exception {
     cluster.waitUntilConverged();
     cluster.execute("depot", "INSERT INTO item VALUES (%1$s, %1$s, -1)".formatted(id));

@@ -32,6 +32,9 @@ import org.rowship.storage.store.CommitLock;
  * </ol>
  */
 final class ApplyPipeline {
+  /** A renumbering evicts each of its rows in turn, while the transaction keeps their locks. */
+  private static final int MAX_NET_EFFECT_CHANGE_COUNT = 1000;
+
   private ApplyPipeline() {}
 
   /** Handles edits that no earlier batch can still change. */
@@ -74,7 +77,7 @@ final class ApplyPipeline {
     if (checks.expectsCollision()) {
       // Finding a collision rolls back and splits the changes, which needs all rows at once.
       order.releaseEdits(edits, released -> {}, null);
-      if (transaction.isLookahead()) {
+      if (transaction.isLookahead() && unobserved.size() <= MAX_NET_EFFECT_CHANGE_COUNT) {
         applyNetEffects(transaction, RowEdit.groupByRow(unobserved));
       } else {
         applyBisecting(transaction, unobserved, false);
