@@ -23,3 +23,6 @@ migration of 0.2.0, populates the view and repeats the script.
 
 **Cost.** One more savepoint for each script. The error does not name the view, so that office populates each unpopulated view with a unique
 index whose name occurs in the script or its functions.
+
+**Open.** The tester of this fix showed that the view's unpopulated sources are not populated, so that office stays blocked until they are refreshed.
+The recursion of `FILLED_VIEWS` could find them. The case is `refresh_of_nested_view`.
