@@ -58,7 +58,7 @@ def join_hub(cluster):
     cluster.assert_converged()
 
 
-def run_promotion(refuses_agent):
+def run_promotion(refuses_agent, restarts_on_old_primary=False):
     with SmallCluster(("head",), ITEM_SCHEMA, ["item"], build_seed_sql(1)) as cluster:
         cluster.join_office(HUB_A)
         primary_port = get_hub_port(cluster)
@@ -76,7 +76,12 @@ def run_promotion(refuses_agent):
             agent_role = cluster.get_value(HUB_A, "SELECT relowner::regrole::text FROM pg_class WHERE oid = 'rowship.local_state'::regclass")
             cluster.run_client_program("psql", standby_url, "-c", f"ALTER ROLE {agent_role} CONNECTION LIMIT 0")
         proxy.target_port = standby_port
-        cluster.urls[HUB_A] = {key: url.replace(f":{primary_port}/", f":{proxy.port}/") for key, url in cluster.urls[HUB_A].items()}
+        cluster.urls[HUB_A] = {key: url.replace(f":{primary_port}/", f":{standby_port}/") for key, url in cluster.urls[HUB_A].items()}
+        if restarts_on_old_primary:
+            cluster.assert_converged()
+            cluster.kill_added_agent(HUB_A)
+            proxy.target_port = primary_port
+            cluster.start_added_agent(HUB_A)
         update_items(cluster, HUB_A, "promoted", [1])
         has_passed = cluster.run_command("wait", "--timeout", "60s", check=False).returncode == 0
         assert_true(not has_passed or get_item_value(cluster, "head", 1) == "promoted",
@@ -93,6 +98,12 @@ def check_promotion_beside_running_primary():
 def check_promotion_beside_running_primary_control():
     """The same if the new primary accepts the agent."""
     run_promotion(refuses_agent=False)
+
+
+@register_case
+def check_agent_restart_on_old_primary():
+    """`wait` passes only with a promoted standby's edits, although the agent restarts while its URL leads to the old primary."""
+    run_promotion(refuses_agent=False, restarts_on_old_primary=True)
 
 
 @register_case

@@ -11,6 +11,7 @@ import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.postgres.PostgresServer;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
+import org.rowship.platform.task.TaskGroup;
 import org.rowship.testing.Standby;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -35,6 +36,32 @@ class PromotionIT {
         Standby standby = Standby.start(cluster, HUB)) {
       promoteStandby(cluster, standby);
       cluster.waitUntilValue("head", "SELECT count(*) FROM item", 1);
+    }
+  }
+
+  @Test
+  void serverCheckAcceptsOnlyAHigherTimeline() throws Exception {
+    try (TestCluster cluster = startCluster();
+        Standby standby = Standby.start(cluster, HUB);
+        TaskGroup tasks = new TaskGroup()) {
+      promoteStandby(cluster, standby);
+      Database oldPrimary = new Database(cluster.getOffice(HUB).getServer().getApplicationUrl());
+      Database newPrimary = new Database(standby.server().getApplicationUrl());
+      try (Connection oldClaim = oldPrimary.connect();
+          Connection newClaim = newPrimary.connect()) {
+        assertThat(newPrimary.bindTo(oldClaim).leadsToOtherPrimary(tasks)).isTrue();
+        assertThat(newPrimary.bindTo(newClaim).leadsToOtherPrimary(tasks)).isFalse();
+        assertThat(oldPrimary.bindTo(newClaim).leadsToOtherPrimary(tasks))
+            .as("the agent returns to the old primary")
+            .isFalse();
+
+        try (Connection admin = new Database(standby.server().getAdminUrl()).connect()) {
+          Sql.execute(admin, "REVOKE EXECUTE ON FUNCTION pg_walfile_name FROM PUBLIC");
+        }
+        assertThat(newPrimary.bindTo(oldClaim).leadsToOtherPrimary(tasks)).isFalse();
+        assertThat(oldPrimary.bindTo(newClaim).leadsToOtherPrimary(tasks)).isFalse();
+        newPrimary.bindTo(newClaim).connect().close();
+      }
     }
   }
 

@@ -12,8 +12,9 @@ import org.rowship.platform.database.Database;
 import org.rowship.platform.task.TaskGroup;
 
 /**
- * Ends the session once the database URL leads to another primary. The open connections cannot show
- * that, because an old primary does not notice the promotion of its standby.
+ * Ends the session once the database URL leads to a primary on a higher timeline. The open
+ * connections cannot show that, because an old primary does not notice the promotion of its
+ * standby.
  */
 final class ServerCheck {
   private static final Duration INTERVAL = Duration.ofSeconds(5);

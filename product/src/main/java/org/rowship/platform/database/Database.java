@@ -6,7 +6,6 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -84,21 +83,28 @@ public final class Database {
       ImmutableMap.<String, String>builder()
           .putAll(DEFAULT_PROPERTIES)
           .put("ApplicationName", "rowship-server-check")
+          .put("socketTimeout", "20")
           .buildKeepingLast();
+
+  /** No timeline is higher, so an agent that cannot read its own stays on its server. */
+  private static final long UNKNOWN_TIMELINE = Long.MAX_VALUE;
 
   private final String url;
   private final DatabaseUrl parsedUrl;
   private final @Nullable Backend requiredBackend;
+  private final long boundTimeline;
 
   /** Takes a libpq URL: {@code postgresql://user:password@host:port/database?option=value}. */
   public Database(String url) {
-    this(url, DatabaseUrl.parse(url), null);
+    this(url, DatabaseUrl.parse(url), null, UNKNOWN_TIMELINE);
   }
 
-  private Database(String url, DatabaseUrl parsedUrl, @Nullable Backend requiredBackend) {
+  private Database(
+      String url, DatabaseUrl parsedUrl, @Nullable Backend requiredBackend, long boundTimeline) {
     this.url = url;
     this.parsedUrl = parsedUrl;
     this.requiredBackend = requiredBackend;
+    this.boundTimeline = boundTimeline;
   }
 
   public String getUrl() {
@@ -116,10 +122,20 @@ public final class Database {
   /**
    * Returns the same database, which refuses new connections once the backend of {@code connection}
    * has ended. A crash ends all backends, so each connection sees all that the earlier ones
-   * committed, asynchronous commits included.
+   * committed, asynchronous commits included. {@code connection} must be in auto-commit mode.
    */
   public Database bindTo(Connection connection) throws SQLException {
-    return new Database(url, parsedUrl, Backend.identify(connection));
+    Backend backend = Backend.identify(connection);
+    long timeline = UNKNOWN_TIMELINE;
+    try {
+      timeline = readTimeline(connection);
+    } catch (SQLException e) {
+      LoggerFactory.getLogger(Database.class)
+          .warn(
+              "cannot read the server's timeline, so a promotion will not be detected: {}",
+              e.getMessage());
+    }
+    return new Database(url, parsedUrl, backend, timeline);
   }
 
   /** Opens a connection with the server's default settings, as an application would. */
@@ -172,16 +188,16 @@ public final class Database {
   }
 
   /**
-   * Returns whether a new connection reaches a primary that lacks the backend of {@link #bindTo}. A
-   * failed connection gives false, because the open ones still work at {@code max_connections}.
+   * Returns whether a new connection reaches a primary on a higher timeline than that of {@link
+   * #bindTo}. A failed connection or query gives false, because the open connections still work at
+   * {@code max_connections}.
    */
   public boolean leadsToOtherPrimary(TaskGroup tasks) {
-    Backend backend = Objects.requireNonNull(requiredBackend);
     try (Connection connection =
-        new Database(url, parsedUrl, null)
+        new Database(url, parsedUrl, null, UNKNOWN_TIMELINE)
             .open(SERVER_CHECK_PROPERTIES, opened -> registerAbort(opened, tasks))) {
       return !Sql.queryBoolean(connection, "SELECT pg_catalog.pg_is_in_recovery()")
-          && !backend.isRunning(connection);
+          && readTimeline(connection) > boundTimeline;
     } catch (SQLException e) {
       LoggerFactory.getLogger(Database.class)
           .debug("cannot check the server of the database URL", e);
@@ -212,6 +228,14 @@ public final class Database {
           initializeSession(connection);
           Sql.execute(connection, AGENT_SETTINGS);
         });
+  }
+
+  /** The timeline of {@code pg_control_checkpoint} would lag a promotion by one checkpoint. */
+  private static long readTimeline(Connection connection) throws SQLException {
+    String walFileName =
+        Sql.queryString(
+            connection, "SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn())");
+    return Long.parseLong(walFileName.substring(0, 8), 16);
   }
 
   private static void registerAbort(Connection connection, TaskGroup tasks) throws SQLException {
