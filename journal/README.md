@@ -159,7 +159,7 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [C8](bug-C8-lock-timeout-exit.md): the agent exited if DDL started while it built a snapshot.
 - [C8](bug-C8-outbox-recovery.md): faults during a slot's replacement hung or halted the agent.
 - [C8](bug-C8-locked-table-at-start.md): an agent that started during a table lock opened no link.
-- [C9](bug-C9-set-aside.md): `conflict set-aside` failed or removed valid rows.
+- [C9](bug-C9-set-aside.md): `conflict set-aside` failed or removed valid rows (open if the origin refuses too).
 - [C10](bug-C10-long-history.md): no office could join after 4 MB of migrations.
 - [C80](bug-C80-offline-row-violates-migration.md): an offline office's row violates a new constraint.
 - [W210](bug-W210-refused-words.md): three checks refused harmless migrations that 0.2.0 accepts.

@@ -39,3 +39,7 @@ marker: that is a query for each observed update.
 A replacement that was itself set aside is a second open conflict. An office before 0.3.0 still refuses.
 
 The work on it found [T301](bug-T301-lost-set-aside-request.md).
+
+**Open.** The tester of this fix gave the edit's origin the refusing trigger too. The other office's replacement changes the origin's values, so
+its trigger refuses it. Setting that aside saves the edit again, which the other office refuses. Each run exits with 0, and both channels block
+again. One office must accept an update, so no fix was tried. The case is `origin_refuses_update`.
