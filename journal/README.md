@@ -293,4 +293,4 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [S290](bug-S290-move-undoes-retirement.md): a restored head office's move undid a retirement.
 - [S291](bug-S291-tree-file-lacks-refusal.md): `tree.json` lacked a retirement or its refusal of late edits.
 - [L20](bug-L20-late-proof.md): false conflicts after a restore, although a neighbor has the log (open).
-- [T280](bug-T280-table-add-after-reboot.md): a `table add` waits for an offline sibling.
+- [T280](bug-T280-table-add-after-reboot.md): a `table add` waits for an offline sibling or former parent.
