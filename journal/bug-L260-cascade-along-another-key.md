@@ -23,6 +23,11 @@ again for a new primary key.
 **Open.** A foreign key that is created again and given a comment looks like the original with a replaced comment, and still cascades.
 So does one in a database without comments, and one that was created again before the upgrade from 0.2.0.
 
+The tester of that second fix (7a97f48a) found that it ends the cascade after the restore of a [dump with an orphan](bug-W275-dump-with-orphan.md).
+The foreign key and its comment fail to restore, while the function keeps its comment, so the key that the operator adds looks like one that was
+created again. A replicated delete then leaves the local children, and a local one fails with `23503`. The code is unchanged: the runbook now says to
+repeat the failed `COMMENT ON CONSTRAINT` too, and W275 lists it.
+
 **T260.** The trigger queried the catalog for each row. It now keeps the referenced column numbers in a setting until the transaction
 ends, and skips an update that leaves them unchanged. Any role can write a setting and the function has its owner's privileges, so
 the setting holds no statement, and the trigger that refuses moves between partitions ignores it. Deletes, changed keys and that

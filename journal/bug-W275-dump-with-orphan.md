@@ -17,6 +17,6 @@ partitioned table before PostgreSQL 18, an unrelated owner's table, or an older 
 Both are worse than a missing key that `pg_restore` reports and one statement adds.
 
 **Suggested correction**, not tried. Let only apply wait for the keys, and show that wait in `status`. Identify the database without
-a function that the agent's role may lack.
+a function that the agent's role may lack. Restore the key's comment too, which the [fix script's cascade](bug-L260-cascade-along-another-key.md) needs.
 
 The runbook now has the remedy, after which the key was enforced and `doctor`, `verify` and a migration passed. The case is `dump_with_orphan`.
