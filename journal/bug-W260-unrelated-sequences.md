@@ -30,3 +30,8 @@ A second tester of clients found both.
 
 **Cost.** Such a schema needs one statement before set-up, which 0.2.0 did not. `join` is not refused: in a network that 0.2.0 has set up, the new
 office gets the range, because without it rows could collide unnoticed.
+
+**Open.** The tester of this fix ran the printed `COMMENT ON SEQUENCE` as plain SQL at the head office. `table add` passed, but the other offices gave the
+sequence a range, and their inserts into the `int` key failed. Only the head office checks the obstacle, and each office guesses from its own catalog.
+The message and the manual now say to use a migration. Sending the head office's declarations with `table add` would fix it, and was not tried.
+The case is `sequence_declared_at_head`.

@@ -106,7 +106,8 @@ $$;
 CREATE OR REPLACE FUNCTION rowship.find_sequence_obstacles(tables regclass[], is_bound_only boolean) RETURNS TABLE (message text, fix text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
   SELECT format('the sequence %1$s may feed %2$s, and gives the same values at each office; use rowship.next_key(), '
-      'or an unbounded sequence that is OWNED BY a bigint column; if equal values are harmless, run COMMENT ON SEQUENCE %1$s IS ''rowship: local''',
+      'or an unbounded sequence that is OWNED BY a bigint column; if equal values are harmless, run COMMENT ON SEQUENCE %1$s IS ''rowship: local''; '
+      'for table add, run that statement in a migration, so that each office has it',
     sequence, string_agg(format('%s.%I', relation, column_name), ', ' ORDER BY relation::text, column_name)), NULL
   FROM rowship.get_key_sequences(tables) JOIN pg_sequence s ON seqrelid = sequence
     JOIN pg_attribute ON attrelid = relation AND attname = column_name LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
@@ -116,7 +117,8 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET standard_conformin
   -- A key with a default needs no hibernate_sequence, so neither use is certain. Liquibase and Flyway number their own rows.
   SELECT format('the sequence %1$s may feed %2$s, which needs a 64-bit range at each office, or %3$s, which is too narrow for one; '
       'run ALTER SEQUENCE %1$s OWNED BY %2$s and widen each column that it feeds, '
-      'or if it feeds no replicated key, COMMENT ON SEQUENCE %1$s IS ''rowship: local''', sequence, key_column, narrow_column), NULL
+      'or if it feeds no replicated key, COMMENT ON SEQUENCE %1$s IS ''rowship: local''; '
+      'for table add, run either statement in a migration, so that each office has it', sequence, key_column, narrow_column), NULL
   FROM (
     SELECT sequence, min(format('%s.%I', relation, column_name)) AS key_column
     FROM rowship.get_key_sequences(tables, omits_ranged => true) JOIN pg_attribute ON attrelid = relation AND attname = column_name

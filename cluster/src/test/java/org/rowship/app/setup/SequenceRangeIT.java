@@ -324,7 +324,8 @@ final class SequenceRangeIT {
         CREATE TABLE revinfo (rev int PRIMARY KEY)""");
     cluster
         .runCommand("table", "add", "carrier", "--assume-current")
-        .assertFailure("hibernate_sequence may feed public.carrier.id");
+        .assertFailure("hibernate_sequence may feed public.carrier.id")
+        .assertFailure("for table add, run either statement in a migration");
     applyMigration("COMMENT ON SEQUENCE hibernate_sequence IS 'rowship: local'");
     cluster.runCommand("table", "add", "carrier", "--assume-current").assertSuccess();
     cluster.waitUntilConverged();
