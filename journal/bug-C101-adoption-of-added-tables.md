@@ -13,4 +13,4 @@ the migrations that create them. Trying the scripts: `join` is a superuser.
 **Test.** `AddedTableRowsIT`.
 
 **Limit.** `CreatedRelations` reads unquoted names of tables, indexes, views and sequences. For another existing object, `status` names the
-failing migration, and it runs once that object is dropped.
+failing migration, and it runs once that object is dropped. That stays open as C101, with the case `adoption_with_quoted_table`.

@@ -12,7 +12,7 @@
 | A compressible late edit closed a link at each reconnection | It stayed inline by its compressed size, and the reader limits the uncompressed one | It is chunked by its image size. The upgrade does the same to logged segments. A higher limit on links failed `DecoderFuzzTest`, which bounds what a frame can allocate |
 | With `quote_all_identifiers`, no change was applied | Schema version IDs hash `format_type` | The agent's sessions turn it off |
 
-**Limit.** XML inside a composite type is not checked.
+The fix of [L21](bug-L21-text-casts.md) extends the check to XML inside a composite type, which `TextFormIT` tests.
 
 **Tests.** `CollisionRecoveryIT`, `LateEditIT`.
 

@@ -12,4 +12,5 @@ timeout of 3 s, and after a failure only probes were sent.
 
 **Cost.** At an office of 0.1.0, roles that can read `rowship.schema_version` see the copy in `discarded_value`.
 
-**Open.** A migration that 0.2.0 has already lost without a copy exists nowhere, so its segments cannot be decoded.
+**Open.** A migration that 0.2.0 has already lost without a copy exists nowhere, so its segments cannot be decoded. The case
+`migration_lost_before_upgrade` shows it.

@@ -14,7 +14,7 @@ upgrade publishes the closed entries of the office's earlier resolutions. Extend
 under row security and cannot see triggers. Any role can set the variable, so the triggers log only for a resolution of the same transaction.
 
 **Limits.** Deferred triggers run after the resolution, and a bulk of automatic merges without cascades logs only its winners. An entry whose
-JSON exceeds the row size limit is not replicated.
+JSON exceeds the row size limit is not replicated. The case `resolution_with_deferred_trigger` shows the first limit, which stays open as L12.
 
 **Tests.** Five in `ResolutionIT`, from `logsTheRowsThatAnUpdateCascadeChanges` on.
 

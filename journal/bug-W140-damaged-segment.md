@@ -17,4 +17,5 @@ again. Applied changes that no intact segment has join the log start.
 **Cost.** 8 bytes for each segment and a checksum for each write and read, which were not timed. A repair closes the links once and reads
 the channel's segments.
 
-**Limits.** Cleared unapplied changes return only if another office still has them. Entries from before the upgrade have no checksum.
+**Limits.** Cleared unapplied changes return only if another office still has them (L142, case `change_behind_damaged_segment`).
+Entries from before the upgrade have no checksum (W140, case `damaged_segment_from_before_upgrade`).
