@@ -16,6 +16,7 @@ which removed valid rows, in the cascade trigger, and by reading in the search f
 **Open as W221.** PostgreSQL checks such a `timestamp` in the writing session's time zone, which a change does not carry. If that is not UTC, the row counts as an orphan.
 
 **`conflict set-aside`** compared in UTC, while the migration validates the foreign key in the head office's time zone. It removed valid rows, and left
-the office blocked. It now uses the script's zone (`MixedTypeReferenceIT.setsAsideOnlyTheTimestampWithoutAParentInTheMigrationsTimeZone`).
+the office blocked. It now uses the zone in which the script ends. The first version read only Rowship's own setting, and its tester showed that it
+removed valid rows if the script set another. By reading, that remains for a script that changes its zone again after the constraint (`MixedTypeReferenceIT.setsAsideOnlyTheTimestampWithoutAParentInTheMigrationsTimeZone`).
 
 **Cost.** Not measured.

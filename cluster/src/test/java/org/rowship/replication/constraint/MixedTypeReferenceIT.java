@@ -20,7 +20,7 @@ class MixedTypeReferenceIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "carrier: {}\ntruck: {}\nslot: {}\nvisit: {}\ncustomer: {}\nshipment: {}\nyard: {}\ntrailer: {}\ntour: {}",
+              "carrier: {}\ntruck: {}\nslot: {}\nvisit: {}\ncustomer: {}\nshipment: {}\nyard: {}\ntrailer: {}\ntour: {}\nshift: {}",
               """
               CREATE TABLE carrier (id int PRIMARY KEY, code char(8) UNIQUE);
               CREATE TABLE truck (id int PRIMARY KEY, code text REFERENCES carrier (code));
@@ -28,6 +28,7 @@ class MixedTypeReferenceIT {
               CREATE TABLE slot (starts_at timestamptz PRIMARY KEY);
               CREATE TABLE visit (id int PRIMARY KEY, starts_at timestamp REFERENCES slot);
               CREATE TABLE tour (id int PRIMARY KEY, starts_at timestamp);
+              CREATE TABLE shift (id int PRIMARY KEY, starts_at timestamp);
               CREATE TABLE customer (code varchar(8) PRIMARY KEY);
               CREATE TABLE shipment (id int PRIMARY KEY, code char(8) REFERENCES customer)
               """)
@@ -73,6 +74,19 @@ class MixedTypeReferenceIT {
     cluster.execute("depot", "INSERT INTO tour VALUES (2, '2027-02-01 08:00')");
     setAsideViolations("ALTER TABLE tour ADD FOREIGN KEY (starts_at) REFERENCES slot");
     assertEverywhere(cluster, "SELECT id FROM tour", "1");
+  }
+
+  @Test
+  void setsAsideOnlyTheTimestampWithoutAParentInTheZoneThatTheScriptSets() throws Exception {
+    cluster.execute(
+        "head",
+        "INSERT INTO slot VALUES ('2027-03-01 09:00+09'); INSERT INTO shift VALUES (1, '2027-03-01 09:00')");
+    cluster.waitUntilConverged();
+    cluster.cutLink("depot");
+    cluster.execute("depot", "INSERT INTO shift VALUES (2, '2027-03-01 01:00')");
+    setAsideViolations(
+        "SET LOCAL TIME ZONE 'Asia/Tokyo'; ALTER TABLE shift ADD FOREIGN KEY (starts_at) REFERENCES slot");
+    assertEverywhere(cluster, "SELECT id FROM shift", "1");
   }
 
   private static void setAsideViolations(String migration) throws Exception {

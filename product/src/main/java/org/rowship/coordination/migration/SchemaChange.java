@@ -5,8 +5,6 @@ import java.sql.SQLException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Database;
@@ -28,10 +26,6 @@ public record SchemaChange(
     List<TableConfig> addedTables,
     List<String> removedTables) {
   public static final int MAX_SCRIPT_BYTES = 256 << 10;
-
-  /** Matches the prefixes that {@link #withSetting} writes. */
-  private static final Pattern SETTING_PREFIXES =
-      Pattern.compile("(?:SET LOCAL (?:DateStyle|TimeZone) = E'[^'\\\\\\n]*';\\n){1,2}");
 
   /** Drops a byte order mark, and a BEGIN and COMMIT around the script, which is atomic anyway. */
   public static SchemaChange ofScript(String description, String text, @Nullable String role) {
@@ -62,14 +56,6 @@ public record SchemaChange(
   /** Makes every office read the script's times in {@code timeZone} instead of UTC. */
   SchemaChange withTimeZone(String timeZone) {
     return timeZone.matches("(Etc/)?(UTC|GMT)") ? this : withSetting("TimeZone", timeZone);
-  }
-
-  /** Sets the script's time zone and date style until the end of the transaction. */
-  void applySettings(Connection connection) throws SQLException {
-    Matcher prefixes = SETTING_PREFIXES.matcher(script);
-    if (prefixes.lookingAt()) {
-      Sql.execute(connection, prefixes.group());
-    }
   }
 
   private SchemaChange withSetting(String name, String value) {

@@ -133,9 +133,9 @@ public final class ViolatingRows {
     for (TableCopy copy : copies) {
       copy.runWithoutTriggers(() -> insertValidRows(copy));
     }
-    if (change != null) {
+    if (change != null && !change.script().isEmpty()) {
       // The script validates a timestamp that references a timestamptz in its own time zone.
-      change.applySettings(connection);
+      ScriptRunner.applyScriptTimeZone(connection);
     }
     // A removed orphan can be the parent of other rows.
     for (int keyCount = -1; keyCount < keysByTableId.size(); ) {
