@@ -9,3 +9,7 @@
 **Test.** `SetAsideIT.repeatsTheSearchForViolatingRowsAfterALockTimeout`.
 
 **Cost.** Behind a transaction that stays open, the command fails after about a minute or two instead of at once.
+
+**A second race.** One run of `MixedTypeReferenceIT` failed with "a table's definition changed": the migration that the command had unblocked committed
+during its next trial. Such a job is now repeated like one that lost a lock, and a trial starts without its earlier attempt's rejections.
+No test forces that order.

@@ -15,6 +15,7 @@ import org.rowship.coordination.migration.ViolatingRows;
 import org.rowship.core.change.Change;
 import org.rowship.platform.admin.AdminServer;
 import org.rowship.platform.database.Database;
+import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.routing.Endpoint;
@@ -102,7 +103,10 @@ public record SetAsideService(
         applier.runExclusively(job).get();
         return;
       } catch (ExecutionException e) {
-        if (!SqlStates.isLockFailure(e.getCause()) || attemptCount == MAX_ATTEMPT_COUNT) {
+        // A migration that an earlier request has unblocked can commit during the job.
+        boolean isTransient =
+            SqlStates.isLockFailure(e.getCause()) || e.getCause() instanceof RetryException;
+        if (!isTransient || attemptCount == MAX_ATTEMPT_COUNT) {
           throw new SQLException(Throwables.getRootCause(e).getMessage(), e);
         }
       }

@@ -65,6 +65,9 @@ public abstract class ApplyTrial implements LocalJob {
 
   @Override
   public void apply(ApplyTransaction transaction) throws SQLException, InterruptedException {
+    // An earlier attempt can have run under another definition of the table.
+    rejections.clear();
+    acceptedKeys.clear();
     Sql.execute(transaction.getConnection(), "SAVEPOINT trial; SET CONSTRAINTS ALL DEFERRED");
     transaction.getChecks().expectCollision();
     try {
