@@ -29,3 +29,6 @@ still reported, because omitting it could hide a real difference. The case is `d
 **The exit code.** An agent of 0.1.0 has no request that describes its schema, and `verify` has no connection to its database. So
 `verify` exits with 1 and names the remedy. `UpgradeIT` requires that, and that no row differs. The cost is that `verify` fails until
 the last such office is upgraded.
+
+**A slow link.** The tester of the search for losers in transit showed that its single request of 2 MB let the snapshot's lease expire at 128 kbit/s, so
+`verify` omitted that office. A request now has up to 2,000 IDs. Only that tester's script checks it.

@@ -28,3 +28,6 @@ Edits that the old primary commits after the move stay there.
 `max_connections`, so `wait` passes while the new primary refuses the agent. The case is `promotion_beside_running_primary`.
 A session that starts, as after a pool connection has reached another server, still accepts an old primary to which the URL leads.
 A lower timeline does not distinguish that server from a restored backup. The case is `agent_restart_on_old_primary`.
+
+**A copy on the same timeline.** The tester of the timeline check switched the URL to a restored base backup while the old server ran. The agent stays,
+and `wait` passes. Accepting an equal timeline could move the agent back and forth. The case is `switch_to_same_timeline`.

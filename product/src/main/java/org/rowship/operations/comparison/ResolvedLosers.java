@@ -3,6 +3,7 @@ package org.rowship.operations.comparison;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Longs;
 import java.sql.SQLException;
@@ -33,6 +34,9 @@ import org.rowship.storage.store.ConflictStore;
 final class ResolvedLosers {
   /** Limits the pairs of a key and a change in transit that one comparison of a table looks up. */
   private static final int MAX_CANDIDATE_COUNT = 100_000;
+
+  /** On a slow link, a larger request would delay the renewal of the snapshot's lease. */
+  private static final int MAX_REQUEST_ID_COUNT = 2000;
 
   private final SnapshotSet snapshots;
   private final int tableId;
@@ -131,13 +135,13 @@ final class ResolvedLosers {
 
   private Set<Long> findResolvedIds(Set<Long> ids) throws InterruptedException {
     Set<Long> resolvedIds = new HashSet<>();
-    snapshots
-        .callOfficesWithFormat(
-            3,
-            ComparisonProtocol.FIND_RESOLVED,
-            target -> new ConflictIds(target, List.copyOf(ids)))
-        .values()
-        .forEach(response -> resolvedIds.addAll(response.ids()));
+    for (List<Long> part : Iterables.partition(ids, MAX_REQUEST_ID_COUNT)) {
+      snapshots
+          .callOfficesWithFormat(
+              3, ComparisonProtocol.FIND_RESOLVED, target -> new ConflictIds(target, part))
+          .values()
+          .forEach(response -> resolvedIds.addAll(response.ids()));
+    }
     return resolvedIds;
   }
 
