@@ -277,6 +277,8 @@ An ID names the class: L for lost data, S for security, C for crashes and stops,
 - [T301](bug-T301-lost-set-aside-request.md): `conflict set-aside` waits for a lost request (open).
 - [T302](bug-T302-passed-unique-values.md): backlogs that pass unique values between offices are slow (open).
 - [C300](bug-C300-set-aside-lock-timeout.md): `conflict set-aside` failed at its first lock timeout.
+- [W320](bug-W320-insert-during-resolution.md): a resolution deletes a row that is inserted during the call (open).
+- [W321](bug-W321-late-token-release.md): a retired office's token release becomes a conflict (open).
 - [S300](bug-S300-links-of-replaced-authority.md): links of a replaced authority stayed open.
 - [W301](bug-W301-status-at-retired-office.md): `status` and `doctor` passed at a retired office.
 - [W302](bug-W302-local-identity-restarts.md): set-up restarted a local identity's sequence.

@@ -17,3 +17,6 @@ replaces the replay.
 **No fix was tried.** Not joining segments whose dependencies differ would slow every backlog of several origins.
 
 **Case.** `passed_unique_values`.
+
+**Probably the same cause.** In two recorded histories with restores of the head office and about 12,000 transactions, convergence took about 100 and 123 s.
+In another, writers waited 5 to 13 s without a local fault, apparently for a batch that was being split. Neither was isolated.
