@@ -21,3 +21,6 @@ The other races were not reproduced.
 passed, because the agent relies only on its own flush.
 
 **Cost.** One more log line when a slot is replaced.
+
+`MixedReleaseIT` later failed once at a load average of 100: it ran `verify` directly after an office's upgrade, and `verify` reported that the office
+had not answered. By reading, its agent had not reconnected. The test now waits for that; its assertions are unchanged.

@@ -75,6 +75,9 @@ class MixedReleaseIT {
           .endsWith("<a/>");
 
       cluster.upgradeOffice("depot");
+      // verify sends each request once, so the upgraded office must have reconnected.
+      cluster.waitUntilValue("head", "SELECT rowship.get_outdated_offices()", "{}");
+      cluster.waitUntilConverged();
       cluster.execute("head", "UPDATE item SET documents[1] = '<?xml version=\"1.0\"?><a/>'");
       cluster.runCommand("verify").assertSuccess();
       cluster.executeAsAdmin("head", damage.formatted("<a/>"));
