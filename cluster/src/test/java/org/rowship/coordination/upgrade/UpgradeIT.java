@@ -169,7 +169,7 @@ class UpgradeIT {
     waitUntilAsserted(
         () ->
             assertThat(cluster.runCommand("status", "--office", "depot-2").stdout())
-                .contains("0.3.0")
+                .contains("0.4.0")
                 .doesNotContain("rowship upgrade"));
   }
 
@@ -225,7 +225,7 @@ class UpgradeIT {
         ReleasedBuild.createBuilder(ReleasedVersion.FORMAT_1, List.of()),
         CommandResult.createRowshipBuilder());
     assertMixedNetworkWorks("depot-2", "head");
-    waitUntilReleases("depot-2", "0.1.0", "0.3.0", "0.1.0", "0.3.0");
+    waitUntilReleases("depot-2", "0.1.0", "0.4.0", "0.1.0", "0.4.0");
   }
 
   @Test
@@ -244,7 +244,7 @@ class UpgradeIT {
         CommandResult.createRowshipBuilder(),
         ReleasedBuild.createBuilder(ReleasedVersion.FORMAT_1, List.of()));
     assertMixedNetworkWorks("head", "hub-1");
-    waitUntilReleases("depot-1", "0.3.0", "0.1.0", "0.3.0", "0.3.0");
+    waitUntilReleases("depot-1", "0.4.0", "0.1.0", "0.4.0", "0.4.0");
     cluster.waitUntilValue("head", "SELECT rowship.get_outdated_offices()", "{hub-1}");
   }
 
@@ -443,7 +443,7 @@ class UpgradeIT {
     cluster.waitUntilValue(
         office,
         "SELECT release FROM rowship.office_status WHERE office = '" + office + "'",
-        "0.3.0");
+        "0.4.0");
   }
 
   private static CommandResult runUpgradeCommand(String office, String url) throws IOException {

@@ -26,7 +26,7 @@ final class ConflictWiring {
   static void startSetAside(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin) {
     office.tasks.register(
         new SetAsideService(
-                office.officeId, office.database, engine.getApplier(), engine::createTrials)
+                office.officeId, office.database, engine.getApplier(), engine::createDryRuns)
             .registerEndpoints(rpc, admin));
   }
 

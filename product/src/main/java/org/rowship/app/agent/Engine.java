@@ -29,8 +29,8 @@ import org.rowship.platform.routing.Router;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.apply.Applier;
-import org.rowship.replication.apply.ApplyTrial;
-import org.rowship.replication.apply.ChannelTrial;
+import org.rowship.replication.apply.ApplyDryRun;
+import org.rowship.replication.apply.ChannelDryRun;
 import org.rowship.replication.capture.CaptureMaintenance;
 import org.rowship.replication.capture.SegmentWriter;
 import org.rowship.replication.capture.UnloggedChanges;
@@ -225,14 +225,14 @@ final class Engine implements Replication {
   }
 
   /** Returns a search for rejected rows in each blocked channel, and in a failing snapshot. */
-  List<ApplyTrial> createTrials() {
+  List<ApplyDryRun> createDryRuns() {
     Mark mark = office.marks.get(office.officeId);
     return Stream.concat(
             apply.applier.getBlockedChannels().stream()
                 .map(
                     blocked ->
-                        new ChannelTrial(office.log, blocked.officeId(), mark, office.applied)),
-            Stream.ofNullable(snapshots.receiver.createTrial()))
+                        new ChannelDryRun(office.log, blocked.officeId(), mark, office.applied)),
+            Stream.ofNullable(snapshots.receiver.createDryRun()))
         .toList();
   }
 

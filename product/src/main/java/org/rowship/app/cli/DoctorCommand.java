@@ -5,7 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.rowship.operations.doctor.Doctor;
-import org.rowship.storage.catalog.ObstacleFinder;
+import org.rowship.storage.catalog.IncompatibilityFinder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -26,7 +26,7 @@ final class DoctorCommand extends ReportCommand {
     json.print(report, report::formatText);
     if (fixScript.isEnabled()) {
       try (Connection connection = office.open().getDatabase().connect()) {
-        fixScript.writeScript(ObstacleFinder.findObstacles(connection, List.of()));
+        fixScript.writeScript(IncompatibilityFinder.findObstacles(connection, List.of()));
       }
     }
     if (!report.healthy()) {

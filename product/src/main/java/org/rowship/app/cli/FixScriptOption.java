@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.text.TextTable;
-import org.rowship.storage.catalog.ObstacleReport;
+import org.rowship.storage.catalog.IncompatibilityReport;
 import picocli.CommandLine.Option;
 
 /** The {@code --fix-script} option of the commands that find obstacles. */
@@ -20,7 +20,7 @@ final class FixScriptOption {
     return file != null;
   }
 
-  void writeScript(ObstacleReport report) throws IOException {
+  void writeScript(IncompatibilityReport report) throws IOException {
     if (file != null) {
       Files.writeString(file, report.fixScript());
     }
@@ -31,7 +31,7 @@ final class FixScriptOption {
    *
    * @param command runs the script
    */
-  boolean reportFindings(ObstacleReport report, String command) throws IOException {
+  boolean reportFindings(IncompatibilityReport report, String command) throws IOException {
     writeScript(report);
     report.warnings().forEach(warning -> printLine("warning: " + warning));
     report.obstacles().forEach(obstacle -> printLine(obstacle.message()));

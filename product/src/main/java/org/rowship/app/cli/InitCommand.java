@@ -11,8 +11,8 @@ import org.rowship.app.setup.ServerPreparation;
 import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.operations.server.ServerTuning.SettingChange;
 import org.rowship.platform.config.NetworkConfig;
-import org.rowship.storage.catalog.ObstacleReport;
-import org.rowship.storage.catalog.ObstacleReport.Obstacle;
+import org.rowship.storage.catalog.IncompatibilityReport;
+import org.rowship.storage.catalog.IncompatibilityReport.SchemaIncompatibility;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,7 +41,7 @@ final class InitCommand implements Callable<Integer> {
 
   record Report(
       boolean created,
-      List<Obstacle> obstacles,
+      List<SchemaIncompatibility> obstacles,
       List<String> warnings,
       List<SettingChange> settings) {}
 
@@ -52,10 +52,14 @@ final class InitCommand implements Callable<Integer> {
     PrintStream output = json.getProgressStream();
     OfficeSetup office = setup.createSetup(network, network.topology().getHead(), output);
     ServerPreparation server = new ServerPreparation(office.getDatabase(), output);
-    ObstacleReport findings =
-        office.createInstaller().findObstacles(network.tables()).addObstacles(server.findErrors());
+    IncompatibilityReport findings =
+        office
+            .createInstaller()
+            .findObstacles(network.tables())
+            .addIncompatibilitys(server.findErrors());
     if (findings.obstacles().isEmpty() && dryRun.isEnabled()) {
-      findings = findings.addObstacles(office.createInstaller().findRowObstacles(network.tables()));
+      findings =
+          findings.addIncompatibilitys(office.createInstaller().findRowObstacles(network.tables()));
     }
     boolean creates = findings.obstacles().isEmpty() && !dryRun.isEnabled();
     Report report =

@@ -11,8 +11,8 @@ import org.rowship.operations.convergence.Convergence;
 import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.TableConfig;
-import org.rowship.storage.catalog.ObstacleFinder;
-import org.rowship.storage.catalog.ObstacleReport;
+import org.rowship.storage.catalog.IncompatibilityFinder;
+import org.rowship.storage.catalog.IncompatibilityReport;
 import org.rowship.storage.catalog.StoredFormat;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,7 +38,7 @@ final class MigrationOptions {
       throws IOException, SQLException {
     try (Connection connection = office.open().getDatabase().connect()) {
       StoredFormat.requireCurrent(connection);
-      ObstacleReport report = ObstacleFinder.findAddedObstacles(connection, tables);
+      IncompatibilityReport report = IncompatibilityFinder.findAddedObstacles(connection, tables);
       boolean canAdd = fixScript.reportFindings(report, "rowship schema apply");
       if (!canAdd) {
         json.print(report, () -> "Nothing was changed.");

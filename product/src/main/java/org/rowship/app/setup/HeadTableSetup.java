@@ -9,7 +9,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
-import org.rowship.storage.catalog.ObstacleFinder;
+import org.rowship.storage.catalog.IncompatibilityFinder;
 import org.rowship.storage.catalog.TokenResumption;
 import org.rowship.storage.log.VersionVectorStore;
 
@@ -22,7 +22,7 @@ public record HeadTableSetup(NetworkConfig network) implements Installer.TableSe
 
   @Override
   public void enableTables(Connection connection, ChangeId seed) throws SQLException {
-    ObstacleFinder.findObstacles(connection, network.tables()).requireNoObstacles();
+    IncompatibilityFinder.findObstacles(connection, network.tables()).requireNoObstacles();
     ExistingTables.enableTables(connection, network.tables(), seed);
     Sql.execute(connection, "UPDATE rowship.local_state SET has_rows = true");
     TokenResumption.resumeTokens(connection);

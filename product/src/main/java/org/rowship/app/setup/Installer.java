@@ -18,9 +18,9 @@ import org.rowship.replication.capture.ReplicationSlot;
 import org.rowship.storage.catalog.AgentRole;
 import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.DefaultPrivileges;
+import org.rowship.storage.catalog.IncompatibilityFinder;
+import org.rowship.storage.catalog.IncompatibilityReport;
 import org.rowship.storage.catalog.LocalState;
-import org.rowship.storage.catalog.ObstacleFinder;
-import org.rowship.storage.catalog.ObstacleReport;
 import org.rowship.storage.catalog.SchemaScripts;
 import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.store.OutboxStore;
@@ -77,10 +77,10 @@ public record Installer(
   }
 
   /** Checks {@code tables} in a transaction that is rolled back. */
-  public ObstacleReport findObstacles(List<TableConfig> tables) throws SQLException {
+  public IncompatibilityReport findObstacles(List<TableConfig> tables) throws SQLException {
     try (Connection connection = database.connect()) {
       createSchema(connection);
-      ObstacleReport report = ObstacleFinder.findObstacles(connection, tables);
+      IncompatibilityReport report = IncompatibilityFinder.findObstacles(connection, tables);
       connection.rollback();
       return report;
     }

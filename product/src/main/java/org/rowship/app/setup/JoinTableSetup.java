@@ -14,7 +14,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.replication.snapshot.FirstCopyGuard;
 import org.rowship.storage.catalog.CascadeTriggers;
 import org.rowship.storage.catalog.CatalogReader;
-import org.rowship.storage.catalog.ObstacleFinder;
+import org.rowship.storage.catalog.IncompatibilityFinder;
 import org.rowship.storage.catalog.SchemaDescription;
 import org.rowship.storage.catalog.SerialColumns;
 import org.rowship.storage.catalog.Table;
@@ -77,7 +77,7 @@ public record JoinTableSetup(
   @Override
   public void enableTables(Connection connection, ChangeId seed) throws SQLException {
     CascadeTriggers.replaceOutdatedTriggers(connection);
-    ObstacleFinder.findJoinObstacles(connection, existingTables).requireNoObstacles();
+    IncompatibilityFinder.findJoinObstacles(connection, existingTables).requireNoObstacles();
     if (template == null) {
       ExistingTables.enableTables(connection, existingTables, seed);
     } else {

@@ -164,7 +164,7 @@ final class AddedColumns {
 
   /** Omits the expressions of CHECK constraints, whose literals are part of no default. */
   private static String removeChecks(String statement) {
-    Tokens tokens = new Tokens(statement);
+    SqlTokens tokens = new SqlTokens(statement);
     StringBuilder remainder = new StringBuilder(statement);
     for (int index = tokens.size() - 1; index >= 0; index--) {
       if (tokens.matches(index, "check", "(")) {

@@ -49,7 +49,7 @@ final class AttachedIdentities {
   }
 
   private static String findTableName(String statement) {
-    Tokens tokens = new Tokens(statement);
+    SqlTokens tokens = new SqlTokens(statement);
     int start = tokens.findUnnested(0, "attach") + 2;
     return tokens.slice(start, tokens.findUnnested(start, "for|default")).getText();
   }

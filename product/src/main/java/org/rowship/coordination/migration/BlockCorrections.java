@@ -31,7 +31,7 @@ final class BlockCorrections {
     if (targetsByCorrection.isEmpty()) {
       return statement;
     }
-    Tokens tokens = new Tokens(statement);
+    SqlTokens tokens = new SqlTokens(statement);
     int bodyIndex = tokens.matches(1, "language") ? 3 : 1;
     if (!tokens.matches(0, "do") || !tokens.isLiteral(bodyIndex)) {
       return statement;
@@ -45,7 +45,7 @@ final class BlockCorrections {
   }
 
   private String rewriteBody(String body) {
-    Tokens tokens = new Tokens(body);
+    SqlTokens tokens = new SqlTokens(body);
     StringBuilder rewritten = new StringBuilder(body);
     for (int index = tokens.size() - 1; index > 0; index--) {
       if (tokens.matches(

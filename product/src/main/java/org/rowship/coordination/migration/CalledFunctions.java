@@ -73,7 +73,7 @@ final class CalledFunctions {
     List<String> validProbes = new ArrayList<>();
     String prefix = "";
     String suffix = "";
-    for (var probe : FunctionProbes.listProbes(new Tokens(function.body().source()))) {
+    for (var probe : FunctionProbes.listProbes(new SqlTokens(function.body().source()))) {
       String ends = probe.kind() == FunctionProbes.Kind.DECLARATION ? suffix + "END;" : suffix;
       String code = prefix + probe.code();
       if (runProbe(function, code + ends) == null) {

@@ -42,7 +42,7 @@ final class CodeAccesses {
   }
 
   CodeAccesses(String code) {
-    addCode(new Tokens(code));
+    addCode(new SqlTokens(code));
   }
 
   Set<Relation> getReads() {
@@ -68,24 +68,24 @@ final class CodeAccesses {
     return hasComputedSql;
   }
 
-  private void addCode(Tokens code) {
+  private void addCode(SqlTokens code) {
     boolean executesVariable = false;
-    for (Tokens statement : code.splitStatements()) {
+    for (SqlTokens statement : code.splitStatements()) {
       executesVariable |= addStatement(statement);
     }
     for (int index = 0; executesVariable && index < code.size(); index++) {
       if (code.isLiteral(index) && code.matches(skipBackFormat(code, index), "=|default")) {
-        addCode(new Tokens(code.getValue(index)));
+        addCode(new SqlTokens(code.getValue(index)));
       }
     }
   }
 
-  private static int skipBackFormat(Tokens code, int literalIndex) {
+  private static int skipBackFormat(SqlTokens code, int literalIndex) {
     return literalIndex - (code.matches(literalIndex - 2, "format", "(") ? 3 : 1);
   }
 
   /** Returns whether the statement executes a string that does not start with a literal. */
-  private boolean addStatement(Tokens statement) {
+  private boolean addStatement(SqlTokens statement) {
     for (int index = 0; index < statement.size(); index++) {
       boolean isStart = index == 0 || statement.matches(index - 1, "begin|then|else|loop");
       if (isStart && statement.matches(index, DDL_KEYWORD) && statement.isName(index + 1)) {
@@ -106,10 +106,10 @@ final class CodeAccesses {
   }
 
   private void addLiteral(String literal) {
-    addCode(new Tokens(literal));
+    addCode(new SqlTokens(literal));
   }
 
-  private void addDdl(Tokens statement, int start) {
+  private void addDdl(SqlTokens statement, int start) {
     int kindIndex = start + 1;
     while (statement.matches(kindIndex, "global|local|temp|temporary|unlogged|unique")) {
       kindIndex++;
@@ -127,7 +127,7 @@ final class CodeAccesses {
     addQuery(statement.slice(0, start));
   }
 
-  private void addDdlTargets(Tokens statement, int kindIndex) {
+  private void addDdlTargets(SqlTokens statement, int kindIndex) {
     if (!statement.matches(kindIndex, "table|index")
         || statement.matches(kindIndex - 1, "reindex")) {
       ddlTargets.add(new Relation(null, ""));
@@ -140,15 +140,15 @@ final class CodeAccesses {
     }
   }
 
-  private boolean addDynamicSql(Tokens arguments) {
-    Tokens expression = arguments.slice(0, arguments.findUnnested(0, "into|using|loop"));
+  private boolean addDynamicSql(SqlTokens arguments) {
+    SqlTokens expression = arguments.slice(0, arguments.findUnnested(0, "into|using|loop"));
     int literalIndex = expression.matches(0, "format", "(") ? 2 : 0;
     if (!expression.isLiteral(literalIndex)) {
       hasComputedSql = true;
       return true;
     }
     // The percent sign stands for what lies between the literals, as it does in a format string.
-    Tokens code = new Tokens(String.join(" % ", expression.listLiterals()));
+    SqlTokens code = new SqlTokens(String.join(" % ", expression.listLiterals()));
     boolean hasQuery = code.findUnnested(code.findUnnested(0, "table"), "as") < code.size();
     hasComputedSql |=
         expression.size() > 1 && (hasQuery || !code.matches(0, DDL_KEYWORD + "|comment"));
@@ -156,7 +156,7 @@ final class CodeAccesses {
     return false;
   }
 
-  private void addQuery(Tokens query) {
+  private void addQuery(SqlTokens query) {
     Map<Relation, Range<Integer>> commonTableScopes = new HashMap<>();
     Deque<Clause> outerClauses = new ArrayDeque<>();
     Clause clause = Clause.QUERY;
@@ -200,13 +200,13 @@ final class CodeAccesses {
   }
 
   /** Returns the tokens in which the common table at {@code nameIndex} hides a relation. */
-  private static Range<Integer> findScope(Tokens query, int nameIndex, boolean isRecursive) {
+  private static Range<Integer> findScope(SqlTokens query, int nameIndex, boolean isRecursive) {
     int bodyIndex = query.findUnnested(query.findUnnested(nameIndex, "as"), "(");
     int start = isRecursive ? nameIndex : Math.min(query.skipParentheses(bodyIndex), query.size());
     return Range.closed(start, query.findUnnested(start, ")"));
   }
 
-  private static boolean startsFromList(Tokens query, int index) {
+  private static boolean startsFromList(SqlTokens query, int index) {
     return query.matches(index, "from")
         ? !query.matches(index - 2, "is|not", "distinct")
         : query.matches(index, "using")
@@ -214,7 +214,7 @@ final class CodeAccesses {
             && query.findUnnested(0, "execute|raise") > index;
   }
 
-  private void addWrite(Tokens query, int index) {
+  private void addWrite(SqlTokens query, int index) {
     if (query.matches(index, "insert", "into")) {
       addWrite(query, index + 2, INSERT);
     } else if (query.matches(index, "merge", "into")) {
@@ -230,7 +230,7 @@ final class CodeAccesses {
     }
   }
 
-  private void addWrite(Tokens query, int index, int eventMask) {
+  private void addWrite(SqlTokens query, int index, int eventMask) {
     if (query.matches(index, "table|only")) {
       addWrite(query, index + 1, eventMask);
     } else {
@@ -238,11 +238,11 @@ final class CodeAccesses {
     }
   }
 
-  private static int skipSchema(Tokens query, int index) {
+  private static int skipSchema(SqlTokens query, int index) {
     return query.matches(index + 1, ".") ? skipSchema(query, index + 2) : index;
   }
 
-  private static Relation readRelation(Tokens query, int index) {
+  private static Relation readRelation(SqlTokens query, int index) {
     int nameIndex = skipSchema(query, index);
     return new Relation(
         nameIndex == index ? null : query.getValue(nameIndex - 2),

@@ -24,10 +24,10 @@ final class FunctionProbes {
 
   private FunctionProbes() {}
 
-  static List<Probe> listProbes(Tokens body) {
+  static List<Probe> listProbes(SqlTokens body) {
     FunctionProbes parser = new FunctionProbes();
-    for (Tokens statement : body.splitStatements()) {
-      for (Tokens rest = statement; rest.size() > 0; ) {
+    for (SqlTokens statement : body.splitStatements()) {
+      for (SqlTokens rest = statement; rest.size() > 0; ) {
         rest = rest.skip(parser.addProbe(rest));
       }
     }
@@ -35,7 +35,7 @@ final class FunctionProbes {
   }
 
   /** Returns the number of tokens that it has consumed at the start of {@code code}. */
-  private int addProbe(Tokens code) {
+  private int addProbe(SqlTokens code) {
     if (code.matches(0, "<", "<")) {
       return code.findUnnested(0, ">") + 2;
     } else if (code.matches(0, "#")) {
@@ -65,7 +65,7 @@ final class FunctionProbes {
     return code.size();
   }
 
-  private void addLoop(String variable, Tokens source) {
+  private void addLoop(String variable, SqlTokens source) {
     if (source.matches(0, "select|with|table|(")) {
       addQuery(source.getText(), variable);
     } else if (source.matches(0, "execute")) {
@@ -75,7 +75,7 @@ final class FunctionProbes {
     }
   }
 
-  private void addStatement(Tokens code) {
+  private void addStatement(SqlTokens code) {
     int intoIndex = code.findUnnested(0, "into");
     int targetIndex = intoIndex + (code.matches(intoIndex + 1, "strict") ? 2 : 1);
     int end = targetIndex + 1;

@@ -14,10 +14,10 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.Deadline;
 import org.rowship.storage.catalog.DdlGuard;
+import org.rowship.storage.catalog.IncompatibilityFinder;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.LockBackoff;
 import org.rowship.storage.catalog.MigrationProgress;
-import org.rowship.storage.catalog.ObstacleFinder;
 import org.rowship.storage.catalog.StoredFormat;
 import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
@@ -97,14 +97,14 @@ public final class MigrationIssuer {
         change.addedTables().isEmpty() && !change.script().matches("(?is).*\\bEXECUTE\\b.*");
     List<Integer> tableIds =
         namesItsTables ? AlteredTables.predictIds(connection, change.script()) : null;
-    List<String> earlierObstacles = ObstacleFinder.findColumnObstacles(connection, tableIds);
+    List<String> earlierObstacles = IncompatibilityFinder.findColumnObstacles(connection, tableIds);
     MigrationTransaction.Effect effect =
         transaction.issueChange(change, version, id, options.allowsConstraints());
     for (Table table : transaction.finishChange()) {
       TableInstaller.checkValidated(connection, table.name());
     }
     List<String> obstacles =
-        new ArrayList<>(ObstacleFinder.findColumnObstacles(connection, tableIds));
+        new ArrayList<>(IncompatibilityFinder.findColumnObstacles(connection, tableIds));
     // Counts are compared, because a rename changes the message of an earlier obstacle.
     if (obstacles.size() > earlierObstacles.size()) {
       obstacles.removeAll(earlierObstacles);

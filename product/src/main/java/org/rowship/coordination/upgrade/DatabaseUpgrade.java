@@ -29,7 +29,7 @@ import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.store.SurplusTombstones;
 
 /**
- * Converts a database of format 1 or 2 while applications write. One transaction replaces the
+ * Converts a database of an earlier format while applications write. One transaction replaces the
  * shared objects, one for each table replaces its triggers, and the last drops what the old
  * triggers used. The table {@code rowship.pending_upgrade} exists in between, so an interrupted
  * upgrade continues.
@@ -42,11 +42,13 @@ import org.rowship.storage.store.SurplusTombstones;
  *   <li>{@code routines}: in each installation and upgrade, so they must be repeatable.
  *   <li>{@code superuser}: in each installation and {@code rowship upgrade}. The first line states
  *       what is missing without the script.
- *   <li>{@code upgrade/format3/before} and {@code upgrade/format3/after}: in each upgrade, before
+ *   <li>{@code upgrade/format4/before} and {@code upgrade/format4/after}: in each upgrade, before
  *       the routines are replaced and after the tables have their new triggers. The old triggers
  *       must work in between.
- *   <li>{@code upgrade/format3/commands}: queries, before {@code after}. Each returns the commands
+ *   <li>{@code upgrade/format4/commands}: queries, before {@code after}. Each returns the commands
  *       that are still needed, and each command locks one object in its own transaction.
+ *   <li>{@code upgrade/format3}: ahead of the same directories of format 4, in a database of format
+ *       1 or 2.
  *   <li>{@code upgrade/before} and {@code upgrade/after}: ahead of those, in a database of format
  *       1.
  * </ul>
@@ -99,7 +101,7 @@ public final class DatabaseUpgrade {
     Sql.execute(connection, "SET session_replication_role = replica");
     if (StoredFormat.readVersion(connection) < FormatVersion.CURRENT) {
       runTransaction(MAX_TABLE_LOCK_TIMEOUT, this::upgradeOutbox);
-      if (StoredFormat.readVersion(connection) == 2) {
+      if (StoredFormat.readVersion(connection) >= 2) {
         upgradeSideTables();
       }
       runTransaction(MAX_TABLE_LOCK_TIMEOUT, this::upgradeSharedObjects);
@@ -112,13 +114,20 @@ public final class DatabaseUpgrade {
     }
     runTransaction(
         LockBackoff.DEADLOCK_SAFE_TIMEOUT, () -> SurplusTombstones.deleteTombstones(connection));
-    for (String script : ScriptDirectory.listScripts("upgrade/format3/commands")) {
-      for (String command : Sql.queryStrings(connection, Sql.readScript(script))) {
-        runTransaction(MAX_TABLE_LOCK_TIMEOUT, () -> Sql.execute(connection, command));
-      }
-    }
+    runCommands("upgrade/format3/commands");
+    runCommands("upgrade/format4/commands");
     runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::finishUpgrade);
     reportProgress("is complete");
+  }
+
+  private void runCommands(String directory) throws SQLException, InterruptedException {
+    for (String script : ScriptDirectory.listScripts(directory)) {
+      if (!SchemaScripts.hasRun(connection, script)) {
+        for (String command : Sql.queryStrings(connection, Sql.readScript(script))) {
+          runTransaction(MAX_TABLE_LOCK_TIMEOUT, () -> Sql.execute(connection, command));
+        }
+      }
+    }
   }
 
   /**
@@ -131,9 +140,7 @@ public final class DatabaseUpgrade {
     }
   }
 
-  /**
-   * Each script locks one table, which writers may hold. An agent of format 2 can use the result.
-   */
+  /** Each script locks one table, which writers may hold. An earlier agent can use the result. */
   private void upgradeSideTables() throws SQLException, InterruptedException {
     for (String script : ScriptDirectory.listScripts(SchemaScripts.TABLES)) {
       runTransaction(
@@ -151,6 +158,11 @@ public final class DatabaseUpgrade {
             ? "LOCK TABLE rowship.tombstone IN SHARE ROW EXCLUSIVE MODE"
             : "ALTER VIEW rowship.conflict RESET (check_option)");
     new LockBackoff(LockBackoff.DEADLOCK_SAFE_TIMEOUT).limitLockWaits(connection);
+    if (StoredFormat.readVersion(connection) == 3
+        && !Sql.hasRelation(connection, "rowship.pending_upgrade")) {
+      // An installation of format 3 has their result without a record of them.
+      SchemaScripts.recordScripts(connection, "upgrade/format3");
+    }
     Sql.execute(connection, Sql.readScript("upgrade/pending_tables.sql"));
     if (StoredFormat.readVersion(connection) == 1) {
       Sql.execute(connection, Sql.readScript("upgrade/baseline.sql"));
@@ -161,6 +173,7 @@ public final class DatabaseUpgrade {
         connection, "UPDATE rowship.local_state SET format_version = ?", FormatVersion.CURRENT);
     SchemaScripts.runNewScripts(connection, SchemaScripts.TABLES, officeId);
     SchemaScripts.runNewScripts(connection, "upgrade/format3/before", officeId);
+    SchemaScripts.runNewScripts(connection, "upgrade/format4/before", officeId);
     SchemaScripts.replaceRoutines(connection, officeId);
   }
 
@@ -204,6 +217,7 @@ public final class DatabaseUpgrade {
       }
     }
     SchemaScripts.runNewScripts(connection, "upgrade/format3/after", officeId);
+    SchemaScripts.runNewScripts(connection, "upgrade/format4/after", officeId);
     InvalidTokenKeys.deleteTokens(connection, CatalogReader.readCatalog(connection));
     InlineLateEdits.storeInChunks(connection, officeId);
     Sql.execute(connection, "DROP TABLE rowship.pending_upgrade");

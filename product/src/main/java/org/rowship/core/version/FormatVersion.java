@@ -6,9 +6,9 @@ package org.rowship.core.version;
  * never with {@link #CURRENT}.
  */
 public final class FormatVersion {
-  public static final int CURRENT = 3;
+  public static final int CURRENT = 4;
 
-  public static final String RELEASE = "0.3.0";
+  public static final String RELEASE = "0.4.0";
 
   /** The oldest version that this release upgrades, and with which it replicates. */
   public static final int OLDEST = 1;

@@ -21,9 +21,9 @@ import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.replication.apply.Applier;
+import org.rowship.replication.apply.ApplyDryRun;
+import org.rowship.replication.apply.ApplyDryRun.Rejection;
 import org.rowship.replication.apply.ApplyJob;
-import org.rowship.replication.apply.ApplyTrial;
-import org.rowship.replication.apply.ApplyTrial.Rejection;
 import org.rowship.replication.apply.SetAsideJob;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TableReader;
@@ -32,7 +32,7 @@ import org.rowship.storage.store.SetAsideMarkers;
 
 /** Moves the rows that block a channel, a snapshot or the next migration to the conflict log. */
 public record SetAsideService(
-    int officeId, Database database, Applier applier, Supplier<List<ApplyTrial>> trials) {
+    int officeId, Database database, Applier applier, Supplier<List<ApplyDryRun>> dryRuns) {
   public static final Endpoint<Request, Result> ENDPOINT =
       new Endpoint<>("conflict/set-aside", Request.class, Result.class);
   public static final Duration TIMEOUT = Duration.ofMinutes(30);
@@ -71,9 +71,9 @@ public record SetAsideService(
                       new Rejection(row, "violates a constraint of the next migration")));
     }
     int storedCount = rejections.size();
-    for (ApplyTrial trial : trials.get()) {
-      runJob(trial);
-      rejections.addAll(trial.getRejections());
+    for (ApplyDryRun dryRun : dryRuns.get()) {
+      runJob(dryRun);
+      rejections.addAll(dryRun.getRejections());
     }
     if (!dryRun && !rejections.isEmpty()) {
       List<Change> rejected = new ArrayList<>(Lists.transform(rejections, Rejection::change));

@@ -10,8 +10,8 @@ import org.rowship.operations.server.HostResources;
 import org.rowship.operations.server.ServerTuning;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.AgentRole;
-import org.rowship.storage.catalog.ObstacleFinder;
-import org.rowship.storage.catalog.ObstacleReport;
+import org.rowship.storage.catalog.IncompatibilityFinder;
+import org.rowship.storage.catalog.IncompatibilityReport;
 import org.rowship.storage.catalog.StoredFormat;
 
 /** Repeats the checks of set-up at an office that exists. */
@@ -97,9 +97,9 @@ final class SetupChecks {
   }
 
   private static List<Check> checkObstacles(Connection connection) throws SQLException {
-    ObstacleReport report = ObstacleFinder.findObstacles(connection, List.of());
+    IncompatibilityReport report = IncompatibilityFinder.findObstacles(connection, List.of());
     List<Check> checks = new ArrayList<>();
-    for (ObstacleReport.Obstacle obstacle : report.obstacles()) {
+    for (IncompatibilityReport.SchemaIncompatibility obstacle : report.obstacles()) {
       checks.add(
           Check.require(
               "obstacle",

@@ -15,9 +15,9 @@ import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.RetryDelay;
 import org.rowship.platform.text.Units;
+import org.rowship.replication.apply.ApplyDryRun;
 import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.apply.ApplyTransaction;
-import org.rowship.replication.apply.ApplyTrial;
 import org.rowship.replication.constraint.ShadowConstraints;
 import org.rowship.replication.exchange.DiskSpace;
 import org.rowship.replication.exchange.ExchangeRefusedException;
@@ -95,9 +95,9 @@ final class SnapshotMerger implements SnapshotTarget.RunningMerge {
   }
 
   @Override
-  public @Nullable ApplyTrial createTrial() {
+  public @Nullable ApplyDryRun createDryRun() {
     return hasRejectedRow
-        ? new SnapshotTrial(
+        ? new SnapshotDryRun(
             connection -> createReader(connection, Duration.ZERO), context.applied().get())
         : null;
   }

@@ -12,7 +12,7 @@ import org.rowship.core.segment.SnapshotHeader;
 import org.rowship.core.shipping.TransferProgress;
 import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
-import org.rowship.replication.apply.ApplyTrial;
+import org.rowship.replication.apply.ApplyDryRun;
 import org.rowship.storage.log.AppliedVersionVector;
 import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.log.SegmentLog;
@@ -199,8 +199,8 @@ public final class SnapshotReceiver {
             VersionVector::union);
   }
 
-  public synchronized @Nullable ApplyTrial createTrial() {
-    return merger == null ? null : merger.createTrial();
+  public synchronized @Nullable ApplyDryRun createDryRun() {
+    return merger == null ? null : merger.createDryRun();
   }
 
   /** Returns why the merge keeps failing, if it does. */

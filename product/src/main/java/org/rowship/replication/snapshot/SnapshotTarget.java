@@ -4,7 +4,7 @@ import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.shipping.Message;
 import org.rowship.core.shipping.TransferProgress;
-import org.rowship.replication.apply.ApplyTrial;
+import org.rowship.replication.apply.ApplyDryRun;
 import org.rowship.storage.log.ChannelStatus;
 
 /** The database into which a {@link SnapshotReceiver} merges snapshots. Thread-safe. */
@@ -17,7 +17,7 @@ public interface SnapshotTarget {
     @Nullable ChannelStatus getFailure();
 
     /** Returns a search for the rejected rows, or null unless a row has made the merge fail. */
-    default @Nullable ApplyTrial createTrial() {
+    default @Nullable ApplyDryRun createDryRun() {
       return null;
     }
   }

@@ -87,7 +87,12 @@ public final class SchemaScripts {
   }
 
   public static void recordSuperuserScripts(Connection connection) throws SQLException {
-    for (String name : ScriptDirectory.listScripts(SUPERUSER)) {
+    recordScripts(connection, SUPERUSER);
+  }
+
+  /** Records the scripts in {@code directory} and its subdirectories without running them. */
+  public static void recordScripts(Connection connection, String directory) throws SQLException {
+    for (String name : ScriptDirectory.listScripts(directory)) {
       recordScript(connection, name);
     }
   }
@@ -140,7 +145,7 @@ public final class SchemaScripts {
         });
   }
 
-  private static boolean hasRun(Connection connection, String name) throws SQLException {
+  public static boolean hasRun(Connection connection, String name) throws SQLException {
     return Sql.hasRelation(connection, "rowship.installed_script")
         && Sql.queryBoolean(
             connection,

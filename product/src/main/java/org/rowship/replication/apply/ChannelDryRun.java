@@ -15,8 +15,10 @@ import org.rowship.storage.log.LogEntry;
 import org.rowship.storage.log.SegmentLog;
 
 /** Tries the next segments of a blocked channel. */
-public final class ChannelTrial extends ApplyTrial {
-  /** The trial ends after the segment that reaches either limit, because it pauses all channels. */
+public final class ChannelDryRun extends ApplyDryRun {
+  /**
+   * The dry run ends after the segment that reaches either limit, because it pauses all channels.
+   */
   private static final int MAX_CHANGE_COUNT = 50_000;
 
   private static final int MAX_SEGMENT_COUNT = 1000;
@@ -27,7 +29,7 @@ public final class ChannelTrial extends ApplyTrial {
   private final AppliedVersionVector applied;
 
   /** {@code mark} is at or before the channel's first unapplied segment. */
-  public ChannelTrial(SegmentLog log, int channel, Mark mark, AppliedVersionVector applied) {
+  public ChannelDryRun(SegmentLog log, int channel, Mark mark, AppliedVersionVector applied) {
     this.log = log;
     this.channel = channel;
     this.mark = mark;

@@ -19,7 +19,7 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 
 /** Finds the changes that this office's tables reject, by applying them and rolling back. */
-public abstract class ApplyTrial implements LocalJob {
+public abstract class ApplyDryRun implements LocalJob {
 
   /** Failures of the server, of locks, privileges or a schema version say nothing about a row. */
   private static final Pattern UNRELATED_STATES =
@@ -68,24 +68,24 @@ public abstract class ApplyTrial implements LocalJob {
     // An earlier attempt can have run under another definition of the table.
     rejections.clear();
     acceptedKeys.clear();
-    Sql.execute(transaction.getConnection(), "SAVEPOINT trial; SET CONSTRAINTS ALL DEFERRED");
+    Sql.execute(transaction.getConnection(), "SAVEPOINT dry_run; SET CONSTRAINTS ALL DEFERRED");
     transaction.getChecks().expectCollision();
     try {
       tryAllChanges(transaction);
     } catch (SQLException e) {
-      // The trial ends before changes that need a migration that has not run here.
+      // The dry run ends before changes that need a migration that has not run here.
       if (!SqlStates.hasState(e, SqlStates.UNDEFINED_OBJECT)) {
         throw e;
       }
     }
-    Sql.execute(transaction.getConnection(), "ROLLBACK TO trial");
+    Sql.execute(transaction.getConnection(), "ROLLBACK TO dry_run");
   }
 
   /** Passes the unapplied changes to {@link #tryChanges}. */
   protected abstract void tryAllChanges(ApplyTransaction transaction)
       throws SQLException, InterruptedException;
 
-  /** Leaves later rejections of {@code keys} to a trial after their acceptable changes. */
+  /** Leaves later rejections of {@code keys} to a dry run after their acceptable changes. */
   protected void acceptKeys(Set<RowKey> keys) {
     acceptedKeys.addAll(Sets.difference(keys, rejections.keySet()));
   }

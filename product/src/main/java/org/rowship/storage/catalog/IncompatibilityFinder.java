@@ -13,45 +13,46 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.text.TextTable;
-import org.rowship.storage.catalog.ObstacleReport.Obstacle;
+import org.rowship.storage.catalog.IncompatibilityReport.SchemaIncompatibility;
 
 /** Checks a set of tables without changing or locking them, and orders the fixes into a script. */
-public final class ObstacleFinder {
+public final class IncompatibilityFinder {
   private final Connection connection;
   private final Set<String> tableNames = new LinkedHashSet<>();
-  private final List<Obstacle> obstacles = new ArrayList<>();
+  private final List<SchemaIncompatibility> obstacles = new ArrayList<>();
 
   /** Two tables can report the same fix. */
   private final Set<String> scriptParts = new LinkedHashSet<>();
 
   private record DependentObject(String dropStatement, String createScript) {}
 
-  private ObstacleFinder(Connection connection, List<TableConfig> addedTables) throws SQLException {
+  private IncompatibilityFinder(Connection connection, List<TableConfig> addedTables)
+      throws SQLException {
     this.connection = connection;
     resolveNames(addedTables);
   }
 
   /** Checks the tables that are replicated, together with {@code addedTables}. */
-  public static ObstacleReport findObstacles(Connection connection, List<TableConfig> addedTables)
-      throws SQLException {
-    ObstacleFinder finder = new ObstacleFinder(connection, addedTables);
+  public static IncompatibilityReport findObstacles(
+      Connection connection, List<TableConfig> addedTables) throws SQLException {
+    IncompatibilityFinder finder = new IncompatibilityFinder(connection, addedTables);
     return finder.createReport(finder.tableNames, true);
   }
 
   /** Returns only the findings that {@code addedTables} add. */
-  public static ObstacleReport findAddedObstacles(
+  public static IncompatibilityReport findAddedObstacles(
       Connection connection, List<TableConfig> addedTables) throws SQLException {
-    ObstacleFinder before = new ObstacleFinder(connection, List.of());
-    ObstacleFinder after = new ObstacleFinder(connection, addedTables);
+    IncompatibilityFinder before = new IncompatibilityFinder(connection, List.of());
+    IncompatibilityFinder after = new IncompatibilityFinder(connection, addedTables);
     return after
         .createReport(Sets.difference(after.tableNames, before.tableNames), true)
         .subtract(before.createReport(Set.of(), true));
   }
 
   /** Omits the unsafe columns and sequences that an upgraded network already has at each office. */
-  public static ObstacleReport findJoinObstacles(Connection connection, List<TableConfig> tables)
-      throws SQLException {
-    ObstacleFinder finder = new ObstacleFinder(connection, tables);
+  public static IncompatibilityReport findJoinObstacles(
+      Connection connection, List<TableConfig> tables) throws SQLException {
+    IncompatibilityFinder finder = new IncompatibilityFinder(connection, tables);
     return finder.createReport(finder.tableNames, false);
   }
 
@@ -85,16 +86,16 @@ public final class ObstacleFinder {
       try {
         tableNames.add(TableInstaller.resolveName(connection, table.name()));
       } catch (IllegalArgumentException e) {
-        addObstacle(new Obstacle(String.valueOf(e.getMessage()), null));
+        addIncompatibility(new SchemaIncompatibility(String.valueOf(e.getMessage()), null));
       }
     }
   }
 
   /** The checks of a single table run only for {@code checkedNames}. */
-  private ObstacleReport createReport(Set<String> checkedNames, boolean areTablesNew)
+  private IncompatibilityReport createReport(Set<String> checkedNames, boolean areTablesNew)
       throws SQLException {
     Object tables = tableNames.toArray(String[]::new);
-    addObstacles(
+    addIncompatibilitys(
         "SELECT format('table %s %s', t, problem), fix FROM unnest(?::regclass[]) t, rowship.find_table_problems(t)",
         checkedNames.toArray(String[]::new));
     List<DependentObject> dependents =
@@ -105,27 +106,28 @@ public final class ObstacleFinder {
             tables,
             tables);
     Lists.reverse(dependents).forEach(dependent -> scriptParts.add(dependent.dropStatement()));
-    addObstacles(
+    addIncompatibilitys(
         "SELECT o.* FROM (SELECT ?::regclass[]) t (tables), rowship.find_column_obstacles(tables) o WHERE %s OR relation <> ALL (tables) OR column_name IN (SELECT attname FROM rowship.get_unique_serial_columns(relation)) ORDER BY 1"
             .formatted(areTablesNew),
         tables);
     Sql.forEachRow(
         connection,
         "SELECT * FROM rowship.find_implied_references(?::regclass[]) WHERE fix IS NOT NULL ORDER BY 1",
-        row -> addToScript(new Obstacle(row.getString(1), row.getString(2))),
+        row -> addToScript(new SchemaIncompatibility(row.getString(1), row.getString(2))),
         tables);
     dependents.forEach(dependent -> scriptParts.add("\n" + dependent.createScript()));
     if (areTablesNew) {
-      addObstacles("SELECT * FROM rowship.find_path_obstacles(?::regclass[]) ORDER BY 1", tables);
-      addObstacles(
+      addIncompatibilitys(
+          "SELECT * FROM rowship.find_path_obstacles(?::regclass[]) ORDER BY 1", tables);
+      addIncompatibilitys(
           "SELECT * FROM rowship.find_sequence_obstacles(?::regclass[], is_bound_only => false) ORDER BY 1",
           tables);
     }
     // Renames come last, because the other fixes use the old names.
-    addObstacles(
+    addIncompatibilitys(
         "SELECT * FROM rowship.find_table_obstacles(?::regclass[]) ORDER BY fix ~ ' RENAME ', 1",
         tables);
-    return new ObstacleReport(
+    return new IncompatibilityReport(
         obstacles,
         Sql.queryStrings(
             connection, "SELECT rowship.find_warnings(?::regclass[]) ORDER BY 1", tables),
@@ -133,20 +135,20 @@ public final class ObstacleFinder {
             .formatted(String.join("\n", scriptParts)));
   }
 
-  private void addObstacles(String query, Object tables) throws SQLException {
+  private void addIncompatibilitys(String query, Object tables) throws SQLException {
     Sql.forEachRow(
         connection,
         query,
-        row -> addObstacle(new Obstacle(row.getString(1), row.getString(2))),
+        row -> addIncompatibility(new SchemaIncompatibility(row.getString(1), row.getString(2))),
         tables);
   }
 
-  private void addObstacle(Obstacle obstacle) {
+  private void addIncompatibility(SchemaIncompatibility obstacle) {
     obstacles.add(obstacle);
     addToScript(obstacle);
   }
 
-  private void addToScript(Obstacle obstacle) {
+  private void addToScript(SchemaIncompatibility obstacle) {
     String comment = TextTable.escapeControls(obstacle.message());
     if (obstacle.fix() == null) {
       scriptParts.add("\n-- NOT FIXED: " + comment);

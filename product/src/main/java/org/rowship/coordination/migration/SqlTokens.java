@@ -8,7 +8,7 @@ import java.util.List;
 import org.postgresql.core.Parser;
 
 /** The tokens of SQL or PL/pgSQL code, without comments. An index out of range matches nothing. */
-final class Tokens {
+final class SqlTokens {
   private static final Splitter ALTERNATIVES = Splitter.on('|');
 
   private final String code;
@@ -24,7 +24,7 @@ final class Tokens {
   /** {@code value} has no quotes, and is in lower case for a word. */
   private record Token(Kind kind, String value, int start, int end) {}
 
-  Tokens(String code) {
+  SqlTokens(String code) {
     this.code = code;
     tokens = new ArrayList<>();
     char[] characters = code.toCharArray();
@@ -53,7 +53,7 @@ final class Tokens {
     }
   }
 
-  private Tokens(String code, List<Token> tokens) {
+  private SqlTokens(String code, List<Token> tokens) {
     this.code = code;
     this.tokens = tokens;
   }
@@ -112,12 +112,12 @@ final class Tokens {
   }
 
   /** Omits the part of the range that lies beyond the last token. */
-  Tokens slice(int start, int end) {
+  SqlTokens slice(int start, int end) {
     int limit = Math.min(end, size());
-    return new Tokens(code, tokens.subList(Math.min(start, limit), limit));
+    return new SqlTokens(code, tokens.subList(Math.min(start, limit), limit));
   }
 
-  Tokens skip(int count) {
+  SqlTokens skip(int count) {
     return slice(count, size());
   }
 
@@ -128,8 +128,8 @@ final class Tokens {
         : code.substring(tokens.get(0).start(), tokens.get(size() - 1).end());
   }
 
-  List<Tokens> splitStatements() {
-    List<Tokens> statements = new ArrayList<>();
+  List<SqlTokens> splitStatements() {
+    List<SqlTokens> statements = new ArrayList<>();
     for (int start = 0, end; start < size(); start = end + 1) {
       end = findUnnested(start, ";");
       statements.add(slice(start, end));

@@ -12,15 +12,15 @@ import org.rowship.core.segment.SnapshotRole;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
+import org.rowship.replication.apply.ApplyDryRun;
 import org.rowship.replication.apply.ApplyTransaction;
-import org.rowship.replication.apply.ApplyTrial;
 
 /** Tries the winner of each row of a snapshot whose merge keeps failing. */
-final class SnapshotTrial extends ApplyTrial {
+final class SnapshotDryRun extends ApplyDryRun {
   private final ConnectionPool.Query<SnapshotReader> readerFactory;
   private final VersionVector applied;
 
-  SnapshotTrial(ConnectionPool.Query<SnapshotReader> readerFactory, VersionVector applied) {
+  SnapshotDryRun(ConnectionPool.Query<SnapshotReader> readerFactory, VersionVector applied) {
     this.readerFactory = readerFactory;
     this.applied = applied;
   }
