@@ -71,9 +71,9 @@ public record SetAsideService(
                       new Rejection(row, "violates a constraint of the next migration")));
     }
     int storedCount = rejections.size();
-    for (ApplyDryRun dryRun : dryRuns.get()) {
-      runJob(dryRun);
-      rejections.addAll(dryRun.getRejections());
+    for (ApplyDryRun applyDryRun : dryRuns.get()) {
+      runJob(applyDryRun);
+      rejections.addAll(applyDryRun.getRejections());
     }
     if (!dryRun && !rejections.isEmpty()) {
       List<Change> rejected = new ArrayList<>(Lists.transform(rejections, Rejection::change));
