@@ -6,8 +6,7 @@ CREATE OR REPLACE FUNCTION rowship.mark_timed_wait(INOUT latest_time timestamptz
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   latest_time := greatest(latest_time, clock_timestamp());
-  -- The cast keeps the low bits, which pg_locks shows as an unsigned number.
-  PERFORM pg_try_advisory_xact_lock_shared('rowship.receipt_counter'::regclass::int, date_part('epoch', latest_time)::int8::bit(32)::int);
+  PERFORM pg_try_advisory_xact_lock_shared(${timed_wait_lock_base} + date_part('epoch', latest_time)::int8);
 END $$;
 
 -- The agent has the key 0 of this lock class, unless another role held it at the agent's start. See AgentLock.

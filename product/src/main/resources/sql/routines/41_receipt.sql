@@ -52,8 +52,10 @@ BEGIN
   ELSIF current_setting('server_version_num')::int >= 170000 THEN
     PERFORM pg_logical_emit_message(false, 'rowship', '', flush => true);
   ELSE
-    -- The second statement truncates the new file in place, for which PostgreSQL flushes the WAL. The exception releases the lock.
+    -- The second TRUNCATE works in place, for which PostgreSQL flushes the WAL. Older minor releases do so only if the table has
+    -- a free space map, which the insert creates by filling a page. The exception releases the lock.
     TRUNCATE rowship.wal_flush;
+    INSERT INTO rowship.wal_flush SELECT FROM generate_series(1, current_setting('block_size')::int / 24);
     TRUNCATE rowship.wal_flush;
     RAISE SQLSTATE 'RS999';
   END IF;

@@ -142,7 +142,7 @@ BEGIN
   IF cause IS NULL OR is_last THEN
     DELETE FROM rowship.token_request r WHERE r.request_id = id;
   ELSIF request.expires_at < clock_timestamp() + interval '1 second' THEN
-    UPDATE rowship.token_request r SET expires_at = DEFAULT WHERE r.request_id = id;
+    UPDATE rowship.token_request r SET expires_at = DEFAULT WHERE r.request_id = id AND r.expires_at = request.expires_at;
   END IF;
   IF cause IS NULL OR NOT is_last THEN
     RETURN cause;

@@ -20,7 +20,9 @@ import org.rowship.testing.Waits;
 @Timeout(300)
 class ReceiptIT {
   @RegisterExtension
-  static final TestCluster cluster = Fixtures.createCluster(TestCluster.CHAIN, "");
+  static final TestCluster cluster =
+      Fixtures.createCluster(TestCluster.CHAIN, "")
+          .withPostgresOf("head", "ROWSHIP_OLD_POSTGRES_BIN");
 
   private static final String HAS_REACHED = "SELECT rowship.has_reached('parent', ?)";
   private static final String WAIT = "SELECT rowship.wait_until_reached(?, ?::interval, ?)";

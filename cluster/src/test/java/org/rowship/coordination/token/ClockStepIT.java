@@ -39,8 +39,17 @@ class ClockStepIT {
     CompletableFuture<Void> earlierCall =
         client.executeAsync(createCall("rate", formatKeys(1), "2 min"));
     cluster.waitUntilValue(office, "SELECT count(*) FROM rowship.token_wait", 1);
-    cluster.executeAsAdmin(
-        office, "UPDATE rowship.token_request SET expires_at = expires_at + interval '5 days'");
+    try (Connection admin = cluster.connectAsAdmin(office)) {
+      Sql.execute(
+          admin,
+          "BEGIN; UPDATE rowship.token_request SET expires_at = expires_at + interval '5 days'");
+      // The call's renewal has read the old expiry, and must not overwrite the new one.
+      cluster.waitUntilValue(
+          office,
+          "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'transactionid' AND usename <> 'rowship_agent'",
+          1);
+      Sql.execute(admin, "COMMIT");
+    }
     CompletableFuture<Void> laterCall =
         client.executeAsync(createCall("rate", formatKeys(2), "3 min"));
 
@@ -59,6 +68,19 @@ class ClockStepIT {
           .hasMessageContaining("canceling statement due to user request");
     } finally {
       cluster.healLink("hub-1");
+    }
+  }
+
+  @Test
+  void keepsTheStatementOfAnApplicationWithItsOwnAdvisoryLocks() throws Exception {
+    try (Connection application = cluster.connect("head")) {
+      Sql.execute(
+          application,
+          """
+          SELECT pg_advisory_lock_shared(id, -1), pg_advisory_lock_shared(id::int8 << 32 | 4294967295)
+          FROM (SELECT oid::int FROM pg_class WHERE relnamespace = 'rowship'::regnamespace) c (id)
+          """);
+      assertThat(cluster.queryLong("head", "SELECT rowship.cancel_stalled_waits()")).isZero();
     }
   }
 

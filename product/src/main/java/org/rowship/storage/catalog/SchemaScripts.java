@@ -31,6 +31,12 @@ public final class SchemaScripts {
   /** Repeatable too. After an upgrade they are pending until {@code rowship upgrade} has run. */
   public static final String SUPERUSER = "superuser";
 
+  /**
+   * A timed wait adds its time in seconds to this key of a shared advisory lock. The key is
+   * negative and arbitrary, so no application's ID or OID equals it.
+   */
+  private static final long TIMED_WAIT_LOCK_BASE = 0xB7C3_5A19L << Integer.SIZE;
+
   private static final Map<String, String> CHECKSUMS = new ConcurrentHashMap<>();
 
   private static final Map<String, List<String>> FUNCTION_NAMES = new ConcurrentHashMap<>();
@@ -181,6 +187,7 @@ public final class SchemaScripts {
     variables.put("set_trigger_conditions", Sql.readScript("trigger_conditions.sql"));
     variables.put("cascade_function", Sql.readScript("cascade_function.sql"));
     variables.put("text_format_settings", CaptureTriggers.getTextFormatSettings());
+    variables.put("timed_wait_lock_base", TIMED_WAIT_LOCK_BASE);
     variables.put("format_version", FormatVersion.CURRENT);
     variables.put("stamp_column_names", "'{" + String.join(",", StampColumns.NAMES) + "}'");
     return variables;
