@@ -17,14 +17,19 @@
   <properties>
     <root.directory>${maven.multiModuleProjectDirectory}</root.directory>
     <!-- The jars, their libraries and the packages of both modules. -->
-    <distribution.directory>${root.directory}/target</distribution.directory>
+    <distribution.directory>${root.directory}/${output.name}</distribution.directory>
     <!-- A test that is selected by name exists in only one module. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Each class of real-process tests runs a cluster, so one for about three cores. -->
-    <it.forkCount>0.32C</it.forkCount>
+    <!-- bin/run-tests runs two builds at once, each with its own directory and half of the tests. -->
+    <output.name>target</output.name>
+    <skipJvmTests>false</skipJvmTests>
+    <skipClusterTests>false</skipClusterTests>
+    <!-- Each class of real-process tests runs a cluster, which keeps about 1.5 cores busy. -->
+    <it.forkCount>0.63C</it.forkCount>
+    <it.temporaryDirectory>${java.io.tmpdir}</it.temporaryDirectory>
     <jackson.version>2.23.0</jackson.version>
     <netty.version>4.2.21.Final</netty.version>
   </properties>
@@ -58,6 +63,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output.name}</directory>
     <finalName>${project.artifactId}</finalName>
     <plugins>
       <plugin>
@@ -110,6 +116,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <skip>${skipJvmTests}</skip>
           <!-- The simulation takes as long as all other unit tests together. -->
           <forkCount>2</forkCount>
           <systemPropertyVariables>
@@ -123,7 +130,7 @@
         <version>3.6.1</version>
         <configuration>
           <forkCount>${it.forkCount}</forkCount>
-          <argLine>-Xmx2g</argLine>
+          <argLine>-Xmx2g -XX:+UseSerialGC -Djava.io.tmpdir=${it.temporaryDirectory}</argLine>
           <workingDirectory>${root.directory}</workingDirectory>
           <systemPropertyVariables>
             <rowship.version>${project.version}</rowship.version>

@@ -41,6 +41,15 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <skipITs>${skipClusterTests}</skipITs>
+          <!-- The longest classes start first, by the times in .surefire-times, which each run updates. -->
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>times</runOrderStatisticsFileChecksum>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.8.0</version>
         <configuration>
@@ -85,26 +94,6 @@
                 <exec executable="sh" failonerror="true">
                   <arg value="-c"/>
                   <arg value="gzip -9nc '${root.directory}/packaging/rowship.1' > '${project.build.directory}/rowship.1.gz'"/>
-                </exec>
-              </target>
-            </configuration>
-          </execution>
-          <execution>
-            <id>known-issues</id>
-            <phase>verify</phase>
-            <goals>
-              <goal>run</goal>
-            </goals>
-            <configuration>
-              <skip>${skipTests}</skip>
-              <target>
-                <property environment="env"/>
-                <property name="env.ROWSHIP_PYTHON" value="/usr/bin/python3"/>
-                <exec executable="${env.ROWSHIP_PYTHON}" dir="${root.directory}" failonerror="true">
-                  <arg line="-B -m doctest known_issues/results.py"/>
-                </exec>
-                <exec executable="${env.ROWSHIP_PYTHON}" dir="${root.directory}" failonerror="true">
-                  <arg line="-B -m known_issues"/>
                 </exec>
               </target>
             </configuration>

@@ -10,8 +10,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.rowship.app.cli.Main;
-import org.rowship.cluster.process.Commands;
+import org.rowship.testing.CommandResult;
 
 /** Runs the fault test in torture/. After a failure, its record and the logs stay on disk. */
 class TortureIT {
@@ -54,7 +53,7 @@ class TortureIT {
   /** Returns the report of a run without violations. */
   private String runFaultTest(String options) throws IOException, InterruptedException {
     String rowshipCommand =
-        Commands.buildJavaCommand(List.of("-XX:TieredStopAtLevel=1"), Main.class.getName()).stream()
+        CommandResult.createRowshipBuilder().command().stream()
             .map(word -> "'" + word.replace("'", "'\\''") + "'")
             .collect(Collectors.joining(" "));
     return runPython(

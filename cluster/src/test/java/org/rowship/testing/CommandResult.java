@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.rowship.app.cli.Main;
 import org.rowship.cluster.process.Commands;
 import org.rowship.platform.config.Json;
@@ -15,9 +14,9 @@ import org.rowship.platform.config.Json;
 /** The outcome of one run of the {@code rowship} command. */
 public record CommandResult(int exitCode, String stdout, String stderr) {
   public static ProcessBuilder createRowshipBuilder(String... arguments) {
+    PackagedJvm.selectForChildProcesses();
     return new ProcessBuilder(
-        Commands.buildJavaCommand(
-            List.of("-XX:TieredStopAtLevel=1"), Main.class.getName(), arguments));
+        Commands.buildJavaCommand(PackagedJvm.OPTIONS, Main.class.getName(), arguments));
   }
 
   /** Runs the command in a new JVM. */

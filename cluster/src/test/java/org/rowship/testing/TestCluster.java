@@ -90,7 +90,7 @@ public final class TestCluster
   private final Map<String, String> postgresSettings =
       new ConcurrentHashMap<>(Map.of("shared_buffers", "64MB"));
   private final Map<String, Path> officePostgresBins = new ConcurrentHashMap<>();
-  private final List<String> agentJavaOptions = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1"));
+  private final List<String> agentJavaOptions = new ArrayList<>(PackagedJvm.OPTIONS);
   private String seed = "";
   private boolean expectsDamage;
   private ReleasedVersion releasedVersion = ReleasedVersion.FORMAT_1;
@@ -121,7 +121,12 @@ public final class TestCluster
 
   /** Gives {@code office} the installation in ROWSHIP_OTHER_POSTGRES_BIN, if that is set. */
   public TestCluster withOtherPostgres(String office) {
-    String binDirectory = System.getenv("ROWSHIP_OTHER_POSTGRES_BIN");
+    return withPostgresOf(office, "ROWSHIP_OTHER_POSTGRES_BIN");
+  }
+
+  /** Gives {@code office} the installation that an environment variable names, if that is set. */
+  public TestCluster withPostgresOf(String office, String variableName) {
+    String binDirectory = System.getenv(variableName);
     return binDirectory == null ? this : withPostgresBin(office, Path.of(binDirectory));
   }
 
@@ -204,6 +209,7 @@ public final class TestCluster
   }
 
   private TestCluster start(ThrowingSupplier<LocalCluster> creation) throws IOException {
+    PackagedJvm.selectForChildProcesses();
     directory = Files.createTempDirectory("rowship-test-");
     cleanup = ExitCleanup.register(this::destroyCluster);
     try {
@@ -265,7 +271,10 @@ public final class TestCluster
 
   /** Returns the only value of a query as text, or null if there is no row. */
   public String queryString(String office, String sql, Object... parameters) throws SQLException {
-    List<String> values = queryStrings(office, sql, parameters);
+    return getOnlyValue(sql, queryStrings(office, sql, parameters));
+  }
+
+  private static String getOnlyValue(String sql, List<String> values) {
     assertThat(values).as(sql).hasSizeLessThan(2);
     return values.isEmpty() ? null : values.get(0);
   }
@@ -277,8 +286,13 @@ public final class TestCluster
   /** Waits until the only value of {@code sql} has the text of {@code expected}. */
   public void waitUntilValue(String office, String sql, Object expected) {
     String expectedText = expected == null ? null : expected.toString();
-    Waits.waitUntilAsserted(
-        () -> assertThat(queryString(office, sql)).as(office + ": " + sql).isEqualTo(expectedText));
+    try (PollingConnection connection = new PollingConnection(getOffice(office))) {
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(getOnlyValue(sql, connection.queryStrings(sql)))
+                  .as(office + ": " + sql)
+                  .isEqualTo(expectedText));
+    }
   }
 
   /** Runs {@code rowship ARGUMENTS --directory CLUSTER} in a new JVM. */

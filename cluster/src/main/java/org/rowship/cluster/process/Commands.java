@@ -13,6 +13,12 @@ import java.util.stream.Collectors;
 
 /** Builds and runs external commands. */
 public final class Commands {
+  /** The system property that replaces this JVM's class path in the JVMs that it starts. */
+  public static final String CLASS_PATH_PROPERTY = "rowship.child.classPath";
+
+  /** The system property that names a class-data archive for {@link #CLASS_PATH_PROPERTY}. */
+  public static final String ARCHIVE_PROPERTY = "rowship.child.archive";
+
   private Commands() {}
 
   /** Runs {@code command} and returns its output, or throws an error that holds the output. */
@@ -44,10 +50,16 @@ public final class Commands {
         .filter(
             option -> option.matches("(-XX:SharedArchiveFile=|-Xlog:|--enable-native-access=).*"))
         .forEach(command::add);
+    String archive = System.getProperty(ARCHIVE_PROPERTY);
+    if (archive != null) {
+      command.add("-XX:SharedArchiveFile=" + archive);
+    }
     command.addAll(options);
+    String classPath =
+        System.getProperty(CLASS_PATH_PROPERTY, System.getProperty("java.class.path"));
     command.add("-cp");
     command.add(
-        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+        Arrays.stream(classPath.split(File.pathSeparator, -1))
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator)));
     command.add(mainClass);
