@@ -131,7 +131,9 @@ final class MigrationRecipesIT {
     writeDjangoMigration(
         3,
         "RunPython(lambda apps, _: apps.get_model('yard.Dock').objects.create(name='north dock'))");
-    writeDjangoMigration(4, "AlterModelOptions('Dock', {'ordering': ['id']})");
+    writeDjangoMigration(
+        4,
+        "AlterModelOptions('Dock', {'ordering': ['id']}), AlterField('Dock', 'width', PositiveBigIntegerField(default=3, db_index=True))");
     writeDjangoMigration(
         5,
         "RenameField('Dock', 'name', 'label'), AddField('Dock', 'next', ForeignKey('yard.Dock', CASCADE, null=True))");

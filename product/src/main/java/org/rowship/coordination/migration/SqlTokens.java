@@ -94,6 +94,17 @@ final class SqlTokens {
     return true;
   }
 
+  /** Ignores the quotes of names. */
+  boolean hasSameValues(SqlTokens other) {
+    return listValues().equals(other.listValues());
+  }
+
+  private List<String> listValues() {
+    return tokens.stream()
+        .map(token -> token.kind() == Kind.LITERAL ? "'" + token.value() : token.value())
+        .toList();
+  }
+
   /** Returns the first match from {@code start} outside parentheses, or else {@link #size}. */
   int findUnnested(int start, String pattern) {
     int depth = 0;

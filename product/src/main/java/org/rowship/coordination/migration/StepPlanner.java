@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Column;
@@ -53,13 +54,16 @@ final class StepPlanner {
 
   void checkConversions() throws SQLException {
     if (!before.fileNodes().equals(after.fileNodes())
-        && ScriptText.readSources(connection, script).stream()
-            .anyMatch(
-                source ->
-                    CONVERSION.matcher(source).find()
-                        || new ScriptText(source).containsCode(CONVERSION))) {
+        && (TypeConversions.hasComputedConversion(script)
+            || Stream.concat(
+                    new SqlTokens(script).listLiterals().stream(),
+                    ScriptText.readSources(connection, script).stream().skip(1))
+                .anyMatch(
+                    source ->
+                        CONVERSION.matcher(source).find()
+                            || new ScriptText(source).containsCode(CONVERSION)))) {
       throw createRefusal(
-          "USING would not be applied to the changes of offline offices; widen the type without it");
+          "USING would not be applied to the changes of offline offices; widen the type without it, or only cast the column to its new type");
     }
   }
 
