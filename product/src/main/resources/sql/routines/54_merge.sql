@@ -104,10 +104,6 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   refused record;
 BEGIN
-  IF rowship.get_outdated_offices(2) <> '{}' THEN
-    RAISE object_not_in_prerequisite_state USING MESSAGE = format('merging needs release 0.2.0 or later at every office; upgrade %s',
-      array_to_string(rowship.get_outdated_offices(2), ', '));
-  END IF;
   SELECT name, c.is_key INTO refused FROM unnest(column_names) name LEFT JOIN rowship.get_columns(relation) c USING (name)
   WHERE c.is_key IS NOT FALSE;
   IF FOUND THEN

@@ -8,7 +8,7 @@ EXCEPTION WHEN program_limit_exceeded THEN
 END $$;
 
 -- PostgreSQL evaluates the check option of rowship.new_replaced_row only for a row that no trigger skips. So this
--- trigger, which precedes defer_replaced_row, evaluates it with the caller's privileges.
+-- trigger, which precedes the one for large rows, evaluates it with the caller's privileges.
 CREATE OR REPLACE FUNCTION rowship.check_replaced_row() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 BEGIN
@@ -25,23 +25,3 @@ REVOKE ALL ON FUNCTION rowship.check_replaced_row FROM PUBLIC;
 CREATE OR REPLACE TRIGGER check_replaced_row BEFORE INSERT ON rowship.replaced_row
   FOR EACH ROW WHEN (NEW.keep <> 'merged' AND NOT has_table_privilege('rowship.replaced_row'::regclass, 'INSERT'))
   EXECUTE FUNCTION rowship.check_replaced_row();
-
-CREATE OR REPLACE FUNCTION rowship.defer_replaced_row() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  IF rowship.get_outdated_offices(2) = '{}' THEN
-    RETURN NEW;
-  ELSIF NOT rowship.is_publishable(NEW.row_values) THEN
-    RAISE program_limit_exceeded USING
-      MESSAGE = format('a replaced row of conflict %s is too large as JSON; Rowship replicates at most ${max_image_bytes} bytes', NEW.conflict_id);
-  END IF;
-  INSERT INTO rowship.format1_replaced_row
-  VALUES (NEW.conflict_id, NEW.resolver_origin, NEW.row_index, NEW.table_id, NEW.origin, NEW.counter, NEW.edited_at,
-    NEW.result_epoch, NEW.result_version, NEW.result_edited_at, NEW.resolved_at, NEW.resolved_by, NEW.keep, NEW.row_values);
-  RETURN NULL;
-END $$;
-REVOKE ALL ON FUNCTION rowship.defer_replaced_row FROM PUBLIC;
-
--- Merging is refused while any office has format 1.
-CREATE OR REPLACE TRIGGER defer_replaced_row BEFORE INSERT ON rowship.replaced_row
-  FOR EACH ROW WHEN (NEW.keep <> 'merged') EXECUTE FUNCTION rowship.defer_replaced_row();

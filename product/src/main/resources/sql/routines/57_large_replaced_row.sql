@@ -21,6 +21,6 @@ BEGIN
 END $$;
 REVOKE ALL ON FUNCTION rowship.split_replaced_row FROM PUBLIC;
 
--- It fires between check_replaced_row and defer_replaced_row.
+-- It fires after check_replaced_row.
 CREATE OR REPLACE TRIGGER chunk_replaced_row BEFORE INSERT ON rowship.replaced_row
   FOR EACH ROW WHEN (pg_column_size(NEW.row_values) > 1000000) EXECUTE FUNCTION rowship.split_replaced_row();

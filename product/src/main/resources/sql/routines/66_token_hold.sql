@@ -17,12 +17,12 @@ BEGIN
 END $$;
 
 -- Returns the new hold's ID, or null if the table has no tokens.
+-- deadline is unused. The routines of earlier releases pass it, and a call of one can span an upgrade.
 CREATE OR REPLACE FUNCTION rowship.create_token_hold("table" regclass, is_whole_table boolean, deadline timestamptz) RETURNS int
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   replicated rowship.replicated_table;
   caller name := rowship.get_calling_role();
-  latest_time timestamptz;
   id int;
 BEGIN
   SELECT * INTO replicated FROM rowship.replicated_table t WHERE t.relation = "table";
@@ -32,17 +32,6 @@ BEGIN
   PERFORM rowship.check_token_privilege(caller, "table");
   IF NOT replicated.token THEN
     RETURN NULL;
-  END IF;
-  -- An office that has just joined or been upgraded announces its release within seconds.
-  FOR attempt IN 1..30 LOOP
-    EXIT WHEN NOT is_whole_table OR rowship.get_outdated_offices(2) = '{}' OR clock_timestamp() > deadline;
-    latest_time := rowship.sleep_with_mark(latest_time, 0.1);
-  END LOOP;
-  IF is_whole_table AND rowship.get_outdated_offices(2) <> '{}' THEN
-    RAISE object_not_in_prerequisite_state USING
-      MESSAGE = format('the tokens of the whole table %s need Rowship 0.2.0 or later at all offices; upgrade %s',
-        "table", array_to_string(rowship.get_outdated_offices(2), ', ')),
-      HINT = 'The condition ''true'' acquires the tokens of all existing rows, also from an older release.';
   END IF;
   PERFORM rowship.end_token_holds(NULL);
   -- Any role can hold the lock of an ID, so such an ID is skipped.

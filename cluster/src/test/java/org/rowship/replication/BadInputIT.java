@@ -177,7 +177,6 @@ class BadInputIT {
     return new Message.Hello(
         cluster.queryLong("depot", "SELECT rowship.get_origin()"),
         true,
-        false,
         VersionVector.EMPTY,
         Map.of());
   }

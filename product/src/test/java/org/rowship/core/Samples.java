@@ -125,11 +125,10 @@ public final class Samples {
             chunkedPayload,
             random.nextBoolean());
     return List.of(
-        new Message.Hello(
-            ORIGIN, true, false, createVersionVector(random), Map.of(random.nextLong(), 3)),
+        new Message.Hello(ORIGIN, true, createVersionVector(random), Map.of(random.nextLong(), 3)),
         new Message.ChangedOrigins(List.of(ORIGIN, random.nextLong())),
         new Message.ShortHello(
-            new Message.Hello(ORIGIN, false, true, createVersionVector(random), Map.of()),
+            new Message.Hello(ORIGIN, false, createVersionVector(random), Map.of()),
             createVersionVector(random).getDigest()),
         new Message.Acknowledgement(random.nextLong(Long.MAX_VALUE), random.nextInt(1_000_000)),
         new Message.Progress(

@@ -142,8 +142,7 @@ final class JoinCommand implements Callable<Integer> {
     Invitee.Result result = Invitee.redeemInvitation(invitation, tlsDirectory, false);
     OfficeSetup target = createSetup(result.network(), invitation.officeName());
     SchemaTemplate schema = result.schema();
-    if (schema != null
-        && schemaFile == null
+    if (schemaFile == null
         && !keepsDatabase
         && DumpRestorer.isDumpNeeded(target.getDatabase(), schema)) {
       schema = Invitee.redeemInvitation(invitation, tlsDirectory, true).schema();

@@ -49,6 +49,8 @@ public final class EnrolmentService {
       var redemption =
           new HeadEnrolmentService.Redemption(
               invitation.getSerialNumber(), Json.decode(request, Enrolment.Request.class));
+      // A head office of release 0.3.0 would accept it.
+      redemption.request().requireSchemaOffset();
       return rpc.callAsync(headId, HeadEnrolmentService.REDEEM, redemption, CALL_TIMEOUT)
           .thenApply(Json::encode);
     };

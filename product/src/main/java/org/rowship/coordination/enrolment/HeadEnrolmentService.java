@@ -154,23 +154,21 @@ final class HeadEnrolmentService {
   private Enrolment enrolOffice(Redemption redemption)
       throws IOException, GeneralSecurityException, SQLException {
     Enrolment.Request request = redemption.request();
+    int offset = request.requireSchemaOffset();
     byte[] certificate =
         registrar
             .redeemInvitation(request.officeName(), redemption.serialNumber(), request.publicKey())
             .getEncoded();
-    Integer offset = request.schemaOffset();
-    if (offset != null && offset > 0) {
+    if (offset > 0) {
       return new Enrolment(
-          certificate, List.of(), List.of(), null, getPart(redemption.serialNumber(), offset));
+          certificate, List.of(), List.of(), getPart(redemption.serialNumber(), offset));
     }
     SchemaTemplate schema = SchemaTemplate.read(directory, request.needsDump());
     List<Office> offices = replication.getTopology().getActiveOffices();
-    if (offset == null) {
-      return new Enrolment(certificate, offices, schema.initialTables(), schema, null);
-    }
+
     templates.put(redemption.serialNumber(), SchemaPart.compressTemplate(schema));
     return new Enrolment(
-        certificate, offices, schema.initialTables(), null, getPart(redemption.serialNumber(), 0));
+        certificate, offices, schema.initialTables(), getPart(redemption.serialNumber(), 0));
   }
 
   private SchemaPart getPart(BigInteger serialNumber, int offset) {

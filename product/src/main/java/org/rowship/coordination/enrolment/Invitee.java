@@ -7,8 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.PrivateFiles;
@@ -23,7 +21,7 @@ public final class Invitee {
   private Invitee() {}
 
   public record Result(
-      OfficeCredentials credentials, NetworkConfig network, @Nullable SchemaTemplate schema) {}
+      OfficeCredentials credentials, NetworkConfig network, SchemaTemplate schema) {}
 
   record PendingKey(byte[] privateKey, byte[] publicKey) {}
 
@@ -41,18 +39,12 @@ public final class Invitee {
     PendingKey key = Json.decode(Files.readAllBytes(keyFile), PendingKey.class);
     OfficeCredentials invitationCredentials = invitation.getCredentials();
     Enrolment enrolment = sendRequest(invitation, key, needsDump, 0);
-    SchemaTemplate schema = enrolment.schema();
-    SchemaPart part = enrolment.schemaPart();
-    if (part != null) {
-      ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-      compressed.writeBytes(part.content());
-      while (compressed.size() < part.totalBytes()) {
-        part =
-            Objects.requireNonNull(
-                sendRequest(invitation, key, needsDump, compressed.size()).schemaPart());
-        compressed.writeBytes(part.content());
-      }
-      schema = SchemaPart.decompressTemplate(compressed.toByteArray());
+    SchemaPart firstPart = enrolment.requireSchemaPart();
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    compressed.writeBytes(firstPart.content());
+    while (compressed.size() < firstPart.totalBytes()) {
+      compressed.writeBytes(
+          sendRequest(invitation, key, needsDump, compressed.size()).requireSchemaPart().content());
     }
     return new Result(
         new OfficeCredentials(
@@ -60,7 +52,7 @@ public final class Invitee {
             Certificates.parseCertificate(enrolment.certificate()),
             invitationCredentials.authorityCertificate()),
         enrolment.createNetworkConfig(),
-        schema);
+        SchemaPart.decompressTemplate(compressed.toByteArray()));
   }
 
   private static Enrolment sendRequest(

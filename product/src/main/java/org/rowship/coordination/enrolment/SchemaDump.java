@@ -15,7 +15,7 @@ import org.rowship.platform.database.Sql;
  *
  * @param databaseOptions the locale clauses of {@code CREATE DATABASE}
  * @param script names the database {@link #DATABASE_PLACEHOLDER}
- * @param notices what the script creates differently; null from an office of format 2
+ * @param notices what the script creates differently; null in a file that release 0.2.0 exported
  */
 public record SchemaDump(
     List<Role> roles, String databaseOptions, String script, @Nullable List<String> notices) {
@@ -77,7 +77,7 @@ public record SchemaDump(
    * A role that is created if it is missing, never as a superuser.
    *
    * @param groups the memberships with default options
-   * @param customMemberships the others; null from an office of format 2
+   * @param customMemberships the others; null in a file that release 0.2.0 exported
    */
   public record Role(
       String name,

@@ -111,8 +111,7 @@ public final class LateEditSession implements LinkListener {
     Map<Long, Integer> chunkCounts = local.log().getStore().readChunkCounts(demoted.officeId());
     chunkCounts.forEach(snapshot::recordChunkCount);
     stated = addOriginals(local.log().getLogged());
-    sendMessage(
-        new Message.Hello(local.origin(), local.applied().hasRows(), true, stated, chunkCounts));
+    sendMessage(new Message.Hello(local.origin(), local.applied().hasRows(), stated, chunkCounts));
     try (FrameDecompressor decompressor = new FrameDecompressor()) {
       sendMessage(
           new Message.Routed(
@@ -302,7 +301,7 @@ public final class LateEditSession implements LinkListener {
     int tableId = change.key().tableId();
     Table table = catalog.findTable(tableId);
     if (table == null && change.isLink()) {
-      // It has no values, and no schema version by which format 2 would recognize the removal.
+      // It has no values, and no schema version by which a receiver would recognize the removal.
       return false;
     } else if (table == null && !catalog.isRemoved(change)) {
       throw new LinkException(

@@ -38,14 +38,14 @@ final class MigrationExchange {
   /** Doubles after each failed call, until it exceeds the link's round trip. */
   private final Map<Integer, Duration> timeoutsByNeighbor = new HashMap<>();
 
-  /** {@code runVersions} is null before format 3; see {@link MigrationStore#readRunVersions}. */
+  /** For {@code runVersions}, see {@link MigrationStore#readRunVersions}. */
   record Offer(
       int lastVersion,
       int lastId,
       @Nullable Migration migration,
-      @Nullable Map<Integer, Integer> runVersions) {}
+      Map<Integer, Integer> runVersions) {}
 
-  record Reply(int lastVersion, @Nullable Map<Integer, Integer> runVersions) {}
+  record Reply(int lastVersion, Map<Integer, Integer> runVersions) {}
 
   MigrationExchange(Replication replication, Rpc rpc, Runnable onArrival) {
     this.onArrival = onArrival;

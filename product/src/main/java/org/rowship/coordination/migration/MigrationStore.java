@@ -83,12 +83,8 @@ public final class MigrationStore {
     return versionsByOfficeId;
   }
 
-  static void recordRunVersions(
-      Connection connection, @Nullable Map<Integer, Integer> versionsByOfficeId)
+  static void recordRunVersions(Connection connection, Map<Integer, Integer> versionsByOfficeId)
       throws SQLException {
-    if (versionsByOfficeId == null) {
-      return;
-    }
     for (Map.Entry<Integer, Integer> entry : versionsByOfficeId.entrySet()) {
       Sql.update(
           connection,

@@ -3,7 +3,6 @@ package org.rowship.coordination.recovery;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.rowship.coordination.membership.ParentFinder;
 import org.rowship.core.shipping.History;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
@@ -11,7 +10,6 @@ import org.rowship.platform.database.Sql;
 import org.rowship.platform.link.CloneHandler;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
-import org.rowship.platform.routing.RpcException;
 import org.rowship.platform.task.TaskGroup;
 
 /**
@@ -47,21 +45,10 @@ public record CloneGuard(int officeId, long priority, Rpc rpc, ConnectionPool po
     return new CloneGuard(officeId, priority, rpc, pool, tasks);
   }
 
-  /**
-   * An agent of format 1 answers only the ping, and keeps its link. After any other failure, the
-   * caller asks again.
-   */
+  /** After a failure, the caller asks again. */
   @Override
   public CompletableFuture<Long> requestPriority(int peerId) {
-    return rpc.callAsync(peerId, ParentFinder.PING, true, PING_TIMEOUT)
-        .thenCompose(
-            answer ->
-                rpc.callAsync(peerId, PRIORITY, true, PING_TIMEOUT)
-                    .exceptionallyCompose(
-                        failure ->
-                            RpcException.isUnknownToFormat1(failure)
-                                ? CompletableFuture.completedFuture(Long.MAX_VALUE)
-                                : CompletableFuture.failedFuture(failure)));
+    return rpc.callAsync(peerId, PRIORITY, true, PING_TIMEOUT);
   }
 
   @Override

@@ -103,9 +103,7 @@ final class TokenWorker {
   /** Returns the time until the next step, unless something arrives first. */
   private Duration runStep() throws SQLException {
     Actions actions = decideActions();
-    List<TokenMessage> managerMessages =
-        actions.getMessages().getOrDefault(context.getManagerId(), List.of());
-    Format1Messages.replaceNewCauses(connection, managerMessages);
+
     for (Map.Entry<Integer, List<TokenMessage>> entry : actions.getMessages().entrySet()) {
       sendMessages(entry.getKey(), entry.getValue());
     }
@@ -157,9 +155,7 @@ final class TokenWorker {
         store.getConnection(), "SELECT pg_sequence_last_value('rowship.change_counter')");
   }
 
-  private void sendMessages(int officeId, List<TokenMessage> messages) throws SQLException {
-    Format2Messages.downgradeMessages(
-        connection, context.replication().getTopology().getName(officeId), messages);
+  private void sendMessages(int officeId, List<TokenMessage> messages) {
     for (List<TokenMessage> part : Lists.partition(messages, MAX_MESSAGES_PER_BODY)) {
       context.router().send(officeId, TOPIC, TokenCodec.encode(part));
     }

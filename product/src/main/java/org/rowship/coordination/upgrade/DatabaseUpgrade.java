@@ -54,9 +54,8 @@ import org.rowship.storage.store.SurplusTombstones;
  * </ul>
  *
  * <p>The segment encoding and the link version are those of format 1. An agent states its format in
- * a field of its hello that format 1 ignores, and sends new link messages only to peers that have
- * stated it. Other support for format 1 is in the files with {@code Format1} or {@code format1} in
- * their names.
+ * its hello, refuses a peer below {@link FormatVersion#OLDEST_PEER}, and sends new link messages
+ * only to peers that have stated their format.
  */
 public final class DatabaseUpgrade {
   /** A transaction that waits for its first lock cannot be part of a deadlock. */

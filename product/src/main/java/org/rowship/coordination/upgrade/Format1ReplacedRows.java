@@ -4,24 +4,24 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.rowship.platform.database.Sql;
 
-/** Publishes the rows that resolutions replaced while an office still had format 1. */
+/**
+ * Publishes the replaced rows that an earlier release withheld while an office had format 1, and
+ * those that the upgrade has found. Nothing else adds such rows, so one pass is sufficient.
+ */
 public final class Format1ReplacedRows {
-  /** Format 2 accepted rows that are too large to replicate. They stay at this office. */
-  private long oversizedCount;
+  private boolean isPublished;
 
+  /** Format 2 accepted rows that are too large to replicate. They stay at this office. */
   public void publishRows(Connection connection) throws SQLException {
-    if (Sql.queryBoolean(
-        connection,
-        "SELECT (SELECT count(*) FROM rowship.format1_replaced_row) NOT IN (0, ?) AND rowship.get_outdated_offices(2) = '{}'",
-        oversizedCount)) {
-      oversizedCount =
-          Sql.queryLong(
-              connection,
-              """
-              WITH moved AS (DELETE FROM rowship.format1_replaced_row WHERE rowship.is_publishable(row_values) RETURNING *),
-                published AS (INSERT INTO rowship.replaced_row TABLE moved ON CONFLICT DO NOTHING)
-              SELECT count(*) - (SELECT count(*) FROM moved) FROM rowship.format1_replaced_row
-              """);
+    if (!isPublished
+        && Sql.queryBoolean(connection, "SELECT EXISTS (TABLE rowship.format1_replaced_row)")) {
+      Sql.execute(
+          connection,
+          """
+          WITH moved AS (DELETE FROM rowship.format1_replaced_row WHERE rowship.is_publishable(row_values) RETURNING *)
+          INSERT INTO rowship.replaced_row TABLE moved ON CONFLICT DO NOTHING
+          """);
     }
+    isPublished = true;
   }
 }

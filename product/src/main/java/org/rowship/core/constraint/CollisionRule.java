@@ -17,17 +17,10 @@ public final class CollisionRule {
       Comparator.comparing((Change change) -> change.stamp().withoutTransfers())
           .thenComparing(change -> change.key().image(), Arrays::compare);
 
-  /** The rank of format version 1, which all offices use while one has that version. */
-  public static final Comparator<Change> FORMAT_1_RANK =
-      Comparator.comparing(Change::stamp).thenComparing(RANK);
-
   private CollisionRule() {}
 
   /** The storage of one table's winners. */
   public interface Rows<X extends Exception> {
-    default Comparator<Change> getRank() throws X {
-      return RANK;
-    }
 
     /** Returns the rows in the table that have other keys and collide with {@code row}. */
     List<Change> findColliders(Change row) throws X;
@@ -39,14 +32,14 @@ public final class CollisionRule {
     void reinstateRow(Change row) throws X;
   }
 
-  public static boolean isBlocked(Comparator<Change> rank, Change row, List<Change> colliders) {
-    return colliders.stream().anyMatch(collider -> rank.compare(collider, row) > 0);
+  public static boolean isBlocked(Change row, List<Change> colliders) {
+    return colliders.stream().anyMatch(collider -> RANK.compare(collider, row) > 0);
   }
 
   /** Returns whether {@code row} may be in the table, and if so evicts its colliders. */
   public static <X extends Exception> boolean tryAdmit(Rows<X> rows, Change row) throws X {
     List<Change> colliders = rows.findColliders(row);
-    if (isBlocked(rows.getRank(), row, colliders)) {
+    if (isBlocked(row, colliders)) {
       return false;
     }
     for (Change collider : colliders) {
@@ -62,7 +55,7 @@ public final class CollisionRule {
   public static <X extends Exception> boolean reinstateRows(Rows<X> rows, List<Change> evicted)
       throws X {
     boolean hasChanged = false;
-    for (Change row : evicted.stream().sorted(rows.getRank().reversed()).toList()) {
+    for (Change row : evicted.stream().sorted(RANK.reversed()).toList()) {
       if (tryAdmit(rows, row)) {
         rows.reinstateRow(row);
         hasChanged = true;

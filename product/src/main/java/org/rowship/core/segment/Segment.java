@@ -60,12 +60,6 @@ public record Segment(
         origin, counters, rowCount, imageBytes, block, chunkedPayload, newDependencyVector);
   }
 
-  /** The {@code rowCount} of a chunked payload serves only scheduling and progress reports. */
-  public Segment withRowCount(long newRowCount) {
-    return new Segment(
-        origin, counters, newRowCount, imageBytes, block, chunkedPayload, dependencyVector);
-  }
-
   /** Returns a segment without counters, which every reader skips. */
   public static Segment createEmpty(int channel) {
     return ofChanges((long) channel << ChangeId.INCARNATION_BITS, CounterSet.EMPTY, List.of());

@@ -10,6 +10,7 @@ import org.rowship.core.codec.MalformedDataException;
 import org.rowship.core.shipping.Message.ChangedOrigins;
 import org.rowship.core.shipping.Message.Hello;
 import org.rowship.core.shipping.Message.ShortHello;
+import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
 
@@ -19,7 +20,7 @@ final class HandshakeCodec {
   static final int CHANGED_ORIGINS = 10;
   static final int SHORT_HELLO = 11;
 
-  /** A hello states its format as the chunk count of this payload ID, which format 1 ignores. */
+  /** A hello states its format as the chunk count of this payload ID, except in format 1. */
   private static final long FORMAT_VERSION_KEY = 0;
 
   private HandshakeCodec() {}
@@ -51,10 +52,7 @@ final class HandshakeCodec {
 
   private static void encodeHello(Hello hello, Encoder output) {
     output.writeUnsigned(Message.PROTOCOL_VERSION).writeUnsigned(hello.origin());
-    output
-        .writeBoolean(hello.hasRows())
-        .writeBoolean(hello.observesEachChange())
-        .writeVersionVector(hello.logged());
+    output.writeBoolean(hello.hasRows()).writeBoolean(false).writeVersionVector(hello.logged());
     output.writeUnsigned(hello.chunkCounts().size() + 1);
     output.writeUnsigned(FORMAT_VERSION_KEY);
     output.writeUnsigned(hello.formatVersion());
@@ -85,20 +83,17 @@ final class HandshakeCodec {
     checkVersion(input);
     long origin = input.readUnsigned();
     boolean hasRows = input.readBoolean();
-    boolean observesEachChange = input.readBoolean();
+    input.readBoolean(); // SnapshotPreference has replaced this field.
     VersionVector logged = input.readVersionVector();
     Map<Long, Integer> chunkCounts = new HashMap<>();
     for (int count = input.readCount("a payload count"); count > 0; count--) {
       chunkCounts.put(input.readUnsigned(), input.readInt("a chunk count", Integer.MAX_VALUE));
     }
     Integer formatVersion = chunkCounts.remove(FORMAT_VERSION_KEY);
-    return new Hello(
-        origin,
-        hasRows,
-        observesEachChange,
-        logged,
-        chunkCounts,
-        History.decode(input),
-        formatVersion == null ? FormatVersion.OLDEST : formatVersion);
+    if (formatVersion == null || formatVersion < FormatVersion.OLDEST_PEER) {
+      throw new MalformedDataException(
+          FormatVersion.describeUnsupportedPeer("office " + ChangeId.getOfficeId(origin)));
+    }
+    return new Hello(origin, hasRows, logged, chunkCounts, History.decode(input), formatVersion);
   }
 }

@@ -26,14 +26,11 @@ public sealed interface Message {
    * What the sender states before anything is shipped. {@link HelloExchange} delivers it.
    *
    * @param hasRows false until the sender has its first copy
-   * @param observesEachChange whether a trigger at or beyond the sender could tell a snapshot
-   *     transfer from a replay
    * @param chunkCounts how many chunks the sender has of each incomplete chunked payload
    */
   record Hello(
       long origin,
       boolean hasRows,
-      boolean observesEachChange,
       VersionVector logged,
       Map<Long, Integer> chunkCounts,
       History history,
@@ -42,22 +39,16 @@ public sealed interface Message {
     public Hello(
         long origin,
         boolean hasRows,
-        boolean observesEachChange,
         VersionVector logged,
         Map<Long, Integer> chunkCounts,
         History history) {
-      this(
-          origin, hasRows, observesEachChange, logged, chunkCounts, history, FormatVersion.CURRENT);
+      this(origin, hasRows, logged, chunkCounts, history, FormatVersion.CURRENT);
     }
 
     /** Creates a hello to a peer of whose past the sender states nothing. */
     public Hello(
-        long origin,
-        boolean hasRows,
-        boolean observesEachChange,
-        VersionVector logged,
-        Map<Long, Integer> chunkCounts) {
-      this(origin, hasRows, observesEachChange, logged, chunkCounts, History.EMPTY);
+        long origin, boolean hasRows, VersionVector logged, Map<Long, Integer> chunkCounts) {
+      this(origin, hasRows, logged, chunkCounts, History.EMPTY);
     }
 
     /** Returns whether the sender accepts every message of format {@code minVersion}. */
@@ -66,8 +57,7 @@ public sealed interface Message {
     }
 
     Hello withLogged(VersionVector newLogged) {
-      return new Hello(
-          origin, hasRows, observesEachChange, newLogged, chunkCounts, history, formatVersion);
+      return new Hello(origin, hasRows, newLogged, chunkCounts, history, formatVersion);
     }
   }
 
@@ -110,9 +100,10 @@ public sealed interface Message {
   record SnapshotOffer(VersionVector withheld) implements SnapshotMessage {}
 
   /**
-   * Is sent to an upgraded peer after the hello, and whenever it changes.
+   * Is sent after the hello, and whenever it changes.
    *
-   * @param observesEachChange as in the {@link Hello}
+   * @param observesEachChange whether a trigger at or beyond the sender could tell a snapshot
+   *     transfer from a replay
    * @param blocksWriters whether a snapshot would be merged in place while applications write
    */
   record SnapshotPreference(boolean observesEachChange, boolean canExchange, boolean blocksWriters)

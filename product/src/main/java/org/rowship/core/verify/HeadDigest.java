@@ -7,7 +7,7 @@ import org.rowship.core.version.ChangeId;
  * One head of a row, or one of its missing bases, without the values.
  *
  * @param hash of the key, the stamp and the values
- * @param detail null in a comparison with an office of format 1
+ * @param detail null if only {@code hash} is compared
  */
 public record HeadDigest(long origin, long counter, long hash, Role role, @Nullable Detail detail) {
   /** How the office stores the change. */

@@ -10,8 +10,23 @@ public final class FormatVersion {
 
   public static final String RELEASE = "0.4.0";
 
-  /** The oldest version that this release upgrades, and with which it replicates. */
+  /** The oldest version whose stored data this release upgrades. */
   public static final int OLDEST = 1;
 
+  /** The oldest version of a running office with which this release replicates. */
+  public static final int OLDEST_PEER = 3;
+
+  /** What an operator does about an office whose version is below {@link #OLDEST_PEER}. */
+  public static final String UPGRADE_PATH =
+      "install Rowship "
+          + RELEASE
+          + " there and run 'rowship upgrade', which keeps its unshipped edits";
+
   private FormatVersion() {}
+
+  /** Explains why {@code office}, whose version is below {@link #OLDEST_PEER}, is refused. */
+  public static String describeUnsupportedPeer(String office) {
+    return "%s has a release before 0.3.0, which does not work with %s; %s"
+        .formatted(office, RELEASE, UPGRADE_PATH);
+  }
 }

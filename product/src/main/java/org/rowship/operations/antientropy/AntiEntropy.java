@@ -229,7 +229,7 @@ public final class AntiEntropy {
       Optional<ComparisonStore.Result> result = run.comparison.runStep(snapshots, catalogs.get());
       snapshots.closeSnapshots();
       if (result.isPresent()) {
-        completeRun(run, result.get(), snapshots.isExtended());
+        completeRun(run, result.get());
       }
       run.lastError = null;
     } catch (IOException | SQLException | RuntimeException e) {
@@ -244,13 +244,11 @@ public final class AntiEntropy {
     run.lastStepNanos = System.nanoTime();
   }
 
-  private void completeRun(Run run, ComparisonStore.Result result, boolean isPeerUpgraded)
+  private void completeRun(Run run, ComparisonStore.Result result)
       throws SQLException, IOException, InterruptedException {
     int peerId = run.neighbor.peerId();
     historyGuard.deleteProvenRows(peerId);
-    if (isPeerUpgraded) {
-      rpc.call(peerId, RECORD_RESULT, result, REQUEST_TIMEOUT);
-    }
+    rpc.call(peerId, RECORD_RESULT, result, REQUEST_TIMEOUT);
     connections.run(
         connection -> {
           ComparisonStore store = new ComparisonStore(connection);

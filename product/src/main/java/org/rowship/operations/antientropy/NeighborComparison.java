@@ -95,7 +95,7 @@ final class NeighborComparison {
   private void compareNextRange(SnapshotSet snapshots, SchemaVersion table)
       throws IOException, InterruptedException, SQLException {
     Cursor start = cursor;
-    if (start == null || start.tableId() != table.tableId() || !snapshots.isExtended()) {
+    if (start == null || start.tableId() != table.tableId()) {
       startTable(snapshots, table);
       return;
     }
@@ -132,24 +132,23 @@ final class NeighborComparison {
     }
   }
 
-  /**
-   * Compares a small table whole. An office of format 1 can scan only whole tables, so a large one
-   * waits for the comparison that follows that office's upgrade.
-   */
+  /** Compares a small table whole. */
   private void startTable(SnapshotSet snapshots, SchemaVersion table)
       throws IOException, InterruptedException, SQLException {
-    int maxSize = snapshots.isExtended() ? FIRST_RANGE_SIZE : MAX_RANGE_SIZE;
+
     boolean isSmall = true;
     for (KeyRange.Index index : KeyRange.Index.values()) {
       isSmall &=
           connections
-                  .call(connection -> KeyRange.findRange(connection, table, index, null, maxSize))
+                  .call(
+                      connection ->
+                          KeyRange.findRange(connection, table, index, null, FIRST_RANGE_SIZE))
                   .last()
               == null;
     }
-    if (!isSmall && snapshots.isExtended()) {
+    if (!isSmall) {
       cursor = new Cursor(table.tableId(), KeyRange.Index.ROWS, null, FIRST_RANGE_SIZE);
-    } else if (!isSmall || compareRows(snapshots, table, new TableComparison(snapshots, null))) {
+    } else if (compareRows(snapshots, table, new TableComparison(snapshots, null))) {
       finishPass(table);
     }
   }

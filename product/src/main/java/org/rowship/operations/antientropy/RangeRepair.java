@@ -92,9 +92,6 @@ final class RangeRepair {
     }
     if (expected.isEmpty()) {
       return;
-    } else if (snapshots.getSnapshot(receiver).extension() == null) {
-      remedy = receiver.name() + " gets the changes that it lacks once it is upgraded";
-      return;
     }
     try {
       int rowCount = snapshots.repairRows(source, receiver, expected, /* merges= */ true).size();

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.routing.Endpoint;
@@ -13,8 +14,7 @@ import org.rowship.storage.catalog.SchemaDescription;
 
 /**
  * The requests of a comparison, which {@code verify} and anti-entropy send. A key is its row image
- * in Base64. Keys are hashed into buckets, and consecutive buckets form a group. An office of
- * format 1 has no {@link Extension}, and gets only the requests up to {@link #REPAIR}.
+ * in Base64. Keys are hashed into buckets, and consecutive buckets form a group.
  *
  * <p>Each office opens an MVCC snapshot, states its version vector, and sums 64-bit hashes of its
  * rows into buckets. Rows with a change that some snapshot lacks are in transit, and are compared
@@ -82,7 +82,7 @@ public final class ComparisonProtocol {
   static final Endpoint<Target, SchemaDescription> DESCRIBE =
       new Endpoint<>("verify/describe", Target.class, SchemaDescription.class);
 
-  /** Returns those of the given conflicts that have a resolution. It exists from format 3. */
+  /** Returns those of the given conflicts that have a resolution. */
   static final Endpoint<ConflictIds, ConflictIds> FIND_RESOLVED =
       new Endpoint<>("verify/find-resolved", ConflictIds.class, ConflictIds.class);
 
@@ -105,10 +105,7 @@ public final class ComparisonProtocol {
     EXPEDITED
   }
 
-  /**
-   * {@code mode} is null if the caller has format 1, and so does not renew the snapshot's lease.
-   */
-  public record Target(int officeId, long snapshotId, long timeoutMillis, @Nullable Mode mode)
+  public record Target(int officeId, long snapshotId, long timeoutMillis, Mode mode)
       implements Request {
     @Override
     public Target target() {
@@ -135,7 +132,14 @@ public final class ComparisonProtocol {
   public record Snapshot(
       @JsonProperty("knowledge") VersionVector versionVector,
       List<TableVersion> tables,
-      @Nullable Extension extension) {
+      Extension extension) {
+    /**
+     * An office of release 0.3.0 forwards the snapshots of older offices, which have other hashes.
+     */
+    boolean hasSupportedFormat() {
+      return extension != null && extension.formatVersion() >= FormatVersion.OLDEST_PEER;
+    }
+
     /** Returns an ID that is equal at offices that have run the same migrations. */
     public int findMigrationId() {
       return tables.stream()
@@ -147,11 +151,10 @@ public final class ComparisonProtocol {
   }
 
   /**
-   * What an office states of its snapshot from format 2.
+   * What an office states of its snapshot.
    *
    * @param checked whether the evictions that its changes cause or end are visible too
    * @param unproven the change IDs that may have been reused
-   * @param formatVersion 0 at an office of format 2
    */
   public record Extension(boolean checked, VersionVector unproven, int formatVersion) {}
 
@@ -159,8 +162,8 @@ public final class ComparisonProtocol {
   public record Closed(long delayMillis) {}
 
   /**
-   * A null {@code range} is the whole table. {@code keepsNestedXml} is false if the caller or an
-   * office has a format before 3.
+   * A null {@code range} is the whole table. Release 0.3.0 expects {@code detailed} and {@code
+   * keepsNestedXml}, which are false only if the comparison includes an older office.
    */
   record Scan(
       Target target,

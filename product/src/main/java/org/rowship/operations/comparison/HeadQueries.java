@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.core.verify.HeadDigest;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.KeyProbe;
@@ -52,51 +53,49 @@ final class HeadQueries {
   private final SchemaVersion schemaVersion;
   private final VersionVector inTransit;
   private final @Nullable KeyRange range;
-  private final boolean keepsNestedXml;
 
   /** SQL for a row's {@link HeadDigest.Detail#visibleHash}, or null if digests have no details. */
   private final @Nullable String visibleHash;
 
   private HeadQueries(
       SchemaVersion schemaVersion,
-      boolean keepsNestedXml,
       VersionVector inTransit,
       @Nullable KeyRange range,
       @Nullable String visibleHash) {
     this.schemaVersion = schemaVersion;
     this.inTransit = inTransit;
     this.range = range;
-    this.keepsNestedXml = keepsNestedXml;
+
     this.visibleHash = visibleHash;
   }
 
   static HeadQueries createForScan(
       Connection connection, SchemaVersion table, ComparisonProtocol.Scan scan)
       throws SQLException {
-    String visibleHash = null;
-    if (scan.detailed()) {
-      String columns =
-          String.join("", Sql.queryStrings(connection, GENERATED_COLUMNS, table.tableName()));
-      visibleHash =
-          "hashint4extended(1, hash_record_extended(ROW(%s%s), 0)) | 1"
-              .formatted(new TombstoneTable(table).getCompactKey("t"), columns);
-      // An image is a text form. Other rows keep the hash that an office of format 2 computes.
-      var conditions = TextFormGuard.getInexactConditions(connection, table.tableName()).values();
-      if (!conditions.isEmpty()) {
-        visibleHash += " # CASE WHEN " + String.join(" OR ", conditions) + " THEN 2 ELSE 0 END";
-      }
+    if (!scan.keepsNestedXml()) {
+      throw new IllegalArgumentException(
+          FormatVersion.describeUnsupportedPeer("an office in this comparison"));
     }
-    return new HeadQueries(
-        table, scan.keepsNestedXml(), scan.inTransit(), scan.range(), visibleHash);
+    String columns =
+        String.join("", Sql.queryStrings(connection, GENERATED_COLUMNS, table.tableName()));
+    String visibleHash =
+        "hashint4extended(1, hash_record_extended(ROW(%s%s), 0)) | 1"
+            .formatted(new TombstoneTable(table).getCompactKey("t"), columns);
+    // An image is a text form. Other rows keep the plain hash.
+    var conditions = TextFormGuard.getInexactConditions(connection, table.tableName()).values();
+    if (!conditions.isEmpty()) {
+      visibleHash += " # CASE WHEN " + String.join(" OR ", conditions) + " THEN 2 ELSE 0 END";
+    }
+    return new HeadQueries(table, scan.inTransit(), scan.range(), visibleHash);
   }
 
   HeadQueries withoutRange() {
-    return new HeadQueries(schemaVersion, keepsNestedXml, inTransit, null, visibleHash);
+    return new HeadQueries(schemaVersion, inTransit, null, visibleHash);
   }
 
   /** Returns queries with the same hashes that cover the whole table, without details. */
   HeadQueries withoutScan() {
-    return new HeadQueries(schemaVersion, keepsNestedXml, VersionVector.EMPTY, null, null);
+    return new HeadQueries(schemaVersion, VersionVector.EMPTY, null, null);
   }
 
   SchemaVersion getSchemaVersion() {
@@ -155,7 +154,7 @@ final class HeadQueries {
         """
         .formatted(
             schemaVersion.getKeyImage("t"),
-            schemaVersion.getValuesImage("t", keepsNestedXml),
+            schemaVersion.getValuesImage("t"),
             schemaVersion.tableName(),
             rowCondition + " AND " + isInRange(KeyRange.Index.ROWS),
             "t.table_id = " + schemaVersion.tableId() + " AND " + sideCondition,

@@ -56,8 +56,7 @@ final class OpenSnapshots implements AutoCloseable {
     try {
       OfficeSnapshot snapshot = new OfficeSnapshot(connection, target, catalogs.get());
       closeEntry(entries.put(target.snapshotId(), new Entry(snapshot, target, System.nanoTime())));
-      ComparisonProtocol.Snapshot summary = snapshot.getSummary(checked);
-      return target.mode() == null ? Format1Comparison.convertSummary(summary) : summary;
+      return snapshot.getSummary(checked);
     } catch (SQLException | RuntimeException e) {
       connection.close();
       throw e;
@@ -119,8 +118,8 @@ final class OpenSnapshots implements AutoCloseable {
 
   void closeExpiredSnapshots() throws SQLException {
     for (Map.Entry<Long, Entry> entry : entries.entrySet()) {
-      Duration lease = entry.getValue().target().mode() == null ? Format1Comparison.LEASE : LEASE;
-      if (System.nanoTime() - entry.getValue().usedAtNanos() > lease.toNanos()) {
+
+      if (System.nanoTime() - entry.getValue().usedAtNanos() > LEASE.toNanos()) {
         closeSnapshot(entry.getKey());
       }
     }

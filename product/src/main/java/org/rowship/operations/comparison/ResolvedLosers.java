@@ -137,8 +137,7 @@ final class ResolvedLosers {
     Set<Long> resolvedIds = new HashSet<>();
     for (List<Long> part : Iterables.partition(ids, MAX_REQUEST_ID_COUNT)) {
       snapshots
-          .callOfficesWithFormat(
-              3, ComparisonProtocol.FIND_RESOLVED, target -> new ConflictIds(target, part))
+          .callAll(ComparisonProtocol.FIND_RESOLVED, target -> new ConflictIds(target, part))
           .values()
           .forEach(response -> resolvedIds.addAll(response.ids()));
     }

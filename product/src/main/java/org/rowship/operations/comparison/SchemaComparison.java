@@ -24,8 +24,8 @@ public final class SchemaComparison {
   }
 
   /**
-   * Compares each office with the most frequent schema. It omits offices of format 1, and those
-   * that have run other migrations than most.
+   * Compares each office with the most frequent schema. It omits the offices that have run other
+   * migrations than most.
    */
   public static List<String> findDifferences(SnapshotSet snapshots) throws InterruptedException {
     int migrationId =
@@ -37,10 +37,7 @@ public final class SchemaComparison {
     Map<Office, SchemaDescription> schemas =
         snapshots.callOffices(
             snapshots.getOffices().stream()
-                .filter(
-                    office ->
-                        snapshots.getSnapshot(office).extension() != null
-                            && snapshots.getSnapshot(office).findMigrationId() == migrationId)
+                .filter(office -> snapshots.getSnapshot(office).findMigrationId() == migrationId)
                 .toList(),
             ComparisonProtocol.DESCRIBE);
     List<String> differences = new ArrayList<>();

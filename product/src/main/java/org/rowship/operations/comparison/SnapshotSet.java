@@ -22,6 +22,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.rowship.core.topology.Office;
 import org.rowship.core.verify.HeadDigest;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.core.version.VersionVector;
 import org.rowship.operations.comparison.ComparisonProtocol.Request;
 import org.rowship.operations.comparison.ComparisonProtocol.Snapshot;
@@ -92,6 +93,12 @@ public final class SnapshotSet implements AutoCloseable {
             ComparisonProtocol.OPEN,
             target -> target,
             Comparators.min(timeout, OPEN_TIMEOUT));
+    snapshots.forEach(
+        (office, snapshot) -> {
+          if (!snapshot.hasSupportedFormat()) {
+            removeOffice(office, FormatVersion.describeUnsupportedPeer("it"));
+          }
+        });
   }
 
   /** A snapshot that cannot be closed expires, so failures are ignored. */
@@ -169,11 +176,6 @@ public final class SnapshotSet implements AutoCloseable {
     return getSnapshot(office).versionVector();
   }
 
-  /** Returns whether each office understands key ranges and the details of digests. */
-  public boolean isExtended() {
-    return offices.stream().allMatch(office -> getSnapshot(office).extension() != null);
-  }
-
   /**
    * Returns whether the snapshots have the same changes, and all evictions that follow from them.
    */
@@ -189,7 +191,7 @@ public final class SnapshotSet implements AutoCloseable {
   }
 
   private Stream<ComparisonProtocol.Extension> getExtensions() {
-    return offices.stream().flatMap(office -> Stream.ofNullable(getSnapshot(office).extension()));
+    return offices.stream().map(office -> getSnapshot(office).extension());
   }
 
   /** Returns the changes that some snapshots hold and others lack. */
@@ -243,19 +245,6 @@ public final class SnapshotSet implements AutoCloseable {
   <Q extends Request, R> Map<Office, R> callAll(
       Endpoint<Q, R> endpoint, Function<Target, Q> request) throws InterruptedException {
     return callEach(offices, endpoint, request, requestTimeout);
-  }
-
-  <Q extends Request, R> Map<Office, R> callOfficesWithFormat(
-      int minVersion, Endpoint<Q, R> endpoint, Function<Target, Q> request)
-      throws InterruptedException {
-    List<Office> receivers =
-        offices.stream().filter(office -> hasFormat(office, minVersion)).toList();
-    return callEach(receivers, endpoint, request, requestTimeout);
-  }
-
-  boolean hasFormat(Office office, int minVersion) {
-    ComparisonProtocol.Extension extension = getSnapshot(office).extension();
-    return extension != null && extension.formatVersion() >= minVersion;
   }
 
   <R> Map<Office, R> callOffices(Collection<Office> receivers, Endpoint<Target, R> endpoint)

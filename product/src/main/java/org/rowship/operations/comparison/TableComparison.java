@@ -74,16 +74,19 @@ public final class TableComparison {
   private boolean compareHeads(int tableId, Consumer consumer)
       throws IOException, InterruptedException {
     var inTransit = snapshots.getChangesInTransit();
-    boolean isDetailed = snapshots.isExtended();
-    boolean keepsNestedXml =
-        snapshots.getOffices().stream().allMatch(office -> snapshots.hasFormat(office, 3));
+
     for (ScanResult result :
         snapshots
             .callAll(
                 ComparisonProtocol.SCAN,
                 target ->
                     new ComparisonProtocol.Scan(
-                        target, tableId, inTransit, range, isDetailed, keepsNestedXml))
+                        target,
+                        tableId,
+                        inTransit,
+                        range,
+                        /* detailed= */ true,
+                        /* keepsNestedXml= */ true))
             .values()) {
       rowCount = Math.max(rowCount, result.rowCount());
       scanMillis = Math.max(scanMillis, result.elapsedMillis());

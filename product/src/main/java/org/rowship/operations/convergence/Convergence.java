@@ -174,9 +174,9 @@ public final class Convergence {
       Probe.Result result = client.call(Probe.ENDPOINT, probe, timeout.plus(RESPONSE_MARGIN));
       unavailability = null;
       activeIds = result.activeIds();
-      repairingIds.addAll(result.listRepairingIds());
+      repairingIds.addAll(result.repairingIds());
       unadoptedIds.removeAll(result.doneIds());
-      unadoptedIds.addAll(result.listUnadoptedIds());
+      unadoptedIds.addAll(result.unadoptedIds());
       if (captured) {
         appliedIds.addAll(result.doneIds());
         if (!includesMerges && !target.containsAll(result.captured())) {

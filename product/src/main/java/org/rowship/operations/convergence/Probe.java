@@ -25,22 +25,14 @@ record Probe(@Nullable VersionVector target, long timeoutMillis, Set<Integer> vi
    * @param versions the migrations that the offices had before capturing
    * @param activeIds the offices that any of the offices counts as a neighbor
    * @param doneIds the offices that have done the step
-   * @param repairingIds those of them with an urgent comparison pending; null from format 1
-   * @param unadoptedIds those of them with rows that are set aside; null from formats before 3
+   * @param repairingIds those of them with an urgent comparison pending
+   * @param unadoptedIds those of them with rows that are set aside
    */
   record Result(
       @JsonProperty("sealed") VersionVector captured,
       MigrationProgress versions,
       Set<Integer> activeIds,
       Set<Integer> doneIds,
-      @Nullable Set<Integer> repairingIds,
-      @Nullable Set<Integer> unadoptedIds) {
-    Set<Integer> listUnadoptedIds() {
-      return unadoptedIds == null ? Set.of() : unadoptedIds;
-    }
-
-    Set<Integer> listRepairingIds() {
-      return repairingIds == null ? Set.of() : repairingIds;
-    }
-  }
+      Set<Integer> repairingIds,
+      Set<Integer> unadoptedIds) {}
 }

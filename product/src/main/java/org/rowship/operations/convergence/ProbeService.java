@@ -224,8 +224,8 @@ public final class ProbeService {
         versions = versions.merge(result.versions());
         activeIds.addAll(result.activeIds());
         doneIds.addAll(result.doneIds());
-        repairingIds.addAll(result.listRepairingIds());
-        unadoptedIds.addAll(result.listUnadoptedIds());
+        repairingIds.addAll(result.repairingIds());
+        unadoptedIds.addAll(result.unadoptedIds());
         answeredIds.add(peer.peerId());
       } else if (!peer.connected()) {
         calls.remove(peer.peerId());

@@ -33,6 +33,7 @@ final class SchemaChecks {
       if (upgrade.level() == Check.Level.ERROR) {
         return checks;
       }
+      checks.add(checkOtherReleases(connection));
       checks.add(checkHalt(connection));
       checks.add(checkRetirement(connection));
       checks.addAll(checkTables(connection));
@@ -64,6 +65,20 @@ final class SchemaChecks {
         "complete",
         missingFeatures.isEmpty() ? "complete" : String.join("; ", missingFeatures),
         "run '" + SuperuserUpgrade.COMMAND + "'");
+  }
+
+  private static Check checkOtherReleases(Connection connection) throws SQLException {
+    List<String> offices =
+        Sql.queryStrings(
+            connection,
+            "SELECT name || ' has ' || release FROM rowship.office JOIN rowship.office_release ON office_id = id WHERE format_version < ? AND NOT retired AND id <> rowship.get_office_id() ORDER BY name",
+            FormatVersion.OLDEST_PEER);
+    return Check.recommend(
+        "releases of other offices",
+        offices.isEmpty(),
+        "0.3.0 or later",
+        offices.isEmpty() ? "0.3.0 or later" : String.join(", ", offices),
+        FormatVersion.UPGRADE_PATH);
   }
 
   private static Check checkInstallation(Connection connection, int officeId) throws SQLException {

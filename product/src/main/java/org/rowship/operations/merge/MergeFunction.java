@@ -28,13 +28,12 @@ public record MergeFunction(
   private static final String FUNCTIONS =
       """
       SELECT t.table_id, t.relation::text, c.relowner::regrole::text, p.pronamespace::regnamespace || '.rowship_merge', o.names,
-        md5(concat(pg_get_functiondef(p.oid), p.proowner, c.relowner, c.relforcerowsecurity, rowship.get_outdated_offices(2) = '{}',
+        md5(concat(pg_get_functiondef(p.oid), p.proowner, c.relowner, c.relforcerowsecurity,
           (SELECT max(version) FROM rowship.migration WHERE applied_at IS NOT NULL))),
         CASE WHEN p.provolatile = 'v' THEN 'rowship_merge is VOLATILE; declare it STABLE or IMMUTABLE'
           WHEN p.proowner <> c.relowner THEN format('rowship_merge belongs to %s, expected the table''s owner %s', p.proowner::regrole, c.relowner::regrole)
           WHEN o.names = '{}' THEN 'rowship_merge must name the columns that it merges: RETURNS TABLE (...)'
-          WHEN c.relrowsecurity AND c.relforcerowsecurity THEN 'the table forces row security on its owner, which could hide rows from a merge'
-          WHEN rowship.get_outdated_offices(2) <> '{}' THEN 'merging starts once every office has release 0.2.0 or later' END
+          WHEN c.relrowsecurity AND c.relforcerowsecurity THEN 'the table forces row security on its owner, which could hide rows from a merge' END
       FROM pg_proc p JOIN pg_type y ON y.oid = p.proargtypes[0] JOIN pg_class c ON c.oid = y.typrelid
         JOIN rowship.replicated_table t ON t.relation = c.oid,
         LATERAL (SELECT ARRAY(SELECT name FROM unnest(p.proargnames, p.proargmodes) a (name, mode) WHERE mode IN ('o', 't')) AS names) o

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.upgrade.SuperuserUpgrade;
 import org.rowship.core.topology.OfficeRelease;
 import org.rowship.core.topology.Topology;
+import org.rowship.core.version.FormatVersion;
 import org.rowship.operations.merge.MergeStatus;
 import org.rowship.operations.status.NetworkStatus.Problem;
 import org.rowship.operations.status.NetworkStatus.Severity;
@@ -48,7 +49,9 @@ final class ProblemFinder {
 
   static List<Problem> findIncompleteUpgrade(OfficeStatus office, @Nullable OfficeRelease release) {
     ProblemFinder finder = new ProblemFinder(office);
-    if (release != null && !release.missingFeatures().isEmpty()) {
+    if (release != null && release.formatVersion() < FormatVersion.OLDEST_PEER) {
+      finder.addWarning(FormatVersion.describeUnsupportedPeer("it"));
+    } else if (release != null && !release.missingFeatures().isEmpty()) {
       finder.addWarning(
           "its upgrade needs a superuser: run '%s' there; until then, %s"
               .formatted(SuperuserUpgrade.COMMAND, String.join("; ", release.missingFeatures())));

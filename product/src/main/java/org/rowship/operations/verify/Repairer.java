@@ -119,9 +119,6 @@ final class Repairer {
       Office office = entry.getKey();
       if (movedRows.isMoved(office.id(), entry.getValue(), majority)) {
         return "its key seems to have been changed behind the triggers at " + office.name();
-      } else if (!snapshots.isExtended() && majority.lacksChangeOf(entry.getValue())) {
-        return office.name()
-            + " has a change that the majority lacks, which can be delivered only once no office has release 0.1.0";
       }
     }
     return null;

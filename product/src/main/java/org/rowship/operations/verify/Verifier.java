@@ -78,8 +78,7 @@ public final class Verifier {
         before.repairedCopyCount(),
         false,
         after.problems(),
-        after.schemaDifferences(),
-        after.officesWithUncomparedSchema());
+        after.schemaDifferences());
   }
 
   private static VerifyReport compareCopies(
@@ -109,11 +108,7 @@ public final class Verifier {
         tables.add(verifier.compareTable(table));
       }
       tables.sort(Comparator.comparing(VerifyReport.TableResult::table));
-      List<String> officesWithUncomparedSchema =
-          snapshots.getOffices().stream()
-              .filter(other -> snapshots.getSnapshot(other).extension() == null)
-              .map(Office::name)
-              .toList();
+
       List<SnapshotSet.Problem> problems = new ArrayList<>(snapshots.getProblems());
       if (problems.isEmpty() && snapshots.getOffices().size() == 1) {
         new AdminClient(office)
@@ -124,10 +119,7 @@ public final class Verifier {
                     problems.add(new SnapshotSet.Problem(problem.office(), problem.message())));
       }
       return new VerifyReport(
-          verifier.differingRowCount == 0
-              && officesWithUncomparedSchema.isEmpty()
-              && problems.isEmpty()
-              && schemaDifferences.isEmpty(),
+          verifier.differingRowCount == 0 && problems.isEmpty() && schemaDifferences.isEmpty(),
           (System.nanoTime() - startNanos) / 1e9,
           snapshots.getOffices().stream().map(Office::name).toList(),
           tables,
@@ -135,8 +127,7 @@ public final class Verifier {
           repairer == null ? 0 : repairer.getRepairedCopyCount(),
           options != null && options.isDryRun(),
           problems,
-          schemaDifferences,
-          officesWithUncomparedSchema);
+          schemaDifferences);
     } finally {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }

@@ -17,7 +17,6 @@ import org.rowship.platform.text.Units;
  * @param repairedCopyCount the rows that were or would be replaced, counted once for each office
  * @param problems why the other offices were not compared
  * @param schemaDifferences one sentence for each column, type, constraint or function that differs
- * @param officesWithUncomparedSchema those with release 0.1.0, of which only the rows were compared
  */
 public record VerifyReport(
     boolean identical,
@@ -28,8 +27,7 @@ public record VerifyReport(
     long repairedCopyCount,
     boolean dryRun,
     List<Problem> problems,
-    List<String> schemaDifferences,
-    List<String> officesWithUncomparedSchema) {
+    List<String> schemaDifferences) {
   /**
    * The counts of one table.
    *
@@ -79,13 +77,7 @@ public record VerifyReport(
     schemaDifferences.forEach(difference -> appendLine(text, difference));
     problems.forEach(
         problem -> appendLine(text, problem.office() + " was not compared: " + problem.cause()));
-    officesWithUncomparedSchema.forEach(
-        office ->
-            appendLine(
-                text,
-                "The schema of "
-                    + office
-                    + " was not compared, because its agent or the local one has release 0.1.0."));
+
     if (repairedCopyCount > 0) {
       appendLine(
           text,
@@ -100,7 +92,7 @@ public record VerifyReport(
       return "All %s copies are identical (%s)."
           .formatted(offices.size(), Units.formatSeconds(elapsedSeconds));
     }
-    return "Differing rows: %s%s. Offices not compared: %s.%s%s"
+    return "Differing rows: %s%s. Offices not compared: %s.%s"
         .formatted(
             tables.stream().allMatch(TableResult::complete) ? "" : "at least ",
             Units.formatCount(tables.stream().mapToLong(TableResult::differingRowCount).sum()),
@@ -109,12 +101,7 @@ public record VerifyReport(
                 : String.join(", ", problems.stream().map(Problem::office).toList()),
             schemaDifferences.isEmpty()
                 ? ""
-                : " Schema differences: " + schemaDifferences.size() + ".",
-            officesWithUncomparedSchema.isEmpty()
-                ? ""
-                : " Schemas not compared: "
-                    + String.join(", ", officesWithUncomparedSchema)
-                    + ". Repeat the command once no office has release 0.1.0.");
+                : " Schema differences: " + schemaDifferences.size() + ".");
   }
 
   private static void appendLine(StringBuilder text, String line) {

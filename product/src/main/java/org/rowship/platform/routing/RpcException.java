@@ -1,7 +1,6 @@
 package org.rowship.platform.routing;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 
 /** A call that the other office failed or did not answer in time. */
 public final class RpcException extends IOException {
@@ -12,11 +11,6 @@ public final class RpcException extends IOException {
   RpcException(String message, boolean timeout) {
     super(message);
     this.timeout = timeout;
-  }
-
-  /** Returns whether an agent of format 1 has answered that it lacks the endpoint. */
-  public static boolean isUnknownToFormat1(@Nullable Throwable failure) {
-    return String.valueOf(failure).endsWith("the endpoint has no handler");
   }
 
   /** Returns true if no response arrived. The handler may or may not have run. */

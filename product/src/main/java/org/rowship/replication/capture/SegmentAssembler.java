@@ -17,7 +17,6 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.constraint.Constraints;
-import org.rowship.storage.catalog.OfficeReleases;
 import org.rowship.storage.log.ChunkReader;
 import org.rowship.storage.log.ChunkWriter;
 import org.rowship.storage.log.LogWriter;
@@ -144,7 +143,7 @@ final class SegmentAssembler {
     LargeTransaction blocks = joinedBlocks;
     if (blocks != null) {
       blocks.writeBlock(joined);
-      appendLargeSegment(blocks, preventOutdatedExchange(blocks.finish()));
+      appendLargeSegment(blocks, blocks.finish());
     } else if (!joined.isEmpty()) {
       synchronized (this) {
         flush();
@@ -155,17 +154,6 @@ final class SegmentAssembler {
     joinedBlocks = null;
     joined.clear();
     joinedBytes = 0;
-  }
-
-  /**
-   * Joined transactions can change a key twice, with another office's change between. The table
-   * exchange of format 2 then loses one of them, so the segment states too few rows to start one.
-   */
-  private Segment preventOutdatedExchange(Segment segment) throws SQLException {
-    return segment.rowCount() < Segment.MIN_EXCHANGED_ROW_COUNT
-            || pool.call(connection -> OfficeReleases.findOutdatedOffices(connection, 3)).isEmpty()
-        ? segment
-        : segment.withRowCount(Segment.MIN_EXCHANGED_ROW_COUNT - 1);
   }
 
   private void addJoined(List<Change> changes) throws InterruptedException {

@@ -2,12 +2,10 @@ package org.rowship.replication.constraint;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
-import org.rowship.core.change.Change;
 import org.rowship.core.constraint.DependencyVectorWaits;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
@@ -26,21 +24,14 @@ public final class Constraints {
   private final DependencyVectorWaits waits = new DependencyVectorWaits();
   private volatile Definitions definitions;
 
-  /** When {@code rank} changes, the monitor examines all evictions again. */
-  record Definitions(
-      Catalog catalog,
-      Map<Integer, TableConstraints> tables,
-      boolean isEmpty,
-      Comparator<Change> rank) {
+  /** When they change, the monitor examines all evictions again. */
+  record Definitions(Catalog catalog, Map<Integer, TableConstraints> tables, boolean isEmpty) {
     static Definitions read(Connection connection, Catalog catalog) throws SQLException {
       Map<Integer, TableConstraints> tables =
           ApplicationSettings.callWithFixedSettings(
               connection, fixed -> ConstraintReader.readConstraints(fixed, catalog));
       return new Definitions(
-          catalog,
-          tables,
-          tables.values().stream().allMatch(TableConstraints::isEmpty),
-          Evictor.readRank(connection));
+          catalog, tables, tables.values().stream().allMatch(TableConstraints::isEmpty));
     }
   }
 

@@ -3,7 +3,6 @@ package org.rowship.replication.constraint;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +16,6 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
-import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.RowStore;
@@ -30,17 +28,6 @@ import org.rowship.storage.store.WinnerReader;
  * values.
  */
 final class Evictor implements CollisionRule.Rows<SQLException> {
-
-  /**
-   * An office without a known release is invited or has never connected, so it changes no winner.
-   * Format 2 counts it as format 1, and the others follow while one has format 2.
-   */
-  private static final String USES_FORMAT_1_RANK =
-      """
-      SELECT rowship.get_outdated_offices(2) <> '{}' AND EXISTS (
-        SELECT FROM rowship.office o JOIN rowship.office_release r ON r.office_id = o.id
-        WHERE NOT o.retired AND o.id <> rowship.get_office_id() AND r.format_version < 3)
-      """;
 
   private static final String TRIGGERED_DATA_CHANGE = "27000";
 
@@ -56,7 +43,6 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
   private final PendingChecks checks;
   private final Set<RowKey> evictedDuplicates = new HashSet<>();
   private final List<RowKey> removedKeys = new ArrayList<>();
-  private @Nullable Comparator<Change> rank;
 
   /**
    * The evictions that it makes are reported once the office has applied {@code dependencyVector}.
@@ -70,20 +56,6 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
     tombstones = new TombstoneStore(connection, table.schemaVersion());
     violations = new ViolationStore(connection, table.schemaVersion(), ViolationStore.EVICTION);
     checks = new PendingChecks(connection);
-  }
-
-  @Override
-  public Comparator<Change> getRank() throws SQLException {
-    if (rank == null) {
-      rank = readRank(connection);
-    }
-    return rank;
-  }
-
-  static Comparator<Change> readRank(Connection connection) throws SQLException {
-    return Sql.queryBoolean(connection, USES_FORMAT_1_RANK)
-        ? CollisionRule.FORMAT_1_RANK
-        : CollisionRule.RANK;
   }
 
   @Override

@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +74,7 @@ final class Reinstater {
       }
     }
     violations.markSuperseded(superseded);
-    evicted.sort(evictor.getRank().reversed());
+    evicted.sort(CollisionRule.RANK.reversed());
     reinstateBisecting(evicted, 0);
   }
 
@@ -118,7 +117,7 @@ final class Reinstater {
 
   private void reinstateUnblocked(List<Change> rows, boolean isUpdate) throws SQLException {
     List<Colliders> colliders = Colliders.findColliders(connection, table, table.indexes(), rows);
-    Plan plan = new Plan(evictor.getRank());
+    Plan plan = new Plan();
     for (int index = 0; index < rows.size(); index++) {
       plan.blocked.put(rows.get(index), colliders.get(index));
     }
@@ -139,19 +138,10 @@ final class Reinstater {
 
   /** Collects the rule's writes. It assumes that no two of the evicted rows collide. */
   private static final class Plan implements CollisionRule.Rows<SQLException> {
-    private final Comparator<Change> rank;
+
     private final Map<Change, Colliders> blocked = new HashMap<>();
     private final Map<RowKey, Change> outranked = new HashMap<>();
     private final List<Change> admitted = new ArrayList<>();
-
-    Plan(Comparator<Change> rank) {
-      this.rank = rank;
-    }
-
-    @Override
-    public Comparator<Change> getRank() {
-      return rank;
-    }
 
     @Override
     public List<Change> findColliders(Change row) {

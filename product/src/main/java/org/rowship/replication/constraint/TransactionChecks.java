@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -209,14 +208,14 @@ public final class TransactionChecks {
           Colliders.findColliders(connection, table, table.getIndexes(false), group);
       List<Change> blocked = new ArrayList<>();
       Map<RowKey, Change> outranked = new HashMap<>();
-      Comparator<Change> rank = Evictor.readRank(connection);
+
       for (int index = 0; index < group.size(); index++) {
         Change winner = group.get(index);
         List<Change> rows = colliders.get(index).getRows();
         if (rows.stream().anyMatch(row -> evictingKeys.contains(row.key()))) {
           throw new SQLException(
               "the changes collide with each other's rows", SqlStates.UNIQUE_VIOLATION);
-        } else if (CollisionRule.isBlocked(rank, winner, rows)) {
+        } else if (CollisionRule.isBlocked(winner, rows)) {
           blocked.add(hasRows ? winner : winner.withBase(ChangeId.NONE));
         } else {
           rows.forEach(row -> outranked.put(row.key(), row));

@@ -7,17 +7,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.routing.Endpoint;
 import org.rowship.platform.routing.Rpc;
 import org.rowship.platform.task.Deadline;
-import org.rowship.storage.catalog.OfficeReleases;
 import org.rowship.storage.log.LogFlusher;
 
 /**
@@ -101,26 +98,12 @@ public final class Receipts {
       nextCall = Deadline.after(CALL_INTERVAL);
       long requestedNumber = pendingAtHeadOffice.getLast().number();
       call =
-          requestFlushed(connection)
-              .thenAccept(applied -> headResponse = new Response(requestedNumber, applied));
+          rpc.callAsync(headOfficeId, GET_FLUSHED, new Json.Empty(), CALL_TIMEOUT)
+              .thenAccept(
+                  flushed -> headResponse = new Response(requestedNumber, flushed.applied()));
     }
     confirmReceipts(connection, "parent", pendingAtParent, new Response(Long.MAX_VALUE, atParent));
     confirmReceipts(connection, "head", pendingAtHeadOffice, headResponse);
-  }
-
-  private CompletableFuture<VersionVector> requestFlushed(Connection connection)
-      throws SQLException {
-    Topology topology = replication.getTopology();
-    if (!OfficeReleases.findOutdatedOffices(connection, 2).contains(topology.getHead().name())) {
-      return rpc.callAsync(topology.getHead().id(), GET_FLUSHED, new Json.Empty(), CALL_TIMEOUT)
-          .thenApply(Flushed::applied);
-    }
-    // The first receipt is probed too, because the changes of the last can be blocked.
-    Function<Receipt, CompletableFuture<VersionVector>> probe =
-        receipt -> Format1Receipts.probeHeadOffice(rpc, topology, receipt.changes(), CALL_TIMEOUT);
-    return probe
-        .apply(pendingAtHeadOffice.getFirst())
-        .thenCombine(probe.apply(pendingAtHeadOffice.getLast()), VersionVector::union);
   }
 
   private void confirmReceipts(

@@ -24,7 +24,6 @@ final class Handshake {
         new Message.Hello(
             local.origin(),
             local.applied().hasRows(),
-            local.snapshotReceiver().getTarget().getPreference(peerId).observesEachChange(),
             local.log().getLogged(),
             local.log().getStore().readChunkCounts(ChangeId.getOfficeId(local.origin())),
             local.historyCheck().readHistory(peerId));

@@ -38,9 +38,6 @@ final class SnapshotProtocol {
     peerId = ChangeId.getOfficeId(peerHello.origin());
     this.peerHello = peerHello;
     planner = new CatchUpPlanner(local, shipper, frames.getWindow());
-    if (!peerHello.hasFormat(2)) {
-      peerPreference = new Message.SnapshotPreference(peerHello.observesEachChange(), false, false);
-    }
   }
 
   /** Runs before each round of shipping. */
@@ -57,7 +54,7 @@ final class SnapshotProtocol {
   void sendOffer() {
     Message.SnapshotPreference preference =
         local.snapshotReceiver().getTarget().getPreference(peerId);
-    if (peerHello.hasFormat(2) && !preference.equals(sentPreference)) {
+    if (!preference.equals(sentPreference)) {
       frames.write(preference);
       sentPreference = preference;
     }

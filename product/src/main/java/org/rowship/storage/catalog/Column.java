@@ -62,37 +62,25 @@ public record Column(
 
   /** Returns this column of {@code row} in a type whose binary format is the wire format. */
   public String toWire(String row) {
-    return toWire(row, /* keepsNestedXml= */ true);
-  }
 
-  /**
-   * Without {@code keepsNestedXml}, XML in an array or a composite loses its declaration, as before
-   * format 3.
-   */
-  String toWire(String row, boolean keepsNestedXml) {
     String value = row + "." + getQuotedName();
     if (wireType != WireType.TEXT) {
       return value + "::" + wireType.getSqlName();
     }
     // The binary format of text follows the client's encoding, and that of bytea does not.
-    return "convert_to(" + toText(value, keepsNestedXml) + ", 'UTF8')";
+    return "convert_to(" + toText(value) + ", 'UTF8')";
   }
 
   /** Returns the text form of {@code value}, without running any cast that a user has defined. */
   public String toText(String value) {
-    return toText(value, /* keepsNestedXml= */ true);
-  }
 
-  private String toText(String value, boolean keepsNestedXml) {
     if (MAY_HOLD_TIMESTAMPTZ.contains(baseType)) {
       // The agent's session has the database's time zone if a constraint may depend on it.
       return "CASE WHEN num_nulls(%1$s) = 1 THEN NULL %2$sWHEN current_setting('TimeZone') = 'UTC' THEN concat(%1$s) ELSE rowship.format_in_utc(%1$s) END"
-          .formatted(
-              value,
-              keepsNestedXml && baseType.equals("other") ? NESTED_XML_BRANCH.formatted(value) : "");
+          .formatted(value, baseType.equals("other") ? NESTED_XML_BRANCH.formatted(value) : "");
     }
     // The output function of xml rewrites the XML declaration, and its cast does not.
-    if (keepsNestedXml && baseType.equals("_xml")) {
+    if (baseType.equals("_xml")) {
       return value + "::text[]::text";
     }
     return STRING_TYPES.contains(baseType) || baseType.equals("xml")

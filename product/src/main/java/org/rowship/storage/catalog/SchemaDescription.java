@@ -33,8 +33,8 @@ public record SchemaDescription(Map<String, SchemaObject> objects) {
           "\"(json(_(array|arrayagg|exists|object|objectagg|query|scalar|serialize|table|value))?|merge_action|system_user)\"");
 
   /**
-   * Also normalizes the description that an office of format 2 has sent. The name of a table or
-   * type must be printed equally, because IDs are derived from it.
+   * Also normalizes a description that release 0.2.0 exported. The name of a table or type must be
+   * printed equally, because IDs are derived from it.
    */
   public SchemaDescription {
     Map<String, SchemaObject> unquotedObjects = new TreeMap<>();

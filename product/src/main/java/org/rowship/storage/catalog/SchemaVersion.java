@@ -80,22 +80,18 @@ public record SchemaVersion(
 
   /** Returns SQL for the key of {@code row} as a row image. */
   public String getKeyImage(String row) {
-    return getImage(keyColumns, row, /* keepsNestedXml= */ true);
+    return getImage(keyColumns, row);
   }
 
   /** Returns SQL for the other columns of {@code row} as a row image. */
   public String getValuesImage(String row) {
-    return getValuesImage(row, /* keepsNestedXml= */ true);
+
+    return getImage(valueColumns, row);
   }
 
-  /** Without {@code keepsNestedXml}, returns the image that the formats before 3 compute. */
-  public String getValuesImage(String row, boolean keepsNestedXml) {
-    return getImage(valueColumns, row, keepsNestedXml);
-  }
-
-  private static String getImage(List<Column> columns, String row, boolean keepsNestedXml) {
+  private static String getImage(List<Column> columns, String row) {
     return columns.stream()
-        .map(column -> column.toWire(row, keepsNestedXml))
+        .map(column -> column.toWire(row))
         .collect(Collectors.joining(", ", "record_send(ROW(", "))"));
   }
 }

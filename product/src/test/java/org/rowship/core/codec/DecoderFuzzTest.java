@@ -171,7 +171,7 @@ class DecoderFuzzTest {
             List.of(new History.Sample(new ChangeId(Samples.ORIGIN, 1), random.nextLong())),
             List.of(Samples.ORIGIN + 1),
             List.of(new History.Fork(3, Samples.createVersionVector(random))));
-    return new Message.Hello(Samples.ORIGIN, true, false, VersionVector.EMPTY, Map.of(), history);
+    return new Message.Hello(Samples.ORIGIN, true, VersionVector.EMPTY, Map.of(), history);
   }
 
   /** Returns a pgoutput Insert message after its type. */

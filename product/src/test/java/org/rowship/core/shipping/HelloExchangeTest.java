@@ -87,7 +87,7 @@ class HelloExchangeTest {
     Message.Hello received;
 
     End(VersionVector logged, VersionVector marked) {
-      hello = new Message.Hello(Samples.ORIGIN, true, false, logged, Map.of());
+      hello = new Message.Hello(Samples.ORIGIN, true, logged, Map.of());
       exchange =
           new HelloExchange(
               hello,
