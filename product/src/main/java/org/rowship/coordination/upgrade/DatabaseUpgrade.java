@@ -111,12 +111,20 @@ public final class DatabaseUpgrade {
           LockBackoff.DEADLOCK_SAFE_TIMEOUT, () -> CaptureUpgrade.prepareTable(connection, table));
       runTransaction(MAX_TABLE_LOCK_TIMEOUT, () -> upgradeTable(table));
     }
-    runTransaction(
-        LockBackoff.DEADLOCK_SAFE_TIMEOUT, () -> SurplusTombstones.deleteTombstones(connection));
+    if (needsFormat3Repairs()) {
+      runTransaction(
+          LockBackoff.DEADLOCK_SAFE_TIMEOUT, () -> SurplusTombstones.deleteTombstones(connection));
+    }
     runCommands("upgrade/format3/commands");
     runCommands("upgrade/format4/commands");
     runTransaction(LockBackoff.DEADLOCK_SAFE_TIMEOUT, this::finishUpgrade);
     reportProgress("is complete");
+  }
+
+  /** The repairs of data from formats 1 and 2 scan the log and the tombstones, so they run once. */
+  private boolean needsFormat3Repairs() throws SQLException {
+    return !SchemaScripts.hasRun(
+        connection, ScriptDirectory.listScripts("upgrade/format3/after").get(0));
   }
 
   private void runCommands(String directory) throws SQLException, InterruptedException {
@@ -215,10 +223,12 @@ public final class DatabaseUpgrade {
             connection, new TableConfig(name, false, null), new ChangeId(origin, 1));
       }
     }
+    if (needsFormat3Repairs()) {
+      InvalidTokenKeys.deleteTokens(connection, CatalogReader.readCatalog(connection));
+      InlineLateEdits.storeInChunks(connection, officeId);
+    }
     SchemaScripts.runNewScripts(connection, "upgrade/format3/after", officeId);
     SchemaScripts.runNewScripts(connection, "upgrade/format4/after", officeId);
-    InvalidTokenKeys.deleteTokens(connection, CatalogReader.readCatalog(connection));
-    InlineLateEdits.storeInChunks(connection, officeId);
     Sql.execute(connection, "DROP TABLE rowship.pending_upgrade");
     if (AgentRole.isSuperuser(connection)) {
       SchemaScripts.runSuperuserScripts(connection, officeId);

@@ -26,7 +26,7 @@ import org.rowship.testing.TestCluster;
 
 /** Upgrades a network of release 0.2.0 office by office. Each test continues the previous one. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class Format3UpgradeIT {
+class Format2UpgradeIT {
   private static final String STORED_STATE =
       """
       SELECT concat_ws(' ', conflict_id, table_name, row_key, losing_row, winning_row, winning_office, kind, state, kept) FROM rowship.conflict
