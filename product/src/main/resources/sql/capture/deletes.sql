@@ -10,6 +10,7 @@ DECLARE
   holder int;
   deleted_key bytea;
   old_key record;
+  saved_lastval bigint;
 BEGIN
   SELECT n.origin, n.counter, n.version + 1, clock_timestamp(), n.token_epoch, n.token_holder, n.compact_key, ${is_bulk}
   INTO base_origin, base_counter, new_version, deleted_at, epoch, holder, deleted_key, is_bulk FROM ${rows} n LIMIT 1;
@@ -31,11 +32,15 @@ BEGIN
     -- With the key as parameters, only its own partition is opened.
     SELECT ${key_columns} INTO old_key FROM ${rows} n;
     EXIT deletes WHEN NOT EXISTS (SELECT FROM ${table} t WHERE ${old_key_match});
-  ELSIF NOT may_have_written THEN
-    ${append_bulk}
-    EXIT deletes;
   ELSE
-    ${append_bulk_with_links}
+    ${save_lastval}
+    IF may_have_written THEN
+      ${append_bulk_with_links}
+    ELSE
+      ${append_bulk}
+    END IF;
+    PERFORM rowship.restore_lastval(saved_lastval);
+    EXIT deletes WHEN NOT may_have_written;
     ${append_marker}
   END IF;
   ${restamp}

@@ -66,18 +66,6 @@ EXCEPTION WHEN object_not_in_prerequisite_state THEN
   RETURN includes_window OR pg_sequence_last_value('rowship.counter_block') IS NOT NULL;
 END $$;
 
--- Returns what lastval() would return on a plain table, or else a value that is no key.
-CREATE OR REPLACE FUNCTION rowship.read_lastval() RETURNS bigint
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  last_value bigint := ${min_block_offset};
-BEGIN
-  last_value := lastval();
-  RETURN last_value | CASE WHEN last_value = currval('rowship.key_counter') THEN ${office_id}::bigint << 51 ELSE 0 END;
-EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN
-  RETURN last_value;
-END $$;
-
 -- The planner inlines the next functions.
 CREATE OR REPLACE FUNCTION rowship.get_window_start() RETURNS bigint LANGUAGE sql
 RETURN greatest(0, coalesce(nullif(current_setting('rowship.counter_window', true), ''),
@@ -97,14 +85,6 @@ RETURN CASE WHEN rowship.lock_counters(window_start) THEN nextval('rowship.chang
 CREATE OR REPLACE FUNCTION rowship.has_counter_block() RETURNS boolean LANGUAGE sql
 RETURN current_setting('rowship.counter_window', true) = 'block';
 
--- For any other role, lastval() raises an error after a draw.
-CREATE OR REPLACE FUNCTION rowship.can_read_lastval() RETURNS boolean LANGUAGE sql
-RETURN has_sequence_privilege(session_user, 'rowship.change_counter'::regclass, 'SELECT');
-
--- Returns whether rowship.draw_block_counter() suffices.
-CREATE OR REPLACE FUNCTION rowship.draws_unobserved_block() RETURNS boolean LANGUAGE sql
-RETURN rowship.has_counter_block() AND NOT rowship.can_read_lastval();
-
 -- In one expression, no cancellation can come between the end of a block and the reservation of the next.
 CREATE OR REPLACE FUNCTION rowship.draw_block_counter() RETURNS bigint LANGUAGE sql
 RETURN CASE WHEN nextval('rowship.block_offset') = ${min_block_offset} OR currval('rowship.counter_owner') <> txid_current()
@@ -121,8 +101,7 @@ END $$;
 REVOKE ALL ON FUNCTION rowship.lock_all_counters, rowship.lock_counters,
   rowship.has_statistics, rowship.draw_ordered_counter, rowship.reserve_block, rowship.reserve_first_block,
   rowship.may_own_counters, rowship.get_window_start, rowship.accept_window_counter,
-  rowship.can_read_lastval, rowship.draws_unobserved_block,
-  rowship.read_lastval, rowship.draw_window_counter, rowship.has_counter_block, rowship.draw_block_counter, rowship.draw_counter FROM PUBLIC;
+  rowship.draw_window_counter, rowship.has_counter_block, rowship.draw_block_counter, rowship.draw_counter FROM PUBLIC;
 
 -- The counters that open transactions may own. prepared_id is null unless the transaction is prepared.
 CREATE OR REPLACE VIEW rowship.open_counters AS

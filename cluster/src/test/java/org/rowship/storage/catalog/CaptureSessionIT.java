@@ -283,13 +283,22 @@ class CaptureSessionIT {
   }
 
   @Test
-  void superusersLastvalIsTheLastKeyOfALargeTransaction() throws Exception {
-    try (Connection admin = cluster.connectAsAdmin("head")) {
-      Sql.execute(admin, "INSERT INTO item (name) SELECT 'bulk' FROM generate_series(1, 3000)");
-      long lastKey = Sql.queryLong(admin, "SELECT max(id) FROM item");
-      assertThat(Sql.queryLong(admin, "SELECT lastval()")).isEqualTo(lastKey);
-      Sql.execute(admin, "DELETE FROM item");
-      assertThat(Sql.queryLong(admin, "SELECT lastval()")).isEqualTo(lastKey);
+  void lastvalIsTheLastKeyForEachRole() throws Exception {
+    String insert = "INSERT INTO item (name) SELECT 'bulk' FROM generate_series(1, %d)";
+    try (Connection admin = cluster.connectAsAdmin("head");
+        Connection application = cluster.connect("head")) {
+      for (Connection connection : List.of(admin, application)) {
+        for (int rowCount : List.of(1, 3000)) {
+          Sql.execute(connection, insert.formatted(rowCount));
+          long lastKey = Sql.queryLong(connection, "SELECT max(id) FROM item");
+          assertThat(Sql.queryLong(connection, "SELECT lastval()")).isEqualTo(lastKey);
+          Sql.execute(connection, "UPDATE item SET name = 'edited'; DELETE FROM item");
+          assertThat(Sql.queryLong(connection, "SELECT lastval()")).isEqualTo(lastKey);
+        }
+      }
+      assertThat(Sql.queryLong(application, "SELECT last_value FROM rowship.restored_lastval"))
+          .as("what another session can read")
+          .isZero();
     }
   }
 }

@@ -209,7 +209,9 @@ final class CaptureTriggersIT {
                 cluster.execute(
                     "head", insert + "; SELECT currval(pg_get_serial_sequence('ticket', 'id'))"))
         .hasMessageContaining("not yet defined");
-    assertThatThrownBy(() -> cluster.execute("head", insert + "; SELECT lastval()"))
+    assertThatThrownBy(
+            () -> cluster.execute("head", "UPDATE ticket SET price = 3; SELECT lastval()"))
+        .as("lastval() in a session that has generated no key")
         .hasMessageContaining("permission denied");
   }
 

@@ -236,7 +236,7 @@ final class CaptureSql {
         """
         WITH n AS MATERIALIZED (
           SELECT rowship.get_origin() AS origin,
-            CASE WHEN rowship.draws_unobserved_block() THEN rowship.draw_block_counter() ELSE rowship.draw_counter() END AS counter,
+            CASE WHEN rowship.has_counter_block() THEN rowship.draw_block_counter() ELSE rowship.draw_counter() END AS counter,
             n.version + 1 AS version, clock_timestamp() AS edited_at, n.token_epoch, n.token_holder, n.compact_key,
             n.origin AS base_origin, n.counter AS base_counter%s FROM %s n WHERE %s),
         stored AS (INSERT INTO %s SELECT n.origin, n.counter, n.version, n.edited_at, n.token_epoch, n.token_holder, n.compact_key FROM n"""

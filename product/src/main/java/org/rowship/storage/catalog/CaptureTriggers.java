@@ -61,6 +61,8 @@ public final class CaptureTriggers {
   private static final List<String> CONSTRAINT_TRIGGER_PREFIXES =
       List.of("RI_ConstraintTrigger_c", "Unique_ConstraintTrigger");
 
+  private static final String SAVE_LASTVAL = Sql.readScript("capture/save_lastval.sql");
+
   private CaptureTriggers() {}
 
   /** Returns the variables of the capture functions that all tables share. */
@@ -81,7 +83,7 @@ public final class CaptureTriggers {
         "max_image_bytes",
         Change.MAX_IMAGE_BYTES,
         "draw_counter",
-        Sql.readScript("capture/draw_counter.sql"),
+        SqlTemplate.render("capture/draw_counter.sql", Map.of("save_lastval", SAVE_LASTVAL)),
         "append_chunk",
         OutboxSql.appendRow("VALUES (first_change.*, DEFAULT, DEFAULT, more_changes)"),
         "restore_stamp",
@@ -135,6 +137,7 @@ public final class CaptureTriggers {
     SchemaVersion schemaVersion = table.schemaVersion();
     TombstoneTable tombstones = new TombstoneTable(schemaVersion);
     Map<String, Object> variables = new HashMap<>(getSupportVariables());
+    variables.put("save_lastval", SAVE_LASTVAL);
     variables.put("suffix", table.id());
     variables.put("table", table.name());
     variables.put("table_id", table.id());
