@@ -62,6 +62,9 @@ final class JoinPrivilegesIT {
         CREATE TABLE ddl_history (tag text); GRANT ALL ON ddl_history TO PUBLIC;
         CREATE FUNCTION record_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO ddl_history VALUES (TG_TAG); END';
         CREATE EVENT TRIGGER record_ddl ON ddl_command_end EXECUTE FUNCTION record_ddl();
+        CREATE ROLE importer; GRANT SELECT ON item TO importer; ALTER ROLE importer SET work_mem = '9MB';
+        -- The defaults of a later PostgreSQL version.
+        UPDATE pg_db_role_setting SET setconfig = setconfig || '{future_timeout=5,xmloption=future}' WHERE setrole = 'importer'::regrole;
         ALTER DATABASE app SET standard_conforming_strings = off
         """
             .formatted(SEARCH_PATH));
@@ -109,6 +112,15 @@ final class JoinPrivilegesIT {
             joined.queryStrings(
                 "SELECT unnest(setconfig) FROM pg_db_role_setting WHERE setrole::regrole::text IN ('reader', 'writer')"))
         .containsExactlyInAnyOrder("search_path=" + SEARCH_PATH, "search_path=\"a b\", public");
+  }
+
+  @Test
+  void omitsUnknownSettings() throws Exception {
+    assertThat(
+            joined.queryStrings(
+                "SELECT unnest(setconfig) FROM pg_db_role_setting WHERE setrole = 'importer'::regrole"))
+        .containsExactly("work_mem=9MB");
+    assertThat(joinOutput).contains("SET future_timeout = '5'", "SET xmloption = 'future'");
   }
 
   @Test

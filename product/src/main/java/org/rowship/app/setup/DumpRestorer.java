@@ -4,6 +4,7 @@ import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ public final class DumpRestorer {
   /** The dump creates the application's event triggers, which may depend on its search path. */
   private static final String DISABLE_EVENT_TRIGGERS =
       "SET LOCAL session_replication_role = replica";
+
+  /** The SQLSTATEs of an unknown name and of an invalid value. */
+  private static final String UNKNOWN_SETTING = "42704|42602|22023";
 
   private DumpRestorer() {}
 
@@ -71,6 +75,10 @@ public final class DumpRestorer {
     if (connection.getMetaData().getDatabaseMajorVersion() < 17) {
       script = DumpScript.removeMaintainPrivilege(script);
     }
+    script =
+        DumpScript.filterSettings(
+            script,
+            (statement, assignment) -> isKnownSetting(connection, statement, assignment, notices));
     Sql.execute(connection, DISABLE_EVENT_TRIGGERS);
     try {
       Sql.call(connection, "SELECT rowship.run_script(?)", script);
@@ -83,6 +91,31 @@ public final class DumpRestorer {
     Database.applySettings(connection);
     Sql.execute(connection, DISABLE_EVENT_TRIGGERS);
     Objects.requireNonNullElse(dump.notices(), List.<String>of()).forEach(notices);
+  }
+
+  /** Another PostgreSQL version, or another build, can lack a setting or one of its values. */
+  private static boolean isKnownSetting(
+      Connection connection, String statement, String assignment, Consumer<String> notices)
+      throws SQLException {
+    Savepoint start = connection.setSavepoint();
+    try {
+      Sql.call(
+          connection,
+          "SELECT rowship.run_script(?)",
+          "ALTER DATABASE %s SET %s"
+              .formatted(Sql.quoteIdentifier(connection.getCatalog()), assignment));
+      return true;
+    } catch (SQLException e) {
+      // Another time zone could change stored values.
+      if (!SqlStates.hasState(e, UNKNOWN_SETTING) || assignment.startsWith("\"TimeZone\"")) {
+        throw e;
+      }
+      notices.accept("Omitted a setting that this PostgreSQL server does not accept: " + statement);
+      return false;
+    } finally {
+      connection.rollback(start);
+      connection.releaseSavepoint(start);
+    }
   }
 
   private static boolean isPresent(Database database) throws SQLException {

@@ -1,6 +1,7 @@
 package org.rowship.coordination.enrolment;
 
 import com.google.common.base.Ascii;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -81,6 +82,33 @@ public final class DumpScript {
       int first = index == start + 1 ? index : index - 1;
       (end == start + 2 ? statement : statement.subList(first, first + 2))
           .forEach(token -> editor.replaceToken(token, ""));
+    }
+    return editor.finishScript();
+  }
+
+  /** Decides whether a server can store a default of a role or a database. */
+  @FunctionalInterface
+  public interface SettingFilter {
+    /** {@code assignment} is the text of {@code statement} after {@code SET}. */
+    boolean accepts(String statement, String assignment) throws SQLException;
+  }
+
+  /** Removes each {@code ALTER ROLE} or {@code ALTER DATABASE} whose setting is not accepted. */
+  public static String filterSettings(String script, SettingFilter filter) throws SQLException {
+    DumpScript editor = new DumpScript(script);
+    for (List<Token> statement : splitStatements(script)) {
+      List<String> words = statement.stream().map(Token::toLowerCase).toList();
+      int index = words.indexOf("database");
+      if (words.get(0).equals("alter")
+          && (index == 1 || (index == 4 && words.get(1).equals("role")))
+          && words.get(index + 2).equals("set")) {
+        int end = statement.get(statement.size() - 1).offset();
+        if (!filter.accepts(
+            script.substring(statement.get(0).offset(), end),
+            script.substring(statement.get(index + 3).offset(), end))) {
+          statement.forEach(token -> editor.replaceToken(token, ""));
+        }
+      }
     }
     return editor.finishScript();
   }
