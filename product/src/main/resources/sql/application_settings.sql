@@ -1,10 +1,9 @@
--- The query of ApplicationSettings. time_zone is null if it is the server's.
+-- The query of ApplicationSettings.
 WITH table_function AS MATERIALIZED (SELECT proconfig FROM rowship.list_table_functions(rowship.list_user_tables(), false))
 SELECT rowship.get_application_path() AS search_path,
   EXISTS (SELECT FROM table_function WHERE coalesce(proconfig::text, '') !~ 'search_path=') AS needs_search_path,
   EXISTS (TABLE table_function) OR EXISTS (SELECT FROM rowship.list_check_constraints(rowship.list_user_tables())) AS needs_formats,
-  (SELECT value FROM rowship.list_default_settings('timezone') WHERE rank < 1000 ORDER BY rank LIMIT 1) AS time_zone,
-  EXISTS (SELECT FROM pg_proc p JOIN pg_roles r ON r.oid = proowner WHERE p.oid = to_regprocedure('rowship.get_server_time_zone()') AND rolsuper) AS can_read_server_zone,
+  (SELECT value FROM rowship.list_default_settings('timezone') ORDER BY rank LIMIT 1) AS time_zone,
   -- Rowship's own text forms are ISO, which reads alike under each field order.
   'ISO, ' || coalesce((
     SELECT field_order FROM rowship.list_default_settings('datestyle'), LATERAL (SELECT CASE WHEN value ~* 'ymd' THEN 'YMD'

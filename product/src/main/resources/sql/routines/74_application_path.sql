@@ -12,16 +12,7 @@ BEGIN
   FROM pg_db_role_setting, unnest(setconfig) entry
   WHERE lower(split_part(entry, '=', 1)) = setting_name AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     AND (setrole IN (0, agent) OR setrole IN (SELECT c.relowner FROM rowship.replicated_table t JOIN pg_class c ON c.oid = t.relation));
-  IF to_regprocedure('rowship.get_server_setting(text)') IS NOT NULL THEN
-    value := rowship.get_server_setting(setting_name);
-  END IF;
-  -- A client chooses its own reset value.
-  IF value IS NULL THEN
-    SELECT CASE WHEN pg_has_role(session_user, agent, 'MEMBER') THEN reset_val ELSE boot_val END INTO value
-    FROM pg_settings WHERE lower(name) = setting_name;
-  END IF;
-  rank := 1000;
-  RETURN NEXT;
+  RETURN QUERY SELECT rowship.get_active_setting(setting_name), 1000::bigint;
 END $$;
 
 CREATE OR REPLACE FUNCTION rowship.is_shared_schema(n pg_namespace, trusted_roles oid[]) RETURNS boolean LANGUAGE sql STABLE

@@ -3,6 +3,9 @@ package org.rowship.storage.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,6 +17,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.platform.database.ApplicationSettings;
+import org.rowship.platform.database.Database;
 import org.rowship.testing.LoginRoles;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -87,6 +92,50 @@ final class TableSettingsIT {
         HUB, SET_DEFAULTS + "INSERT INTO booking VALUES (1, '03.04.2027'), (2, '23.04.2027')");
     assertEverywhere(
         "SELECT due FROM booking WHERE id <= 2 ORDER BY id", "2027-04-03", "2027-04-23");
+  }
+
+  @Test
+  void ignoresSettingsThatTheServerHasNotLoaded() throws Exception {
+    cluster.waitUntilValue(HEAD, "SELECT rowship.find_recorded_setting('timezone') > ''", "t");
+    try {
+      cluster.executeAsAdmin(HEAD, "ALTER SYSTEM SET datestyle = 'ISO, YMD'");
+      cluster.executeAsAdmin(HEAD, "ALTER SYSTEM SET timezone = 'Asia/Tokyo'");
+      assertThat(readHeadSettings()).isEqualTo("Europe/Ljubljana ISO, DMY");
+      cluster.executeAsAdmin(HEAD, "SELECT pg_reload_conf()");
+      Waits.waitUntilAsserted(
+          () -> assertThat(readHeadSettings()).isEqualTo("Asia/Tokyo ISO, YMD"));
+    } finally {
+      cluster.executeAsAdmin(HEAD, "ALTER SYSTEM RESET ALL");
+      cluster.executeAsAdmin(HEAD, "SELECT pg_reload_conf()");
+      cluster.kill(HEAD, ProcessKind.AGENT);
+    }
+  }
+
+  /** The server writes this file at its start. */
+  @Test
+  void commandLinePrecedesTheConfigurationFiles() throws Exception {
+    String query = "SELECT rowship.get_server_setting(?)";
+    Path file = cluster.getOffice(HEAD).getDirectory().resolve("postgres/postmaster.opts");
+    String commandLine = Files.readString(file);
+    Files.writeString(
+        file,
+        commandLine.strip()
+            + " \"-cTimeZone=UTC\" \"-c\" \"timezone=Asia/Tokyo\" \"--search-path=a, \"b c\"\"\n");
+    try {
+      assertThat(cluster.queryString(HEAD, query, "timezone")).isEqualTo("Asia/Tokyo");
+      assertThat(cluster.queryString(HEAD, query, "search_path")).isEqualTo("a, \"b c\"");
+      assertThat(cluster.queryString(HEAD, query, "datestyle")).isEqualTo("ISO,DMY");
+    } finally {
+      Files.writeString(file, commandLine);
+    }
+  }
+
+  private static String readHeadSettings() throws SQLException {
+    try (Connection connection =
+        new Database(cluster.getOffice(HEAD).getServer().getAdminUrl()).connect()) {
+      ApplicationSettings settings = ApplicationSettings.readDefaults(connection);
+      return settings.timeZone() + " " + settings.dateStyle();
+    }
   }
 
   @Test

@@ -1,7 +1,6 @@
 package org.rowship.platform.database;
 
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
@@ -71,7 +70,7 @@ public record ApplicationSettings(String searchPath, String timeZone, String dat
         row ->
             new ApplicationSettings(
                 row.getString("search_path"),
-                readTimeZone(connection, row),
+                row.getString("time_zone"),
                 row.getString("date_style")));
   }
 
@@ -101,20 +100,9 @@ public record ApplicationSettings(String searchPath, String timeZone, String dat
           boolean needsFormats = row.getBoolean("needs_formats");
           return new ApplicationSettings(
               row.getBoolean("needs_search_path") ? row.getString("search_path") : FIXED.searchPath,
-              needsFormats ? readTimeZone(connection, row) : FIXED.timeZone,
+              needsFormats ? row.getString("time_zone") : FIXED.timeZone,
               needsFormats ? row.getString("date_style") : FIXED.dateStyle);
         });
-  }
-
-  private static String readTimeZone(Connection connection, ResultSet row) throws SQLException {
-    // The driver sends a time zone at login, which hides the server's. initdb sets both to one
-    // zone.
-    String serverZone =
-        row.getBoolean("can_read_server_zone")
-            ? "rowship.get_server_time_zone()"
-            : "current_setting('log_timezone')";
-    return Sql.queryString(
-        connection, "SELECT coalesce(?, " + serverZone + ")", row.getString("time_zone"));
   }
 
   private void setConfig(Connection connection, boolean isLocal) throws SQLException {
