@@ -10,6 +10,12 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.is_reindex_copy(i pg_index) RETURNS boolean LANGUAGE sql STABLE
 RETURN NOT i.indisvalid AND (SELECT relname ~ '_cc(new|old)[0-9]*$' AND relkind = 'i' FROM pg_class WHERE oid = i.indexrelid);
 
+-- Returns the table, the kind and the key columns of an index.
+CREATE OR REPLACE FUNCTION rowship.describe_index(i pg_index) RETURNS text LANGUAGE sql STABLE
+RETURN concat_ws(' ', i.indrelid::regclass, i.indisprimary, i.indisunique, i.indnullsnotdistinct, i.indpred IS NULL,
+  ARRAY(SELECT (SELECT attname FROM pg_attribute WHERE attrelid = i.indrelid AND attnum = i.indkey[n])
+    FROM generate_series(0, i.indnkeyatts - 1) n ORDER BY n));
+
 -- Returns what must be equal at all offices. It has no OIDs, expressions or locale order, which a restored dump changes.
 CREATE OR REPLACE FUNCTION rowship.describe_table(relation regclass) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
@@ -30,6 +36,9 @@ BEGIN
     'name', relation::text,
     'columns', ARRAY(SELECT concat_ws(' ', attname, format_type(atttypid, atttypmod), attgenerated, attidentity)
       FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY 1),
+    'collations', ARRAY(SELECT concat_ws(' ', attrelid::regclass, attname, attcollation::regcollation) COLLATE "C" FROM pg_attribute
+      WHERE attrelid = ANY (relation::oid || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types)))
+        AND attnum > 0 AND NOT attisdropped AND attcollation <> 0 ORDER BY 1),
     'partitions', ARRAY(SELECT member::regclass::text COLLATE "C" FROM unnest(tree) member ORDER BY 1),
     'replication triggers', ARRAY(
       SELECT concat_ws(' ', tgrelid::regclass, tgname, tgfoid::regproc, tgenabled, tgtype, tgqual IS NULL,
@@ -42,10 +51,13 @@ BEGIN
     'unique or exclusion constraints', ARRAY(
       -- Different expressions are counted, so an index can be replaced only by way of an exact duplicate.
       SELECT summary || ' ' || count(DISTINCT concat_ws(' ', pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid), indclass, indcollation))
-      FROM pg_index, concat_ws(' ', indrelid::regclass, indisprimary, indisunique, indnullsnotdistinct, indpred IS NULL,
-        ARRAY(SELECT (SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = indkey[n])
-          FROM generate_series(0, indnkeyatts - 1) n ORDER BY n)) summary
+      FROM pg_index, rowship.describe_index(pg_index) summary
       WHERE indrelid = ANY (tree) AND (indisunique OR indisexclusion) AND NOT rowship.is_reindex_copy(pg_index) GROUP BY summary ORDER BY 1),
+    'unique or exclusion constraints'' operators, collations or deferral', ARRAY(
+      SELECT DISTINCT concat_ws(' ', rowship.describe_index(i), indimmediate, indcollation::oid[]::regcollation[],
+        ARRAY(SELECT (SELECT opcname FROM pg_opclass WHERE oid = class_oid) FROM unnest(indclass) class_oid),
+        (SELECT conexclop::regoperator[] FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype = 'x')) COLLATE "C"
+      FROM pg_index i WHERE indrelid = ANY (tree) AND (indisunique OR indisexclusion) AND indisvalid ORDER BY 1),
     'column types', ARRAY(
       SELECT concat_ws(' ', type_oid::regtype,
         ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = type_oid ORDER BY enumsortorder),
@@ -75,4 +87,29 @@ CREATE OR REPLACE FUNCTION rowship.refuse_ddl(cause text) RETURNS void LANGUAGE 
 BEGIN
   RAISE feature_not_supported USING MESSAGE = cause || '; change replicated tables with "rowship schema apply"',
     HINT = 'Run "rowship schema apply FILE" or "rowship table remove TABLE" at the head office.';
+END $$;
+
+-- Refuses a new definition of a function on which a replicated table's generated columns, unique indexes or partition keys depend.
+CREATE OR REPLACE FUNCTION rowship.check_function_definition(function_oid oid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+BEGIN
+  PERFORM rowship.refuse_ddl(format('CREATE FUNCTION would change %s, which computes stored values or unique keys of the replicated table %s',
+    function_oid::regprocedure, t.relation))
+  FROM rowship.replicated_table t WHERE t.relation IN (
+    WITH RECURSIVE caller (class_id, object_id) AS (
+      SELECT 'pg_proc'::regclass::oid, function_oid
+      UNION
+      SELECT dependent.* FROM caller, LATERAL (
+        SELECT classid, objid FROM pg_depend WHERE refclassid = class_id AND refobjid = object_id
+        UNION ALL
+        -- PostgreSQL records no dependencies for a body that is a string.
+        SELECT p.tableoid, p.oid FROM pg_proc callee JOIN pg_proc p USING (proowner)
+        WHERE class_id = callee.tableoid AND callee.oid = object_id AND p.oid >= 16384 AND p.pronamespace <> 'rowship'::regnamespace
+          AND p.prosrc ~* ('(^|\W)' || regexp_replace(callee.proname, '\W', '.', 'g') || '"?\s*\(') OFFSET 0) dependent
+      WHERE class_id IN ('pg_proc'::regclass, 'pg_operator'::regclass))
+    SELECT coalesce(pg_partition_root(member), member)::regclass FROM caller, LATERAL (
+      SELECT indrelid FROM pg_index WHERE class_id = 'pg_class'::regclass AND indexrelid = object_id AND (indisunique OR indisexclusion)
+      UNION ALL SELECT partrelid FROM pg_partitioned_table WHERE class_id = 'pg_class'::regclass AND partrelid = object_id
+      UNION ALL SELECT adrelid FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+        WHERE class_id = d.tableoid AND d.oid = object_id AND attgenerated <> '') m (member));
 END $$;

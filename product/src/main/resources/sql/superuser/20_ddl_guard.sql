@@ -1,4 +1,4 @@
--- Without it: the DDL guard checks every replicated table after each DDL statement, which is slow
+-- Without it: the DDL guard accepts a direct change of a function or expression that computes stored values or unique keys
 
 -- The exception RS999 rolls back any effect of the agent's functions and tables. See 00_guard_role.sql.
 CREATE OR REPLACE FUNCTION rowship.guard_ddl() RETURNS event_trigger
@@ -13,7 +13,7 @@ BEGIN
     IF (SELECT bool_and(is_temporary) FROM pg_event_trigger_dropped_objects() WHERE original) THEN
       RETURN;
     END IF;
-  ELSIF TG_TAG IN ('COMMENT', 'GRANT', 'REVOKE', 'CREATE FUNCTION', 'CREATE TABLE AS', 'REFRESH MATERIALIZED VIEW', 'REINDEX')
+  ELSIF TG_TAG IN ('COMMENT', 'GRANT', 'REVOKE', 'CREATE TABLE AS', 'REFRESH MATERIALIZED VIEW', 'REINDEX')
       OR NOT EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp') THEN
     RETURN;
   END IF;
@@ -21,7 +21,10 @@ BEGIN
   IF is_migration THEN
     RAISE SQLSTATE 'RS999';
   END IF;
-  IF TG_EVENT = 'sql_drop' THEN
+  IF TG_TAG = 'CREATE FUNCTION' THEN
+    PERFORM rowship.check_function_definition(objid) FROM pg_event_trigger_ddl_commands() WHERE schema_name <> 'rowship' AND NOT in_extension;
+    RAISE SQLSTATE 'RS999';
+  ELSIF TG_EVENT = 'sql_drop' THEN
     -- The dropped objects have left the catalog, but their tables are locked.
     relations := ARRAY(SELECT unnest(ARRAY[l.relation::regclass, pg_partition_root(l.relation)]) FROM pg_locks l
       WHERE l.pid = pg_backend_pid() AND l.mode = 'AccessExclusiveLock');
@@ -49,10 +52,12 @@ BEGIN
     END IF;
   END LOOP;
   IF TG_EVENT = 'sql_drop' THEN
-    -- One statement can drop a column or constraint and add another with the same description.
+    -- One statement can drop a column, constraint or generation expression and add another with the same description.
     SELECT format('%s would drop %s', TG_TAG, d.object_identity) INTO problem
     FROM pg_event_trigger_dropped_objects() d, rowship.replicated_table t
     WHERE t.relation = ANY (relations) AND CASE d.object_type WHEN 'table column' THEN d.objid = t.relation
+      WHEN 'default value' THEN EXISTS (SELECT FROM rowship.get_table_tree(t.relation) member JOIN pg_attribute ON attrelid = member
+        WHERE member::text = format('%I.%I', d.address_names[1], d.address_names[2]) AND attname = d.address_names[3] AND attgenerated <> '')
       WHEN 'table constraint' THEN t.definition ->> 'name' = format('%I.%I', d.address_names[1], d.address_names[2])
         AND t.definition -> 'check or not-null constraints' ? ('constraint ' || d.address_names[3]) END;
     IF FOUND THEN

@@ -21,7 +21,7 @@ final class DdlGuardIT {
   static final TestCluster cluster =
       new TestCluster(
               "head: {id: 1}",
-              "item: {}\nother: {}\n'\"Odd;\".\"a\"\" /* b\"': {}",
+              "item: {}\ncustomer: {}\nother: {}\n'\"Odd;\".\"a\"\" /* b\"': {}",
               """
               CREATE DOMAIN positive AS int CONSTRAINT is_positive CHECK (VALUE > 0);
               CREATE TABLE address (number positive);
@@ -29,6 +29,11 @@ final class DdlGuardIT {
               CREATE TABLE item_low PARTITION OF item FOR VALUES FROM (0) TO (100);
               CREATE TABLE other (id int PRIMARY KEY, code text, addresses address[]);
               CREATE UNIQUE INDEX by_code ON other (code);
+              CREATE FUNCTION trim_email(text) RETURNS text IMMUTABLE RETURN btrim($1);
+              CREATE FUNCTION fold_email(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower(public.trim_email($1))';
+              CREATE FUNCTION get_length(text) RETURNS int IMMUTABLE RETURN length($1);
+              CREATE TABLE customer (id int PRIMARY KEY, email varchar(80) UNIQUE, name text, length int GENERATED ALWAYS AS (get_length(name)) STORED);
+              CREATE UNIQUE INDEX ON customer (fold_email(email));
               CREATE SCHEMA "Odd;";
               CREATE TABLE "Odd;"."a"" /* b" (id int PRIMARY KEY, code text);
               """)
@@ -49,6 +54,10 @@ final class DdlGuardIT {
         "ALTER DOMAIN positive DROP CONSTRAINT is_positive",
         "ALTER DOMAIN positive RENAME CONSTRAINT is_positive TO renamed",
         "ALTER TABLE address ADD street text",
+        "ALTER TABLE customer ALTER email TYPE varchar(80) COLLATE \"C\"",
+        "ALTER TABLE customer ADD UNIQUE (email) DEFERRABLE",
+        "CREATE OR REPLACE FUNCTION trim_email(text) RETURNS text IMMUTABLE RETURN $1",
+        "CREATE OR REPLACE FUNCTION get_length(text) RETURNS int IMMUTABLE RETURN 0",
         "CREATE TABLE parent (LIKE other) PARTITION BY RANGE (id); ALTER TABLE parent ATTACH PARTITION other DEFAULT"
       })
   void refusedStatementChangesNothing(String statement) throws SQLException {
@@ -148,6 +157,16 @@ final class DdlGuardIT {
       result.assertSuccess();
       cluster.execute("head", "DROP INDEX by_alias");
     }
+  }
+
+  @Test
+  void migrationReplacesAFunctionOfAUniqueIndex() throws Exception {
+    cluster
+        .applyMigration(
+            "CREATE OR REPLACE FUNCTION trim_email(text) RETURNS text IMMUTABLE RETURN rtrim(ltrim($1))")
+        .assertSuccess();
+    assertThat(cluster.queryString("head", "SELECT pg_get_functiondef('trim_email'::regproc)"))
+        .contains("ltrim");
   }
 
   @Test
