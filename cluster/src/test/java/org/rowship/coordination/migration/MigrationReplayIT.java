@@ -531,6 +531,45 @@ final class MigrationReplayIT {
   }
 
   @Test
+  void givesUniqueIndexesAndConstraintsTheNamesOfTheHeadOffice() throws Exception {
+    String namesQuery =
+        "SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = 'rate'::regclass AND indisunique UNION ALL SELECT conname || pg_get_constraintdef(oid) FROM pg_constraint WHERE conname ~ '^rate.*check$'";
+    cluster.execute("head", "CREATE INDEX ON rate (id, kind)");
+    cluster.execute(
+        "depot-1",
+        "CREATE INDEX ON rate (kind, id); CREATE INDEX by_kind ON rate (kind); ALTER TABLE rate ADD CHECK (id <> -1)");
+    cluster
+        .applyMigration(
+            """
+            CREATE UNIQUE INDEX ON rate (id, kind); CREATE UNIQUE INDEX ON rate (kind, id);
+            CREATE UNIQUE INDEX IF NOT EXISTS by_kind ON rate (id, lower(kind)); ALTER TABLE rate ADD CHECK (id <> -2)""",
+            "--allow-constraints")
+        .assertSuccess();
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryStrings("depot-1", namesQuery))
+        .hasSize(5)
+        .containsExactlyInAnyOrderElementsOf(cluster.queryStrings("head", namesQuery));
+
+    cluster.execute("hub-1", "ALTER INDEX by_kind RENAME TO renamed");
+    issueScript(
+        "DROP INDEX IF EXISTS rate_id_kind_idx1, rate_kind_id_idx, by_kind; ALTER TABLE rate DROP CONSTRAINT rate_id_check");
+    cluster.waitUntilConverged();
+    for (String office : cluster.getOfficeNames()) {
+      assertThat(cluster.queryStrings(office, namesQuery)).containsExactly("rate_pkey");
+    }
+  }
+
+  @Test
+  void waitsWhileAScriptWouldLeaveOtherUniqueIndexes() throws Exception {
+    cluster.execute("head", "CREATE INDEX by_total ON claim (total)");
+    cluster.execute("hub-1", "CREATE INDEX by_total ON claim (total)");
+    issueScript("CREATE UNIQUE INDEX IF NOT EXISTS by_total ON claim (total)");
+    waitUntilFailure("depot-1", "would have the unique indexes [by_total], but has []");
+    cluster.execute("depot-1", "CREATE INDEX by_total ON claim (total)");
+    cluster.waitUntilConverged();
+  }
+
+  @Test
   void addsATableOnceItEqualsThatOfTheHeadOffice() throws Exception {
     cluster.execute(
         "depot-1", "ALTER TABLE truck ALTER plate TYPE text; INSERT INTO truck VALUES (2, 'b')");

@@ -21,6 +21,7 @@ import org.rowship.storage.catalog.SchemaVersionStep;
  * @param addedTableDigests see {@link AddedTables}; null if an office before format 3 issued or
  *     relayed the migration
  * @param newPartitions null in the same case
+ * @param constraintEffects by table ID; null if an office before format 4 issued or relayed it
  */
 public record Migration(
     int version,
@@ -32,7 +33,8 @@ public record Migration(
     @JsonProperty("head_knowledge") VersionVector headVersionVector,
     boolean addsConstraints,
     @Nullable Map<String, String> addedTableDigests,
-    @Nullable List<NewPartitions.Partition> newPartitions) {
+    @Nullable List<NewPartitions.Partition> newPartitions,
+    @Nullable Map<Integer, ConstraintNames.Effect> constraintEffects) {
   /** Returns the head office's value for the added value column {@code index}, if there is one. */
   byte @Nullable [] findConstant(int tableId, int index) {
     for (SchemaVersionStep step : steps) {

@@ -121,7 +121,8 @@ public final class MigrationIssuer {
             effect.seen(),
             options.allowsConstraints() || !change.removedTables().isEmpty(),
             AddedTables.readDigests(connection, change.addedTables()),
-            NewPartitions.readPartitions(connection));
+            NewPartitions.readPartitions(connection),
+            effect.constraintEffects());
     MigrationStore.insertMigration(connection, migration);
     DiscardedValues.recordDiscardedColumns(connection, migration, transaction.getCatalog());
     MigrationStore.markApplied(connection, version);

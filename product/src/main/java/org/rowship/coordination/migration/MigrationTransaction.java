@@ -5,7 +5,9 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -46,10 +48,14 @@ final class MigrationTransaction {
   private final LockBackoff backoff;
   private final Catalog catalog;
   private final RewriteGuard rewriteGuard;
+  private final Map<Integer, ConstraintNames.Effect> constraintEffects = new TreeMap<>();
   private final List<Table> addedTables = new ArrayList<>();
 
   /** {@code seen} has the changes that the head office had applied or saved before the change. */
-  record Effect(List<SchemaVersionStep> steps, VersionVector seen) {}
+  record Effect(
+      List<SchemaVersionStep> steps,
+      VersionVector seen,
+      Map<Integer, ConstraintNames.Effect> constraintEffects) {}
 
   MigrationTransaction(Connection connection, int officeId, LockBackoff backoff)
       throws SQLException {
@@ -146,7 +152,7 @@ final class MigrationTransaction {
     for (Table table : addedTables) {
       TableInstaller.publishRows(connection, table.schemaVersion());
     }
-    return new Effect(steps, seen);
+    return new Effect(steps, seen, constraintEffects);
   }
 
   private void reproduceChange(Migration migration, List<TableCopy> copies) throws SQLException {
@@ -166,6 +172,7 @@ final class MigrationTransaction {
 
   private void replayScript(Migration migration, List<TableCopy> copies) throws SQLException {
     SchemaChange change = migration.change();
+    ConstraintNames.prepareNames(connection, catalog, migration);
     ScriptRunner.runScript(connection, change, copies);
     if (migration.newPartitions() != null) {
       String correction = NewPartitions.buildCorrection(connection, migration.newPartitions());
@@ -207,6 +214,9 @@ final class MigrationTransaction {
         planner.checkConversions();
       }
       planner.checkNewPartitions();
+      if (!table.isInternal()) {
+        compareConstraints(before, after, replayed);
+      }
       if (!allowsConstraints) {
         planner.checkConstraints();
       }
@@ -230,6 +240,20 @@ final class MigrationTransaction {
     }
     Sql.execute(connection, "SET LOCAL session_replication_role = origin");
     return steps;
+  }
+
+  private void compareConstraints(
+      TableDefinition before, TableDefinition after, @Nullable Migration replayed)
+      throws SQLException {
+    Table table = after.table();
+    List<ConstraintNames.Entry> earlier = before.namedObjects();
+    if (replayed == null) {
+      constraintEffects.put(table.id(), ConstraintNames.Effect.of(earlier, after.namedObjects()));
+    } else if (replayed.constraintEffects() != null) {
+      ConstraintNames.Effect noEffect = ConstraintNames.Effect.of(earlier, earlier);
+      new ConstraintNames(connection, table.name())
+          .checkEffect(earlier, replayed.constraintEffects().getOrDefault(table.id(), noEffect));
+    }
   }
 
   /** Puts the altered and added tables under the guards again, and returns them. */

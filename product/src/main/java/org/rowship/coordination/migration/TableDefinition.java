@@ -25,6 +25,7 @@ record TableDefinition(
     Map<String, Attribute> columns,
     List<Invariant> invariants,
     List<Constraint> constraints,
+    List<ConstraintNames.Entry> namedObjects,
     String definition,
     String fileNodes,
     String memberOids) {
@@ -128,6 +129,8 @@ record TableDefinition(
                 new Constraint(
                     row.getString(1), row.getInt(2), row.getString(3), row.getBoolean(4)),
             table.name());
+    List<ConstraintNames.Entry> namedObjects =
+        new ConstraintNames(connection, table.name()).readEntries();
     return Sql.queryOne(
         connection,
         TARGET
@@ -138,6 +141,7 @@ record TableDefinition(
                 columns,
                 invariants,
                 constraints,
+                namedObjects,
                 row.getString(1),
                 row.getString(2),
                 row.getString(3)),
