@@ -7,6 +7,7 @@ import java.sql.Connection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.ProcessKind;
+import org.rowship.cluster.process.Commands;
 import org.rowship.platform.database.CopyReader;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.FlushBlocker;
@@ -42,6 +43,26 @@ class SlotReplacementIT {
     cluster.execute("depot", "INSERT INTO item VALUES (2); TRUNCATE staging");
     cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id <= 2", 2);
     assertThat(cluster.readAgentLog("depot")).contains("logical decoding is stalled");
+  }
+
+  /** A stopped process, like a WAL sender in its cleanup loop, ignores its termination. */
+  @Test
+  void captureContinuesBesideAWalSenderThatDoesNotEnd() throws Exception {
+    String senderQuery = " FROM pg_stat_replication WHERE state = 'streaming'";
+    cluster.waitUntilValue("depot", "SELECT count(*)" + senderQuery, 1);
+    String senderPid = cluster.queryString("depot", "SELECT pid" + senderQuery);
+    Commands.runCommand("sh", "-c", "kill -STOP " + senderPid);
+    try {
+      cluster.kill("depot", ProcessKind.AGENT);
+      cluster.start("depot", ProcessKind.AGENT);
+      cluster.execute("depot", "INSERT INTO item VALUES (20)");
+      cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id = 20", 1);
+    } finally {
+      Commands.runCommand("sh", "-c", "kill -CONT " + senderPid);
+    }
+    cluster.waitUntilValue("depot", "SELECT count(slot_name) FROM rowship.local_state", 1);
+    cluster.execute("depot", "INSERT INTO item VALUES (21)");
+    cluster.waitUntilValue("head", "SELECT count(*) FROM item WHERE id = 21", 1);
   }
 
   @Test

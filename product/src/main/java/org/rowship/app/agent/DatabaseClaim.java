@@ -45,9 +45,14 @@ final class DatabaseClaim {
               : "another agent is already running on this database; stop it first");
     }
     // A backend of a killed agent could otherwise commit after this agent has read its progress.
+    // A decoding WAL sender commits nothing, and can ignore the signal for minutes.
     while (!Sql.query(
             connection,
-            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND datname = current_database() AND usename = session_user AND pid <> pg_backend_pid()",
+            """
+            WITH signaled AS MATERIALIZED (SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity
+              WHERE application_name = ? AND datname = current_database() AND usename = session_user AND pid <> pg_backend_pid())
+            SELECT FROM signaled WHERE pid NOT IN (SELECT pid FROM pg_stat_replication WHERE state IN ('catchup', 'streaming'))
+            """,
             row -> true,
             Database.AGENT_APPLICATION_NAME)
         .isEmpty()) {

@@ -54,7 +54,14 @@ final class OutboxRecovery {
     pool.run(SerialColumns::advanceRanges);
     pool.run(ReplicationSlot::invalidate);
     CompletableFuture<String> slotName = new CompletableFuture<>();
-    tasks.start("slot-creation", () -> slotName.complete(ReplicationSlot.create(replication)));
+    tasks.start(
+        "slot-creation",
+        () -> {
+          while (pool.call(ReplicationSlot::isInUse)) {
+            Thread.sleep(POLL_INTERVAL.toMillis());
+          }
+          slotName.complete(ReplicationSlot.create(replication));
+        });
     do {
       captureVisible(pool);
       Thread.sleep(slotName.isDone() ? 0 : POLL_INTERVAL.toMillis());

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
@@ -39,6 +40,7 @@ final class OutboxStream {
 
   private final CopyDual copy;
   private final ReentrantLock lock = new ReentrantLock();
+  private final AtomicLong messageCount = new AtomicLong();
   private volatile long confirmedLsn = INVALID_LSN;
   private long reportedLsn = INVALID_LSN;
   private long reportedAtNanos = System.nanoTime();
@@ -67,6 +69,11 @@ final class OutboxStream {
     }
   }
 
+  /** Returns the number of messages so far, including keepalives. It is thread-safe. */
+  long getMessageCount() {
+    return messageCount.get();
+  }
+
   /** Returns the next message, positioned at its type. */
   ByteBuffer read() throws SQLException {
     lock.lock();
@@ -77,6 +84,7 @@ final class OutboxStream {
           sendStatus(reportedLsn, INVALID_LSN);
         }
         byte[] message = copy.readFromCopy();
+        messageCount.incrementAndGet();
         if (message == null) {
           throw new SQLException("the database ended the replication stream");
         } else if (message[0] != KEEPALIVE) {

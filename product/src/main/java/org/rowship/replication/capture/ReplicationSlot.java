@@ -88,6 +88,14 @@ public final class ReplicationSlot {
         && Sql.queryBoolean(connection, IS_INTACT, getName(connection));
   }
 
+  /** Returns whether a WAL sender has the slot. A stalled one can outlast its termination. */
+  static boolean isInUse(Connection connection) throws SQLException {
+    return Sql.queryBoolean(
+        connection,
+        "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE active AND slot_name = ?::name)",
+        getName(connection));
+  }
+
   /** Fails if the running slot may have skipped rows. */
   static void checkFingerprint(Connection connection) throws SQLException {
     if (!hasSameFingerprint(connection)) {

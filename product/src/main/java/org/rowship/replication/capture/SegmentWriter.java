@@ -18,6 +18,7 @@ import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.platform.task.Deadline;
 import org.rowship.platform.task.TaskGroup;
 import org.rowship.replication.constraint.Constraints;
 import org.rowship.storage.log.LogWriter;
@@ -30,6 +31,8 @@ import org.rowship.storage.log.SegmentLog;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The log's futures never fail: the task group does.
 public final class SegmentWriter {
+  private static final Duration SLOT_RELEASE_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration SLOT_RELEASE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration SLOT_INTERVAL = Duration.ofSeconds(1);
 
   private static final byte BEGIN = 'B';
@@ -71,7 +74,7 @@ public final class SegmentWriter {
   /** Replaces the slot unless it is intact, and starts capturing in another thread. */
   public void start(Database database, TaskGroup tasks) throws Exception {
     Connection replication = database.connectForReplication(tasks);
-    boolean isIntact = pool.call(ReplicationSlot::isIntact);
+    boolean isIntact = pool.call(ReplicationSlot::isIntact) && waitUntilSlotReleased();
     if (!isIntact) {
       pool.run(unlogged::scanStamps);
     }
@@ -95,6 +98,18 @@ public final class SegmentWriter {
     }
   }
 
+  /** Returns false if the previous session's WAL sender is stalled, as the next one would be. */
+  private boolean waitUntilSlotReleased() throws SQLException, InterruptedException {
+    Deadline deadline = Deadline.after(SLOT_RELEASE_TIMEOUT);
+    while (pool.call(ReplicationSlot::isInUse)) {
+      if (deadline.isExpired()) {
+        return false;
+      }
+      Thread.sleep(SLOT_RELEASE_POLL_INTERVAL.toMillis());
+    }
+    return true;
+  }
+
   private void captureSlot(Connection replication, TaskGroup tasks)
       throws SQLException, InterruptedException {
     try {
@@ -102,9 +117,9 @@ public final class SegmentWriter {
       SlotAdvancer advancer = new SlotAdvancer(stream);
       tasks.startPeriodic("slot-heartbeat", SLOT_INTERVAL, stream::sendHeartbeat);
       tasks.startPeriodic("slot-advancer", SLOT_INTERVAL, () -> pool.run(advancer::run));
-      SpillWatchdog watchdog = new SpillWatchdog();
+      DecodingWatchdog watchdog = new DecodingWatchdog(stream);
       tasks.startPeriodic(
-          "slot-watchdog", SpillWatchdog.INTERVAL, () -> pool.run(watchdog::checkProgress));
+          "slot-watchdog", DecodingWatchdog.INTERVAL, () -> pool.run(watchdog::checkProgress));
       captureStream(stream, advancer, new StreamedTransactions(pool, log.getStore(), assembler));
     } catch (PSQLException e) {
       if (isSlotFailure(e)) {

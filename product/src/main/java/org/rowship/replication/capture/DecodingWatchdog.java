@@ -9,37 +9,59 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a slot whose WAL sender spills small subtransactions one at a time. Before PostgreSQL 17
- * it scans all of them for each, which stops capture for minutes or hours. A new slot starts after
- * their transaction, and the outbox tables have what the old one has not delivered.
+ * Replaces a slot whose WAL sender is stalled by a transaction with many subtransactions, which can
+ * stop capture for minutes or hours. A new slot starts after that transaction, and the outbox
+ * tables have what the old one has not delivered. The stall has two phases:
+ *
+ * <ul>
+ *   <li>The sender spills small subtransactions one at a time. Before PostgreSQL 17 it scans all of
+ *       them for each.
+ *   <li>At the commit it tries one file for each subtransaction and WAL segment, and sends nothing.
+ * </ul>
  */
-final class SpillWatchdog {
+final class DecodingWatchdog {
   static final Duration INTERVAL = Duration.ofSeconds(5);
 
-  private static final Logger LOG = LoggerFactory.getLogger(SpillWatchdog.class);
+  private static final Logger LOG = LoggerFactory.getLogger(DecodingWatchdog.class);
   private static final int MAX_STALLED_INTERVAL_COUNT = 3;
   private static final int MIN_SPILL_COUNT = 10;
   private static final int MAX_BYTES_PER_SPILL = 256 << 10;
 
   private static final String SAMPLE =
       """
-      SELECT active_pid, spill_txns, spill_bytes, sent_lsn - '0/0', pg_current_wal_flush_lsn() - '0/0'
+      SELECT active_pid, spill_txns, spill_bytes, sent_lsn - '0/0', pg_current_wal_flush_lsn() - '0/0',
+        coalesce(wait_event_type, 'IO') = 'IO'
       FROM pg_replication_slots JOIN pg_stat_replication_slots USING (slot_name) JOIN pg_stat_replication ON pid = active_pid
-      WHERE slot_name = (SELECT slot_name FROM rowship.local_state) AND current_setting('server_version_num')::int < 170000
+        JOIN pg_stat_activity USING (pid)
+      WHERE slot_name = (SELECT slot_name FROM rowship.local_state)
       """;
 
-  private record Sample(
-      int senderPid, long spillCount, long spillBytes, long sentLsn, long flushLsn) {
+  record Sample(
+      int senderPid,
+      long spillCount,
+      long spillBytes,
+      long sentLsn,
+      long flushLsn,
+      boolean isBusy,
+      long messageCount) {
     boolean isStalledSince(Sample earlier) {
       long addedCount = spillCount - earlier.spillCount;
-      return sentLsn < earlier.flushLsn
-          && addedCount >= MIN_SPILL_COUNT
-          && spillBytes - earlier.spillBytes < addedCount * MAX_BYTES_PER_SPILL;
+      boolean isSpilling =
+          addedCount >= MIN_SPILL_COUNT
+              && spillBytes - earlier.spillBytes < addedCount * MAX_BYTES_PER_SPILL;
+      boolean isSilent =
+          isBusy && sentLsn == earlier.sentLsn && messageCount == earlier.messageCount;
+      return sentLsn < earlier.flushLsn && (isSpilling || isSilent);
     }
   }
 
+  private final OutboxStream stream;
   private @Nullable Sample previous;
   private int stalledIntervalCount;
+
+  DecodingWatchdog(OutboxStream stream) {
+    this.stream = stream;
+  }
 
   /** Ends the session if the slot must be replaced. Call it once in each {@link #INTERVAL}. */
   void checkProgress(Connection connection) throws SQLException {
@@ -53,7 +75,9 @@ final class SpillWatchdog {
                         row.getLong(2),
                         row.getLong(3),
                         row.getLong(4),
-                        row.getLong(5)))
+                        row.getLong(5),
+                        row.getBoolean(6),
+                        stream.getMessageCount()))
             .orElse(null);
     stalledIntervalCount =
         sample != null && previous != null && sample.isStalledSince(previous)
