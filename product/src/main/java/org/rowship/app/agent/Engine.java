@@ -20,6 +20,7 @@ import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.link.CloneHandler;
+import org.rowship.platform.link.CloseReason;
 import org.rowship.platform.link.EnrolmentHandler;
 import org.rowship.platform.link.Link;
 import org.rowship.platform.link.LinkConfig;
@@ -311,6 +312,12 @@ final class Engine implements Replication {
   public List<PeerStatus> getPeerStatuses() {
     LinkManager manager = links.getNow(null);
     return peers.getStatuses(peerId -> manager == null ? null : manager.getLastError(peerId));
+  }
+
+  @Override
+  public @Nullable CloseReason getLastCloseReason(int peerId) {
+    LinkManager manager = links.getNow(null);
+    return manager == null ? null : manager.getLastCloseReason(peerId);
   }
 
   @Override

@@ -20,6 +20,7 @@ import org.rowship.core.topology.MembershipRules;
 import org.rowship.core.topology.Office;
 import org.rowship.core.topology.Topology;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.link.CloseReason;
 import org.rowship.platform.link.PeerCheck;
 import org.rowship.platform.task.Deadline;
 
@@ -77,8 +78,9 @@ final class TopologyCache implements Supplier<Topology> {
   }
 
   /** Implements {@link PeerCheck}. */
-  @Nullable String findRefusal(int peerId, boolean isDialed) {
-    return isDialed ? findLostRetirement(peerId) : recordDialer(peerId);
+  @Nullable CloseReason findRefusal(int peerId, boolean isDialed) {
+    String text = isDialed ? findLostRetirement(peerId) : recordDialer(peerId);
+    return text == null ? null : CloseReason.ofText(text);
   }
 
   /** Returns the reason to refuse {@code peerId} if only its lost row retires it, or else null. */

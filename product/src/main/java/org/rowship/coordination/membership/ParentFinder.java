@@ -87,9 +87,9 @@ public final class ParentFinder {
       return office != null;
     }
     // A parent that refuses late edits states the retirement only as it closes the link.
-    String refusal = " " + office.name() + " is retired";
-    return replication.getPeerStatuses().stream()
-        .anyMatch(peer -> String.valueOf(peer.lastError()).endsWith(refusal));
+    return replication.getNeighborIds().stream()
+        .map(replication::getLastCloseReason)
+        .anyMatch(reason -> reason != null && reason.statesRetirementOf(office.name()));
   }
 
   /** Runs until the thread is interrupted. At the head office, it returns at once. */

@@ -48,16 +48,18 @@ public final class AdmissionProbe {
                   .createSslContext()
                   .getSocketFactory()
                   .createSocket(socket, address.getHost(), address.getPort(), true);
+      tls.setSSLParameters(Frames.offerTypedClose(tls.getSSLParameters()));
       DataInputStream input = new DataInputStream(tls.getInputStream());
       int payloadLength = input.readInt() - 1;
       byte type = input.readByte();
-      if (type == Frames.CLOSE && payloadLength >= 0 && payloadLength <= Link.MAX_FRAME_BYTES) {
-        String reason = Frames.decodeClose(Unpooled.wrappedBuffer(input.readNBytes(payloadLength)));
-        return new Result(false, ParentReferral.parseReferral(reason));
+      if (Frames.isClose(type) && payloadLength >= 0 && payloadLength <= Link.MAX_FRAME_BYTES) {
+        CloseReason reason =
+            Frames.decodeClose(type, Unpooled.wrappedBuffer(input.readNBytes(payloadLength)));
+        return new Result(false, reason.findReferral());
       }
       int certifiedId = Certificates.getOfficeId(Certificates.getPeerCertificate(tls.getSession()));
       return new Result(type == Frames.HELLO && certifiedId == candidate.id(), null);
-    } catch (IOException e) {
+    } catch (IOException | IllegalArgumentException e) {
       return Result.NO_ANSWER;
     }
   }

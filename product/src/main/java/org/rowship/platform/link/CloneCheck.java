@@ -1,6 +1,5 @@
 package org.rowship.platform.link;
 
-import com.google.common.primitives.Longs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * process has ended. Runs on the event loop.
  */
 final class CloneCheck {
-  private static final String REFUSAL = "another agent of this office is connected, with priority ";
 
   private final IntFunction<@Nullable Connection> linksByPeerId;
   private final Map<Connection, CompletableFuture<Long>> pingsByAttempt = new HashMap<>();
@@ -46,7 +44,7 @@ final class CloneCheck {
     } else if (ping == null || ping.isCompletedExceptionally()) {
       pingsByAttempt.put(attempt, current.requestPriority(attempt.getPeerId()));
     } else {
-      attempt.closeNow(REFUSAL + ping.join());
+      attempt.closeNow(CloseReason.ofClone(ping.join()));
     }
   }
 
@@ -69,17 +67,14 @@ final class CloneCheck {
   /**
    * An agent that has had a link may have answered the ping itself, and ignores an equal priority.
    */
-  void checkCloseReason(Connection attempt, String reason) {
+  void checkCloseReason(Connection attempt, CloseReason reason) {
     CloneHandler current = handler;
-    String prefix = Connection.CLOSED_BY_PEER + REFUSAL;
-    Long priority =
-        reason.startsWith(prefix) ? Longs.tryParse(reason.substring(prefix.length())) : null;
-    if (current == null || priority == null || !attempt.isDialed()) {
+    if (current == null || reason.kind() != CloseReason.Kind.CLONE || !attempt.isDialed()) {
       return;
     }
-    if (current.priority() > priority) {
+    if (current.priority() > reason.priority()) {
       outranksConnectedAgent = true;
-    } else if (current.priority() < priority || !hasOpenedParentLink) {
+    } else if (current.priority() < reason.priority() || !hasOpenedParentLink) {
       current.onRefusal(attempt.getPeerId());
     }
   }

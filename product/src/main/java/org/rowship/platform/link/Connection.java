@@ -49,6 +49,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   private volatile boolean isClosed;
   private @Nullable LinkListener listener;
   private boolean isAuthenticated;
+  private boolean acceptsTypedClose;
   private boolean hasSentHello;
   private boolean isPeerStalled;
   private boolean hasReportedStall;
@@ -171,16 +172,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     }
     if (!completion.isSuccess()) {
       // The TLS handler sends its alert and closes the channel.
-      finishClose(describeFailure(completion.cause()));
+      finishClose(CloseReason.ofText(describeFailure(completion.cause())));
       return;
     }
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
     var certificate = Certificates.getPeerCertificate(tlsHandler.engine().getSession());
     isAuthenticated = true;
+    acceptsTypedClose = Frames.acceptsTypedClose(tlsHandler.engine());
     if (!isDialed && Certificates.isInvitation(certificate)) {
       EnrolmentChannel enrolment =
           new EnrolmentChannel(certificate, registry.getEnrolmentHandler());
-      finishClose("the peer is an invited office");
+      finishClose(CloseReason.ofText("the peer is an invited office"));
       channel.pipeline().addLast(enrolment).remove(this);
       return;
     }
@@ -217,8 +219,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       return;
     }
     byte type = frame.isReadable() ? frame.readByte() : 0;
-    if (type == Frames.CLOSE) {
-      finishClose(CLOSED_BY_PEER + Frames.decodeClose(frame));
+    if (Frames.isClose(type)) {
+      CloseReason reason = Frames.decodeClose(type, frame);
+      finishClose(reason.withText(CLOSED_BY_PEER + reason.text()));
       closeChannel();
     } else if (listener == null && type == Frames.HELLO) {
       openLink(Frames.decodeHello(frame));
@@ -253,11 +256,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    finishClose("connection closed");
+    finishClose(CloseReason.ofText("connection closed"));
+  }
+
+  void closeNow(String text) {
+    closeNow(CloseReason.ofText(text));
   }
 
   /** Notifies the listener at once. The socket stays open until the reason is written. */
-  void closeNow(String reason) {
+  void closeNow(CloseReason reason) {
     if (isClosed) {
       return;
     }
@@ -265,7 +272,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
       flushFrames();
       var unusedWrite =
           channel
-              .writeAndFlush(Frames.encodeClose(reason))
+              .writeAndFlush(Frames.encodeClose(reason, acceptsTypedClose))
               .addListener(ChannelFutureListener.CLOSE);
       var unusedTimeout =
           channel
@@ -284,12 +291,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     var unused = channel.close();
   }
 
-  private void finishClose(String reason) {
+  private void finishClose(CloseReason reason) {
     if (!isClosed) {
       isClosed = true;
       registry.removeConnection(this, reason);
       if (listener != null) {
-        listener.onClose(reason);
+        listener.onClose(reason.text());
       }
     }
   }

@@ -48,16 +48,18 @@ final class EnrolmentChannel extends SimpleChannelInboundHandler<ByteBuf> {
         handler
             .handleRequest(invitation, ByteBufUtil.getBytes(frame))
             .thenApply(response -> Frames.encodeFrame(Frames.DATA, response))
-            .exceptionally(
-                failure ->
-                    Frames.encodeClose(
-                        Connection.describeFailure(Throwables.getRootCause(failure))))
+            .exceptionally(failure -> encodeFailure(Throwables.getRootCause(failure)))
             .thenAccept(response -> writeLastFrame(context, response));
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    writeLastFrame(context, Frames.encodeClose(Connection.describeFailure(cause)));
+    writeLastFrame(context, encodeFailure(cause));
+  }
+
+  private static ByteBuf encodeFailure(Throwable failure) {
+    return Frames.encodeClose(
+        CloseReason.ofText(Connection.describeFailure(failure)), /* isTyped= */ false);
   }
 
   private static void writeLastFrame(ChannelHandlerContext context, ByteBuf frame) {

@@ -59,7 +59,7 @@ public final class EnrolmentClient {
     }
     if (type != Frames.DATA) {
       throw new IOException(
-          "enrolment failed: " + Frames.decodeClose(Unpooled.wrappedBuffer(payload)));
+          "enrolment failed: " + Frames.decodeClose(type, Unpooled.wrappedBuffer(payload)).text());
     }
     return payload;
   }

@@ -1,11 +1,17 @@
 package org.rowship.platform.link;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.rowship.platform.config.Json;
 
 /** The transport's wire format inside TLS: a 32-bit length, a type byte and the payload. */
 final class Frames {
@@ -20,17 +26,41 @@ final class Frames {
   /** A heartbeat whose sender has stopped receiving, which reveals a one-way drop. */
   static final byte STALLED = 4;
 
-  /** The last frame: the reason in UTF-8. */
+  /** The last frame to an invited office or a peer of release 0.3.0: the reason's text in UTF-8. */
   static final byte CLOSE = 5;
 
   /** An invited office's only frame: the 32-bit transport version and the request. */
   static final byte ENROL = 6;
 
+  /** The last frame after {@link #APPLICATION_PROTOCOL}: a {@link CloseReason} in JSON. */
+  static final byte TYPED_CLOSE = 7;
+
+  /**
+   * Both sides name it in the TLS handshake (ALPN) from format 4, so each knows the other's frames
+   * before the first refusal. Release 0.3.0 ignores it.
+   */
+  private static final String APPLICATION_PROTOCOL = "rowship/4";
+
+  private static final ObjectReader REASON_READER =
+      Json.MAPPER
+          .readerFor(CloseReason.class)
+          .with(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE);
   private static final int MAX_REASON_CHARS = 2000;
   private static final int HELLO_BYTES = Integer.BYTES + Long.BYTES;
   private static final int HEADER_BYTES = Integer.BYTES + 1;
 
   private Frames() {}
+
+  /** Returns {@code parameters} with the offer of {@link #TYPED_CLOSE}. */
+  static SSLParameters offerTypedClose(SSLParameters parameters) {
+    parameters.setApplicationProtocols(new String[] {APPLICATION_PROTOCOL});
+    return parameters;
+  }
+
+  /** {@code engine} must have completed its handshake. */
+  static boolean acceptsTypedClose(SSLEngine engine) {
+    return APPLICATION_PROTOCOL.equals(engine.getApplicationProtocol());
+  }
 
   static ChannelHandler createDecoder(int maxPayloadBytes) {
     return new LengthFieldBasedFrameDecoder(
@@ -82,12 +112,32 @@ final class Frames {
     }
   }
 
-  static ByteBuf encodeClose(String reason) {
-    return encodeFrame(CLOSE, sanitizeReason(reason).getBytes(StandardCharsets.UTF_8));
+  static ByteBuf encodeClose(CloseReason reason, boolean isTyped) {
+    String text = sanitizeReason(reason.text());
+    return isTyped
+        ? encodeFrame(TYPED_CLOSE, Json.encode(reason.withText(text)))
+        : encodeFrame(CLOSE, text.getBytes(StandardCharsets.UTF_8));
   }
 
-  static String decodeClose(ByteBuf payload) {
-    return sanitizeReason(payload.toString(StandardCharsets.UTF_8));
+  static boolean isClose(byte type) {
+    return type == CLOSE || type == TYPED_CLOSE;
+  }
+
+  static CloseReason decodeClose(byte type, ByteBuf payload) {
+    String content = payload.toString(StandardCharsets.UTF_8);
+    if (type != TYPED_CLOSE) {
+      return Format3CloseText.parseText(sanitizeReason(content));
+    }
+    CloseReason reason;
+    try {
+      reason = REASON_READER.readValue(content);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("malformed close frame: invalid JSON", e);
+    }
+    if (reason == null || reason.kind() == null || reason.text() == null) {
+      throw new IllegalArgumentException("malformed close frame: expected a kind and a text");
+    }
+    return reason.withText(sanitizeReason(reason.text()));
   }
 
   private static String sanitizeReason(String reason) {

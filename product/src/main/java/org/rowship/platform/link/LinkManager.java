@@ -76,7 +76,13 @@ public final class LinkManager implements AutoCloseable {
 
   /** Returns why there is no link to {@code peerId}; null while it is up or before any failure. */
   public @Nullable String getLastError(int peerId) {
-    return registry.getLastError(peerId);
+    CloseReason reason = getLastCloseReason(peerId);
+    return reason == null ? null : reason.text();
+  }
+
+  /** Like {@link #getLastError}, for decisions. */
+  public @Nullable CloseReason getLastCloseReason(int peerId) {
+    return registry.getLastCloseReason(peerId);
   }
 
   /** Sets the handler of connections that authenticate with an invitation. */

@@ -26,7 +26,7 @@ final class LinkRegistry {
   private final Set<Connection> connections = new HashSet<>();
   private final Set<Connection> retiredLinks = new HashSet<>();
   private final Map<Integer, Connection> linksByPeerId = new HashMap<>();
-  private final Map<Integer, String> lastErrors = new ConcurrentHashMap<>();
+  private final Map<Integer, CloseReason> lastReasons = new ConcurrentHashMap<>();
   private final CloneCheck cloneCheck = new CloneCheck(this::findMemberLink);
 
   private volatile EnrolmentHandler enrolmentHandler =
@@ -42,8 +42,8 @@ final class LinkRegistry {
     this.acceptor = acceptor;
   }
 
-  @Nullable String getLastError(int peerId) {
-    return lastErrors.get(peerId);
+  @Nullable CloseReason getLastCloseReason(int peerId) {
+    return lastReasons.get(peerId);
   }
 
   EnrolmentHandler getEnrolmentHandler() {
@@ -82,7 +82,7 @@ final class LinkRegistry {
    */
   boolean checkAdmission(Connection connection) {
     if (!connection.isOpen()) {
-      String refusal = peerCheck.findRefusal(connection.getPeerId(), connection.isDialed());
+      CloseReason refusal = peerCheck.findRefusal(connection.getPeerId(), connection.isDialed());
       if (refusal != null) {
         connection.closeNow(refusal);
         return false;
@@ -101,16 +101,13 @@ final class LinkRegistry {
         && (connection.isDialed() || acceptor.acceptsLateEdits(childId))) {
       // Only the parent decides, because a retired office does not learn of a later choice.
       if (!connection.isDialed() && connection.isOpen() && !retiredLinks.contains(connection)) {
-        connection.closeNow(child.name() + " is retired");
+        connection.closeNow(CloseReason.ofRetirement(child));
       }
     } else if (child.retired() || parent.retired()) {
-      connection.closeNow((child.retired() ? child : parent).name() + " is retired");
+      connection.closeNow(CloseReason.ofRetirement(child.retired() ? child : parent));
     } else if (child.parentId() != parentId) {
       connection.closeNow(
-          child.name()
-              + " is not a child of "
-              + parent.name()
-              + ParentReferral.formatReferral(current.findOffice(child.parentId())));
+          CloseReason.ofWrongParent(child, parent, current.findOffice(child.parentId())));
     }
     return !connection.isClosed();
   }
@@ -127,7 +124,7 @@ final class LinkRegistry {
       cloneCheck.recordParentLink();
       cancelAttempts(connection);
     }
-    lastErrors.remove(peerId);
+    lastReasons.remove(peerId);
     STATE_LOG.logMessage("Link to " + topology.get().getName(peerId) + " is up");
     Office peer = topology.get().findOffice(peerId);
     if (peer != null && peer.retired()) {
@@ -146,27 +143,28 @@ final class LinkRegistry {
     }
   }
 
-  void removeConnection(Connection connection, String reason) {
+  void removeConnection(Connection connection, CloseReason reason) {
     connections.remove(connection);
     retiredLinks.remove(connection);
     int peerId = connection.getPeerId();
     if (linksByPeerId.remove(peerId, connection)) {
-      lastErrors.put(peerId, reason);
-      STATE_LOG.logMessage("Link to " + topology.get().getName(peerId) + " is down: " + reason);
+      lastReasons.put(peerId, reason);
+      STATE_LOG.logMessage(
+          "Link to " + topology.get().getName(peerId) + " is down: " + reason.text());
     } else if (peerId != Office.NONE) {
       recordFailure(peerId, reason);
       cloneCheck.checkCloseReason(connection, reason);
-    } else if (reason.startsWith("TLS")) {
+    } else if (reason.text().startsWith("TLS")) {
       FAILURE_LOG.logMessage(
-          "Refused a connection from " + connection.getRemoteHost() + ": " + reason);
+          "Refused a connection from " + connection.getRemoteHost() + ": " + reason.text());
     }
   }
 
   /** Records why there is no link to {@code peerId}, unless there is one. */
-  void recordFailure(int peerId, String reason) {
+  void recordFailure(int peerId, CloseReason reason) {
     if (!linksByPeerId.containsKey(peerId)) {
-      lastErrors.put(peerId, reason);
-      FAILURE_LOG.logMessage("No link to " + topology.get().getName(peerId) + ": " + reason);
+      lastReasons.put(peerId, reason);
+      FAILURE_LOG.logMessage("No link to " + topology.get().getName(peerId) + ": " + reason.text());
     }
   }
 }

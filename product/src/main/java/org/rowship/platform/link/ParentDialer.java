@@ -97,7 +97,9 @@ final class ParentDialer implements AutoCloseable {
                   isResolving = false;
                   if (failure != null) {
                     registry.recordFailure(
-                        parent.id(), Connection.describeFailure(Throwables.getRootCause(failure)));
+                        parent.id(),
+                        CloseReason.ofText(
+                            Connection.describeFailure(Throwables.getRootCause(failure))));
                   } else if (!resolver.isShutdown()) {
                     startAttempt(parent, address);
                   }

@@ -10,5 +10,5 @@ public interface PeerCheck {
    *
    * @param isDialed whether this office has dialed the peer
    */
-  @Nullable String findRefusal(int peerId, boolean isDialed);
+  @Nullable CloseReason findRefusal(int peerId, boolean isDialed);
 }

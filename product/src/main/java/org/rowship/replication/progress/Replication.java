@@ -2,7 +2,9 @@ package org.rowship.replication.progress;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.link.CloseReason;
 import org.rowship.replication.ship.PeerStatus;
 import org.rowship.storage.catalog.MigrationProgress;
 import org.rowship.storage.log.ChannelStatus;
@@ -32,6 +34,11 @@ public interface Replication extends OfficeProgress {
 
   /** Returns one entry for each neighbor. */
   List<PeerStatus> getPeerStatuses();
+
+  /** Returns why there is no link to {@code peerId}; null while it is up or before any failure. */
+  default @Nullable CloseReason getLastCloseReason(int peerId) {
+    return null;
+  }
 
   /** Returns one entry for each channel that cannot be applied at present. */
   List<ChannelStatus> getBlockedChannels();

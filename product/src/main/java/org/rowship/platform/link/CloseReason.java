@@ -1,0 +1,80 @@
+package org.rowship.platform.link;
+
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+import org.jspecify.annotations.Nullable;
+import org.rowship.core.topology.Office;
+
+/**
+ * Why a connection ends. Programs decide by {@code kind} and its fields, and {@code text} is for
+ * operators. A peer of release 0.3.0 exchanges only the text, so {@link Format3CloseText} depends
+ * on the wording of the factory methods for the kinds that it knows.
+ *
+ * @param office the office that {@code kind} describes
+ * @param priority of the connected agent, for {@link Kind#CLONE}
+ */
+public record CloseReason(Kind kind, String text, @Nullable Office office, long priority) {
+  /** It is sent by name. A peer reads a name that it does not know as {@link #OTHER}. */
+  public enum Kind {
+    /** No decision depends on the reason. */
+    @JsonEnumDefaultValue
+    OTHER,
+    /** The dialer is not a child of the dialed office. {@code office} is its parent, if known. */
+    NOT_A_CHILD,
+    /** {@code office} is retired. */
+    RETIRED,
+    /** Another agent of the dialer's office is connected. */
+    CLONE
+  }
+
+  /** Creates a reason whose {@code kind} has no fields. */
+  public CloseReason(Kind kind, String text) {
+    this(kind, text, null, 0);
+  }
+
+  public static CloseReason ofText(String text) {
+    return new CloseReason(Kind.OTHER, text);
+  }
+
+  static CloseReason ofWrongParent(Office child, Office dialed, @Nullable Office parent) {
+    String text = child.name() + " is not a child of " + dialed.name();
+    if (parent == null || parent.address() == null) {
+      return new CloseReason(Kind.NOT_A_CHILD, text);
+    }
+    return new CloseReason(
+        Kind.NOT_A_CHILD,
+        text
+            + "; its parent is "
+            + parent.name()
+            + " (office "
+            + parent.id()
+            + ") at "
+            + parent.address(),
+        new Office(parent.id(), parent.name(), Office.NONE, parent.address(), false),
+        0);
+  }
+
+  static CloseReason ofRetirement(Office office) {
+    return new CloseReason(Kind.RETIRED, office.name() + " is retired", office, 0);
+  }
+
+  static CloseReason ofClone(long priority) {
+    return new CloseReason(
+        Kind.CLONE,
+        "another agent of this office is connected, with priority " + priority,
+        null,
+        priority);
+  }
+
+  /** Returns the parent that a refusal names. Only its ID, name and address are set. */
+  public @Nullable Office findReferral() {
+    return kind == Kind.NOT_A_CHILD ? office : null;
+  }
+
+  public boolean statesRetirementOf(String officeName) {
+    return kind == Kind.RETIRED && office != null && office.name().equals(officeName);
+  }
+
+  CloseReason withText(String newText) {
+    return new CloseReason(kind, newText, office, priority);
+  }
+}
