@@ -127,7 +127,7 @@ class AddedRowTokensIT {
       new TokenClient(released, "east").acquire("rate", formatKeys(7));
       released.healLink("west");
       released.waitUntilValue("east", OPEN_CONFLICT_COUNT, 1);
-      released.upgradeOffice("east");
+      released.upgradeAllOffices();
 
       released.waitUntilValue(
           "west", "SELECT (max(price), max(_token_holder)) FROM rate", "(100,3)");

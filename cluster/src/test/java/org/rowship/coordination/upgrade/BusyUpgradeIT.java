@@ -68,6 +68,7 @@ class BusyUpgradeIT {
         new TestCluster("head: {id: 1}\ndepot: {id: 2, parent: head}", "item: {}", SCHEMA)
             .startReleased(ReleasedVersion.FORMAT_2)) {
       cluster.kill("depot", ProcessKind.AGENT);
+      cluster.upgradeOffice("head");
       List<Future<?>> clients = new ArrayList<>();
       for (String script : scripts) {
         clients.add(

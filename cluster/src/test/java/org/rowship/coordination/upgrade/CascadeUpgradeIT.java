@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.rowship.cluster.process.Parallel;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 
@@ -25,15 +26,20 @@ class CascadeUpgradeIT {
         new TestCluster("head: {id: 1}\ndepot: {id: 2, parent: head}", "item: {}", SCHEMA)
             .startReleased(ReleasedVersion.FORMAT_2)) {
       cluster.runReleasedCommand("wait").assertSuccess();
-      cluster.upgradeOffice("depot");
+      cluster.cutLink("depot");
       Path script = cluster.getDirectory().resolve("fix.sql");
       cluster
-          .runReleasedCommand("table", "add", "shipment", "--fix-script", script.toString())
+          .runReleasedCommand(
+              "table", "add", "shipment", "--assume-current", "--fix-script", script.toString())
           .assertFailure("cascades from");
-      cluster.runReleasedCommand("schema", "apply", script.toString()).assertSuccess();
-      cluster.runReleasedCommand("table", "add", "shipment").assertSuccess();
+      cluster
+          .runReleasedCommand("schema", "apply", script.toString(), "--assume-current")
+          .assertSuccess();
+      cluster.runReleasedCommand("table", "add", "shipment", "--assume-current").assertSuccess();
       cluster.execute("head", "INSERT INTO shipment VALUES (1, 1, 1), (2, 2, 2)");
-      cluster.runReleasedCommand("wait").assertSuccess();
+      Parallel.forEach(cluster.getOfficeNames(), cluster::upgradeOffice);
+      cluster.healLink("depot");
+      cluster.runCommand("wait").assertSuccess();
 
       cluster.execute("depot", "INSERT INTO note VALUES (1), (2); ALTER TABLE note RENAME TO memo");
       cluster.execute("depot", "DELETE FROM shipment WHERE id = 1");

@@ -3,7 +3,6 @@ package org.rowship.coordination.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.rowship.cluster.ProcessKind;
 import org.rowship.testing.TestCluster;
 
 /** A table that release 0.1.0 accepted and that set-up now refuses. */
@@ -12,17 +11,16 @@ class ExistingObstacleIT {
   void upgradedOfficeReplicatesAnOidColumnAndReportsIt() throws Exception {
     try (TestCluster cluster =
         new TestCluster(
-            TestCluster.CHAIN,
+            "head: {id: 1}\ndepot: {id: 2, parent: head}",
             "document: {}",
             "CREATE TABLE document (id bigint PRIMARY KEY, content oid)")) {
       cluster.startReleased();
-      cluster.kill("hub-1", ProcessKind.AGENT);
-      cluster.start("hub-1", ProcessKind.AGENT);
+      cluster.upgradeAllOffices();
       cluster.execute("head", "INSERT INTO document VALUES (1, 4294967295)");
-      cluster.waitUntilValue("hub-1", "SELECT content FROM document", "4294967295");
-      cluster.execute("hub-1", "UPDATE document SET content = 7");
-      cluster.waitUntilValue("depot-1", "SELECT content FROM document", "7");
-      assertThat(cluster.runCommand("doctor", "--office", "hub-1").stdout())
+      cluster.waitUntilValue("depot", "SELECT content FROM document", "4294967295");
+      cluster.execute("depot", "UPDATE document SET content = 7");
+      cluster.waitUntilValue("head", "SELECT content FROM document", "7");
+      assertThat(cluster.runCommand("doctor", "--office", "depot").stdout())
           .contains("column content of type oid");
     }
   }

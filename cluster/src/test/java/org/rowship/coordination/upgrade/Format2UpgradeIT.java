@@ -19,14 +19,27 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.coordination.membership.Backups;
 import org.rowship.coordination.membership.LiveTraffic;
 import org.rowship.platform.database.Sql;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.DependentSteps;
 import org.rowship.testing.ReleasedBuild;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** Upgrades a network of release 0.2.0 office by office. Each test continues the previous one. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class Format2UpgradeIT {
+  private static final String REFUSAL = "has a release before 0.3.0";
+  private static final String UPGRADE_PATH =
+      "install Rowship 0.4.0 there and run 'rowship upgrade'";
+  private static final List<String> VIEWS =
+      List.of(
+          "conflict",
+          "office_status",
+          "network_status",
+          "status_problem",
+          "token_wait",
+          "discarded_value");
   private static final String STORED_STATE =
       """
       SELECT concat_ws(' ', conflict_id, table_name, row_key, losing_row, winning_row, winning_office, kind, state, kept) FROM rowship.conflict
@@ -99,14 +112,7 @@ class Format2UpgradeIT {
     cluster.execute("depot-1", "UPDATE item SET name = 'unshipped' WHERE id = 101");
     cluster.kill("depot-1", AGENT);
     cluster.execute("depot-1", "UPDATE item SET name = 'outbox' WHERE id = 102");
-    for (String view :
-        List.of(
-            "conflict",
-            "office_status",
-            "network_status",
-            "status_problem",
-            "token_wait",
-            "discarded_value")) {
+    for (String view : VIEWS) {
       cluster.execute("depot-1", "CREATE VIEW own_%1$s AS TABLE rowship.%1$s".formatted(view));
     }
     List<String> storedState = cluster.queryStrings("depot-1", STORED_STATE);
@@ -116,25 +122,64 @@ class Format2UpgradeIT {
     assertThat(cluster.queryStrings("depot-1", STORED_STATE)).isEqualTo(storedState);
     assertThat(cluster.getOffice("depot-1").getDirectory().resolve("office.yaml"))
         .content()
-        .contains("format: 3");
+        .contains("format: 4");
     cluster.execute("depot-1", "UPDATE rate SET price = 1; INSERT INTO rate VALUES ('deleted', 1)");
-    cluster.healLink("depot-1");
-    cluster.waitUntilValue(
-        "head",
-        "SELECT string_agg(name, ' ' ORDER BY id) FROM item WHERE id IN (101, 102)",
-        "unshipped outbox");
   }
 
   @Test
   @Order(2)
+  void releasedParentIsRefused() throws Exception {
+    cluster.healLink("depot-1");
+    for (String office : List.of("hub-1", "depot-1")) {
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(cluster.readAgentLog(office))
+                  .contains("office 2 " + REFUSAL, UPGRADE_PATH));
+    }
+    assertThat(cluster.runCommand("status", "--office", "depot-1").stdout())
+        .contains("hub-1: it " + REFUSAL, UPGRADE_PATH);
+    assertThat(cluster.runCommand("doctor", "--office", "depot-1").stdout())
+        .contains("head has 0.2.0, hub-1 has 0.2.0", UPGRADE_PATH);
+    assertThat(
+            cluster.queryStrings(
+                "hub-1", "SELECT id FROM item WHERE name IN ('unshipped', 'outbox')"))
+        .isEmpty();
+    cluster.runReleasedCommand(listInviteArguments(8)).assertSuccess();
+    CommandResult.runRowship(listJoinArguments(8))
+        .assertFailure("the parent or the head office " + REFUSAL);
+    cluster.runReleasedCommand("office", "retire", "added8").assertSuccess();
+  }
+
+  @Test
+  @Order(3)
+  void officeBehindAHubOfFormat3IsNotCompared() throws Exception {
+    cluster.kill("hub-1", AGENT);
+    ReleasedBuild.runRowship(
+            ReleasedVersion.FORMAT_3,
+            List.of("cluster", "start", "hub-1", "--directory=" + cluster.getDirectory()))
+        .assertSuccess();
+    cluster.waitUntilValue(
+        "head",
+        "SELECT string_agg(name, ' ' ORDER BY id) FROM item WHERE id IN (101, 102)",
+        "unshipped outbox");
+    assertThat(
+            cluster
+                .runCommand("verify", "--office", "depot-1")
+                .assertFailure("Differing rows: 0. Offices not compared: head.")
+                .stdout())
+        .contains("head was not compared: it " + REFUSAL);
+  }
+
+  @Test
+  @Order(4)
   void interruptedUpgradeContinuesWhileApplicationsWrite() throws Exception {
     try (LiveTraffic traffic = new LiveTraffic(cluster, "head", "hub-1", "depot-1")) {
       try (Connection reader = cluster.connect("head")) {
         Sql.execute(reader, "BEGIN; LOCK item, rate, event IN ACCESS SHARE MODE");
         cluster.kill("head", AGENT);
         cluster.start("head", AGENT);
-        cluster.waitUntilValue("head", "SELECT format_version FROM rowship.local_state", 3);
-        // The triggers of format 2 now call the routines of format 3.
+        cluster.waitUntilValue("head", "SELECT format_version FROM rowship.local_state", 4);
+        // The triggers of format 2 now call the routines of format 4.
         cluster.execute(
             "head",
             """
@@ -155,9 +200,19 @@ class Format2UpgradeIT {
   }
 
   @Test
-  @Order(3)
-  void featuresOfFormat2WorkBesideAReleasedHub() throws Exception {
-    cluster.waitUntilValue("head", "SELECT rowship.get_outdated_offices()", "{hub-1}");
+  @Order(5)
+  void releasedOfficeCannotJoin() throws Exception {
+    cluster.runCommand(listInviteArguments(9)).assertSuccess();
+    ReleasedBuild.runRowship(ReleasedVersion.FORMAT_2, List.of(listJoinArguments(9)))
+        .assertFailure("the invited office or its parent " + REFUSAL);
+    cluster.runCommand("office", "retire", "added9").assertSuccess();
+  }
+
+  @Test
+  @Order(6)
+  void storedTokensAndMergeFunctionsWork() throws Exception {
+    cluster.upgradeOffice("hub-1");
+    cluster.waitUntilValue("head", "SELECT rowship.get_outdated_offices()", "{}");
     for (String office : cluster.getOfficeNames()) {
       try (Connection session = cluster.connect(office)) {
         Sql.execute(session, "CALL rowship.acquire_table_tokens('rate', NULL, '100s')");
@@ -176,29 +231,27 @@ class Format2UpgradeIT {
     cluster.applyMigration("ALTER TABLE event RENAME note TO remark").assertSuccess();
     for (String command : List.of("wait", "verify")) {
       cluster.runCommand(command, "--timeout", "100s").assertSuccess();
-      cluster.runReleasedCommand(command, "--office", "hub-1", "--timeout", "100s").assertSuccess();
     }
     cluster.assertCopiesEqual();
   }
 
   @Test
-  @Order(4)
+  @Order(7)
   void upgradedSchemaEqualsAFreshOne() throws Exception {
-    try (LiveTraffic traffic = new LiveTraffic(cluster, "head", "hub-1", "depot-1")) {
-      cluster.upgradeOffice("hub-1");
-      traffic.assertDelivered();
+    for (String view : VIEWS) {
+      cluster.execute("depot-1", "DROP VIEW own_" + view);
     }
     cluster.waitUntilConverged();
-    Path upgradedSchema = SchemaDump.dumpSchema(cluster, "hub-1");
-    cluster.deleteDisk("hub-1");
-    cluster.start("hub-1", BOTH);
-    cluster.waitUntilValue("hub-1", "SELECT has_rows::text FROM rowship.local_state", true);
+    Path upgradedSchema = SchemaDump.dumpSchema(cluster, "depot-1");
+    cluster.deleteDisk("depot-1");
+    cluster.start("depot-1", BOTH);
+    cluster.waitUntilValue("depot-1", "SELECT has_rows::text FROM rowship.local_state", true);
     cluster.waitUntilConverged();
-    assertThat(upgradedSchema).hasSameTextualContentAs(SchemaDump.dumpSchema(cluster, "hub-1"));
+    assertThat(upgradedSchema).hasSameTextualContentAs(SchemaDump.dumpSchema(cluster, "depot-1"));
   }
 
   @Test
-  @Order(5)
+  @Order(8)
   void restoredDumpIsUpgraded() throws Exception {
     new Backups(cluster, "depot-1").restoreDump(dump);
     cluster.execute("depot-1", "UPDATE item SET name = 'restored' WHERE id = 106");
@@ -209,7 +262,7 @@ class Format2UpgradeIT {
   }
 
   @Test
-  @Order(6)
+  @Order(9)
   void upgradeThatTheReleasedBuildLeftUnfinishedContinues() throws Exception {
     try (TestCluster office = LiveTraffic.createCluster("head: {id: 1}", 3).startReleased()) {
       office.execute("head", "DELETE FROM item WHERE id = 1");
@@ -230,6 +283,32 @@ class Format2UpgradeIT {
           .as("versions that continue from tombstones")
           .containsExactly("3", "3", "1");
     }
+  }
+
+  private static String[] listInviteArguments(int id) {
+    return new String[] {
+      "office",
+      "invite",
+      "added" + id,
+      "--id=" + id,
+      "--parent=head",
+      "--output=" + cluster.getDirectory().resolve("_invitation-" + id)
+    };
+  }
+
+  /** The refusal precedes the use of the database, which does not exist. */
+  private static String[] listJoinArguments(int id) throws IOException {
+    return new String[] {
+      "join",
+      "--invitation=" + cluster.getDirectory().resolve("_invitation-" + id),
+      "--database="
+          + cluster
+              .getOffice("head")
+              .getServer()
+              .getAdminUrl()
+              .replaceFirst("/\\w+$", "/added" + id),
+      "--directory=" + cluster.getDirectory().resolve("_added" + id)
+    };
   }
 
   private static void applyReleasedMigration(String script) throws IOException {

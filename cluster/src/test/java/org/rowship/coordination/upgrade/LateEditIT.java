@@ -2,12 +2,13 @@ package org.rowship.coordination.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rowship.cluster.ProcessKind;
-import org.rowship.testing.ReleasedBuild;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** Retired offices hand over their edits. */
 class LateEditIT {
@@ -24,9 +25,7 @@ class LateEditIT {
       cluster.kill("depot", ProcessKind.AGENT);
       cluster.execute("depot", INSERT.formatted(1));
       cluster.runReleasedCommand("office", "retire", "depot").assertSuccess();
-      ReleasedBuild.runRowship(
-          ReleasedVersion.FORMAT_2,
-          List.of("cluster", "start", "depot", "--directory=" + cluster.getDirectory()));
+      startReleasedDepot(cluster);
       cluster.waitUntilValue(
           "head",
           "SELECT least(count(*), 1) FROM rowship.segment WHERE source = 0 AND row_total > 0",
@@ -35,15 +34,29 @@ class LateEditIT {
       // The depot would otherwise dial the hub, whose release has the fault.
       cluster.kill("depot", ProcessKind.AGENT);
       cluster.upgradeOffice("head");
+      cluster.upgradeOffice("hub");
       cluster.waitUntilValue("hub", "SELECT sum(length(note)) FROM item", 2_000_000);
       cluster.execute("depot", INSERT.formatted(2));
       cluster.pause("hub", ProcessKind.AGENT);
+      startReleasedDepot(cluster);
+      Waits.waitUntilAsserted(
+          () ->
+              assertThat(cluster.readAgentLog("depot"))
+                  .contains("office 3 has a release before 0.3.0"));
+      cluster.kill("depot", ProcessKind.AGENT);
+      assertThat(cluster.queryLong("head", "SELECT count(*) FROM item")).isOne();
+
       cluster.start("depot", ProcessKind.AGENT);
       cluster.waitUntilValue("head", "SELECT sum(length(note)) FROM item", 4_000_000);
       cluster.kill("depot", ProcessKind.AGENT);
       cluster.resume("hub", ProcessKind.AGENT);
       cluster.waitUntilValue("hub", "SELECT sum(length(note)) FROM item", 4_000_000);
     }
+  }
+
+  /** The command's result is ignored, since it can wait in vain for a retired office. */
+  private static void startReleasedDepot(TestCluster cluster) throws IOException {
+    cluster.runReleasedCommand("cluster", "start", "depot");
   }
 
   /** The first late edit becomes the network's row, like an adopted one. */

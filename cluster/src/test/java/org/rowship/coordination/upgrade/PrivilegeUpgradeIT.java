@@ -133,8 +133,8 @@ class PrivilegeUpgradeIT {
     cluster.execute(HEAD, "INSERT INTO document VALUES (4)");
 
     cluster.upgradeOffice(HUB);
-    cluster.waitUntilValue(HUB, "SELECT count(*) FROM document", 4);
     cluster.upgradeOffice(HEAD);
+    cluster.waitUntilValue(HUB, "SELECT count(*) FROM document", 4);
 
     for (String office : cluster.getOfficeNames()) {
       assertThat(cluster.queryLong(office, countTombstones("rate"))).isZero();
@@ -151,7 +151,7 @@ class PrivilegeUpgradeIT {
 
   @Test
   @Order(3)
-  void deferredRowsNeedThePrivilegeAndKeepTheSizeLimit() throws SQLException {
+  void replacedRowsNeedThePrivilegeAndKeepTheSizeLimit() throws SQLException {
     assertThatThrownBy(PrivilegeUpgradeIT::forgeReplacedRow)
         .hasMessageContaining("needs SELECT and UPDATE");
     try (Connection admin = cluster.connectAsAdmin(HEAD)) {

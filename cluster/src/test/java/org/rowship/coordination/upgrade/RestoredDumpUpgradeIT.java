@@ -26,7 +26,7 @@ class RestoredDumpUpgradeIT {
       cluster.waitUntilFirstCopyCleanedUp("depot");
       Backups backups = new Backups(cluster, "depot");
       backups.restoreDump(backups.createDump(), "postgres");
-      cluster.upgradeOffice("depot");
+      cluster.upgradeAllOffices();
 
       cluster.execute("head", "INSERT INTO item VALUES (1)");
       cluster.waitUntilValue("depot", "SELECT count(*) FROM item", 1);

@@ -28,7 +28,7 @@ class SortUpgradeIT {
           () -> assertThat(cluster.readAgentLog("depot")).contains("OutOfMemoryError"));
       cluster.execute("depot", "INSERT INTO item VALUES (101)");
 
-      cluster.upgradeOffice("depot");
+      cluster.upgradeAllOffices();
 
       cluster.waitUntilValue("head", "SELECT count(*) FROM item", 18);
     }

@@ -13,7 +13,6 @@ import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -21,16 +20,12 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.rowship.cluster.PortRange;
 import org.rowship.cluster.postgres.PostgresServer;
 import org.rowship.coordination.membership.Backups;
 import org.rowship.coordination.membership.LiveTraffic;
-import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.CommandResult;
 import org.rowship.testing.DependentSteps;
-import org.rowship.testing.ReleasedBuild;
-import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 
 /** Upgrades a network of release 0.1.0 office by office. Each test continues the previous one. */
@@ -155,7 +150,7 @@ class UpgradeIT {
                 "depot-2", "SELECT reloptions FROM pg_class WHERE relname = 'item'"))
         .isEqualTo("{fillfactor=90}");
     assertThat(Files.readString(settingsFile))
-        .isEqualTo(settings.replace("format: 1", "format: 3"));
+        .isEqualTo(settings.replace("format: 1", "format: 4"));
     cluster.execute("depot-2", "UPDATE rate SET price = 1; INSERT INTO rate VALUES ('deleted', 1)");
     for (String command : List.of("status", "doctor")) {
       assertThat(cluster.runCommand(command, "--office", "depot-2").stdout())
@@ -199,6 +194,15 @@ class UpgradeIT {
       }
       upgradeAgent("hub-1");
       cluster.healLink("depot-2");
+      waitUntilAsserted(
+          () ->
+              assertThat(cluster.readAgentLog("hub-1"))
+                  .contains(
+                      "office 1 has a release before 0.3.0",
+                      "office 3 has a release before 0.3.0"));
+      waitUntilReleases("depot-2", "0.1.0", "0.4.0", "0.1.0", "0.4.0");
+      cluster.upgradeOffice("head");
+      cluster.upgradeOffice("depot-1");
       traffic.assertDelivered();
     }
     cluster.execute(
@@ -217,63 +221,32 @@ class UpgradeIT {
 
   @Test
   @Order(3)
-  void upgradedHubServesReleasedOffices() throws Exception {
-    applyReleasedMigration("ALTER TABLE event ADD weight int");
-    rebuildWithReleasedBuild("depot-1");
-    assertInvitationWorks(
-        8,
-        ReleasedBuild.createBuilder(ReleasedVersion.FORMAT_1, List.of()),
-        CommandResult.createRowshipBuilder());
-    assertMixedNetworkWorks("depot-2", "head");
-    waitUntilReleases("depot-2", "0.1.0", "0.4.0", "0.1.0", "0.4.0");
+  void storedTokensAndConflictsWork() throws Exception {
+    cluster.applyMigration("ALTER TABLE event RENAME note TO remark").assertSuccess();
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(office, "CALL rowship.acquire_token('rate', '{\"code\": \"kept\"}', '100s')");
+      cluster.execute(office, "UPDATE rate SET price = price + 1 WHERE code = 'kept'");
+    }
+    cluster.waitUntilConverged();
+    cluster.runCommand("verify").assertSuccess();
+    for (String office : cluster.getOfficeNames()) {
+      cluster.waitUntilValue(
+          office,
+          "SELECT string_agg(state, ' ' ORDER BY state) FROM rowship.conflict",
+          "open open open resolved");
+    }
   }
 
   @Test
   @Order(4)
-  void releasedHubServesUpgradedOffices() throws Exception {
-    try (LiveTraffic traffic = new LiveTraffic(cluster, "head", "depot-2")) {
-      upgradeAgent("head");
-      cluster.applyMigration("ALTER TABLE event RENAME note TO remark").assertSuccess();
-      rebuildWithReleasedBuild("hub-1");
-      cluster.deleteDisk("depot-1");
-      cluster.start("depot-1", BOTH);
-      traffic.assertDelivered();
-    }
-    assertInvitationWorks(
-        9,
-        CommandResult.createRowshipBuilder(),
-        ReleasedBuild.createBuilder(ReleasedVersion.FORMAT_1, List.of()));
-    assertMixedNetworkWorks("head", "hub-1");
-    waitUntilReleases("depot-1", "0.4.0", "0.1.0", "0.4.0", "0.4.0");
-    cluster.waitUntilValue("head", "SELECT rowship.get_outdated_offices()", "{hub-1}");
-  }
-
-  @Test
-  @Order(5)
-  void halfReceivedSnapshotOutlastsTheUpgradeOfBothEnds() throws Exception {
-    cluster.execute(
-        "head",
-        "INSERT INTO event (day, remark) SELECT 9, string_agg(gen_random_uuid()::text, '') FROM generate_series(1, 200000) n GROUP BY n % 1000");
-    cluster.runCommand("wait").assertSuccess();
-    cluster.deleteDisk("depot-2");
-    cluster.slowLink("depot-2", 0, 1);
-    cluster.runReleasedCommand("cluster", "start", "depot-2").assertSuccess();
-    cluster.waitUntilValue(
-        "depot-2",
-        "SELECT NOT has_rows AND EXISTS (TABLE rowship.part) FROM rowship.local_state",
-        "t");
-    upgradeAgent("depot-2");
-    upgradeAgent("hub-1");
-    cluster.healLink("depot-2");
-    cluster.waitUntilConverged();
-  }
-
-  @Test
-  @Order(6)
   void upgradedSchemaEqualsAFreshOne() throws Exception {
     for (String office : cluster.getOfficeNames()) {
       cluster.waitUntilValue(office, "SELECT rowship.get_outdated_offices()", "{}");
     }
+    cluster.deleteDisk("depot-1");
+    cluster.start("depot-1", BOTH);
+    cluster.waitUntilValue("depot-1", "SELECT has_rows::text FROM rowship.local_state", true);
+    cluster.waitUntilConverged();
     Path freshSchema = SchemaDump.dumpSchema(cluster, "depot-1");
     new Backups(cluster, "depot-1").restoreBaseBackup(baseBackup);
     // The backup has the agent's earlier password.
@@ -286,7 +259,7 @@ class UpgradeIT {
   }
 
   @Test
-  @Order(7)
+  @Order(5)
   void restoredDumpIsUpgraded() throws Exception {
     new Backups(cluster, "depot-2").restoreDump(dump);
     cluster.execute("depot-2", "UPDATE item SET name = 'restored' WHERE id = 106");
@@ -297,17 +270,17 @@ class UpgradeIT {
   }
 
   @Test
-  @Order(8)
+  @Order(6)
   void newerFormatIsRefused() throws Exception {
     cluster.kill("depot-2", AGENT);
-    cluster.executeAsAdmin("depot-2", "UPDATE rowship.local_state SET format_version = 4");
+    cluster.executeAsAdmin("depot-2", "UPDATE rowship.local_state SET format_version = 5");
     Path schema = SchemaDump.dumpSchema(cluster, "depot-2");
     for (String command : List.of("run", "upgrade")) {
-      cluster.runCommand(command, "--office", "depot-2").assertFailure("format 4, which is newer");
+      cluster.runCommand(command, "--office", "depot-2").assertFailure("format 5, which is newer");
     }
     assertThat(SchemaDump.dumpSchema(cluster, "depot-2")).hasSameTextualContentAs(schema);
     assertThat(cluster.queryLong("depot-2", "SELECT format_version FROM rowship.local_state"))
-        .isEqualTo(4);
+        .isEqualTo(5);
   }
 
   /** A reader such as pg_dump keeps the tables at format 1, after the routines were replaced. */
@@ -317,7 +290,7 @@ class UpgradeIT {
       Sql.execute(reader, "BEGIN; LOCK item, rate, event IN ACCESS SHARE MODE");
       cluster.kill(office, AGENT);
       cluster.start(office, AGENT);
-      cluster.waitUntilValue(office, "SELECT format_version FROM rowship.local_state", 3);
+      cluster.waitUntilValue(office, "SELECT format_version FROM rowship.local_state", 4);
       cluster.execute(office, ACQUIRE_NEW_KEY);
       cluster.execute(
           office,
@@ -333,102 +306,6 @@ class UpgradeIT {
           .extracting("SQLState")
           .isEqualTo("RS001");
     }
-  }
-
-  private static void assertMixedNetworkWorks(String upgraded, String released) throws Exception {
-    for (String office : cluster.getOfficeNames()) {
-      cluster.execute(office, "CALL rowship.acquire_token('rate', '{\"code\": \"kept\"}', '100s')");
-      cluster.execute(office, "UPDATE rate SET price = price + 1 WHERE code = 'kept'");
-    }
-    cluster.runCommand("wait", "--office", upgraded, "--timeout", "100s").assertSuccess();
-    assertThat(
-            cluster
-                .runCommand("verify", "--office", upgraded, "--timeout", "100s")
-                .assertFailure(
-                    "Differing rows: 0. Offices not compared: none. Schemas not compared: ")
-                .stderr())
-        .contains(released)
-        .doesNotContain(upgraded);
-    for (String command : List.of("wait", "verify")) {
-      cluster
-          .runReleasedCommand(command, "--office", released, "--timeout", "100s")
-          .assertSuccess();
-    }
-    assertThat(cluster.runReleasedCommand("status", "--office", released).stdout())
-        .contains("4 of 4 offices");
-    cluster.assertCopiesEqual();
-    for (String office : cluster.getOfficeNames()) {
-      cluster.waitUntilValue(
-          office,
-          "SELECT string_agg(state, ' ' ORDER BY state) FROM rowship.conflict",
-          "open open open resolved");
-    }
-  }
-
-  /** Joins an office with another release than the head office's, and retires it again. */
-  private static void assertInvitationWorks(
-      int id, ProcessBuilder headRelease, ProcessBuilder joiningRelease) throws Exception {
-    String name = "added" + id;
-    String invitation = cluster.getDirectory().resolve("_invitation-" + id).toString();
-    String head = "--directory=" + cluster.getDirectory();
-    String office = "--directory=" + cluster.getDirectory().resolve("_" + name);
-    String url =
-        cluster.getOffice("head").getServer().getAdminUrl().replaceFirst("/\\w+$", "/" + name);
-    cluster.executeAsAdmin("head", "CREATE DATABASE " + name);
-    try (Connection connection = new Database(url).connectWithDefaults()) {
-      Sql.execute(
-          connection,
-          "CREATE ROLE %1$s; GRANT ALL ON SCHEMA public TO %1$s; SET ROLE %1$s; %2$s"
-              .formatted(name, SCHEMA));
-      CommandResult.runProcess(
-              addArguments(
-                  headRelease,
-                  "office",
-                  "invite",
-                  name,
-                  "--id=" + id,
-                  "--parent=head",
-                  "--output",
-                  invitation,
-                  head))
-          .assertSuccess();
-      CommandResult.runProcess(
-              addArguments(
-                  joiningRelease,
-                  "join",
-                  "--invitation",
-                  invitation,
-                  "--database",
-                  url,
-                  "--admin-listen=127.0.0.1:" + PortRange.reservePorts(1),
-                  office))
-          .assertSuccess();
-      Process agent =
-          addArguments(joiningRelease, "run", office)
-              .redirectErrorStream(true)
-              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-              .start();
-      try {
-        waitUntilAsserted(
-            () ->
-                assertThat(
-                        Sql.update(
-                            connection,
-                            "INSERT INTO item (id, priority) SELECT ?, priority FROM item WHERE id = 200",
-                            1000 + id))
-                    .isOne());
-        cluster.waitUntilValue("depot-2", "SELECT priority FROM item WHERE id = 1000 + " + id, 7);
-        CommandResult.runProcess(addArguments(headRelease, "office", "retire", name, head))
-            .assertSuccess();
-      } finally {
-        agent.destroyForcibly().waitFor();
-      }
-    }
-  }
-
-  private static ProcessBuilder addArguments(ProcessBuilder program, String... arguments) {
-    return new ProcessBuilder(
-        Stream.concat(program.command().stream(), Stream.of(arguments)).toList());
   }
 
   private static void upgradeAgent(String office) throws IOException {
@@ -448,13 +325,6 @@ class UpgradeIT {
 
   private static CommandResult runUpgradeCommand(String office, String url) throws IOException {
     return cluster.runCommand("upgrade", "--office", office, "--database", url);
-  }
-
-  private static void rebuildWithReleasedBuild(String office) throws IOException {
-    cluster.runCommand("wait", "--office", "depot-2").assertSuccess();
-    cluster.deleteDisk(office);
-    cluster.runReleasedCommand("cluster", "start", office).assertSuccess();
-    cluster.waitUntilValue(office, "SELECT has_rows::text FROM rowship.local_state", true);
   }
 
   private static void applyReleasedMigration(String script) throws IOException {

@@ -173,25 +173,16 @@ class RepairSafetyIT {
   }
 
   @Test
-  void keepsLastCopyOfRowBesideFirstRelease() throws Exception {
-    try (TestCluster released =
-        new TestCluster(TestCluster.CHAIN, "item: {}", SCHEMA)
-            .withExpectedDamage()
-            .startReleased()) {
-      released.execute("head", "INSERT INTO item VALUES (1, 'saved')");
-      released.waitUntilConverged();
-      for (String office : List.of("hub-1", "depot-1")) {
-        released.executeAsAdmin(office, WITHOUT_CAPTURE + "DELETE FROM public.item");
-      }
-
-      assertThat(
-              released
-                  .runCommand("verify", "--repair")
-                  .assertFailure("Differing rows: 1.")
-                  .stdout())
-          .contains("--source");
-      assertThat(released.queryLong("head", ROW_COUNT)).isOne();
+  void deliversLastCopyOfRowThatTheMajorityHasLost() throws Exception {
+    cluster.execute("head", "INSERT INTO item VALUES (-1, 'saved')");
+    cluster.waitUntilConverged();
+    for (String office : List.of("hub-1", "depot-1")) {
+      cluster.executeAsAdmin(office, WITHOUT_CAPTURE + "DELETE FROM public.item WHERE id = -1");
     }
+    cluster.runCommand("verify", "--repair").assertSuccess();
+    assertThat(cluster.queryStrings("depot-1", "SELECT id FROM item WHERE id = -1")).hasSize(1);
+    cluster.execute("head", "DELETE FROM item WHERE id = -1");
+    cluster.waitUntilConverged();
   }
 
   /**

@@ -165,6 +165,8 @@ class ProvisionalEvictionIT {
       assertRefused(
           released, "depot-1", "INSERT INTO parcel VALUES (2)", "23505", "provisionally evicted");
       released.healLink("depot-1");
+      released.upgradeOffice("hub-1");
+      released.upgradeOffice("head");
       released.waitUntilValue(
           "head",
           "SELECT row_values #>> '{losing_row,note}' FROM rowship.replaced_row",

@@ -3,31 +3,23 @@ package org.rowship.replication.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.cluster.process.Commands;
 import org.rowship.coordination.membership.Backups;
-import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 
 /** A restored dump's uncaptured transactions are one segment, which can change a key twice. */
 class JoinedBacklogIT {
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void appliesBothChangesOfKey(boolean isReceiverUpgraded) throws Exception {
+  @Test
+  void appliesBothChangesOfKey() throws Exception {
     try (TestCluster cluster =
         new TestCluster(
                 SnapshotFixtures.OFFICES,
                 "item: {}\nscan: {}",
                 "CREATE TABLE item (id int PRIMARY KEY, name text); CREATE TABLE scan (id int PRIMARY KEY)")
             .withSeed("INSERT INTO item VALUES (1, 'seed'), (2, 'seed')")
-            .startReleased(ReleasedVersion.FORMAT_2)) {
-      if (isReceiverUpgraded) {
-        cluster.upgradeAllOffices();
-      } else {
-        cluster.upgradeOffice("depot");
-      }
+            .start()) {
       cluster.waitUntilConverged();
       Backups backups = new Backups(cluster, "depot");
       backups.restoreDump(dumpUncapturedChanges(cluster, backups));

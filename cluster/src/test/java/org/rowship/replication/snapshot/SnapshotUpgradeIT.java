@@ -47,7 +47,7 @@ class SnapshotUpgradeIT {
       Waits.waitUntilAsserted(
           () -> assertThat(cluster.readAgentLog("depot")).contains("OutOfMemoryError"));
 
-      cluster.upgradeOffice("depot");
+      cluster.upgradeAllOffices();
 
       cluster.waitUntilValue("depot", "SELECT count(body) FROM document", 250);
       assertThat(cluster.queryLong("depot", "SELECT (old_row).weight_kg FROM shipment_history"))

@@ -3,13 +3,12 @@ package org.rowship.operations.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.rowship.cluster.ProcessKind;
-import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 
-class MixedReleaseIT {
+/** Differences that earlier releases could not repair or see. */
+class EarlierDamageIT {
   @Test
-  void verifiesWithEitherReleaseAndRepairsEachOfficeAtItsUpgrade() throws Exception {
+  void upgradeRepairsEachOffice() throws Exception {
     try (TestCluster cluster =
         new TestCluster(
                 "head: {id: 1}\ndepot: {id: 2, parent: head}",
@@ -24,35 +23,16 @@ class MixedReleaseIT {
           "depot", "SET session_replication_role = replica; DELETE FROM public.item WHERE id = 1");
       cluster.executeAsAdmin(
           "head", "SET session_replication_role = replica; DELETE FROM public.item WHERE id = 2");
-      cluster.runCommand("verify").assertFailure("Differing rows: 2.");
-
-      upgradeOffice(cluster, "depot");
+      cluster.runReleasedCommand("verify").assertFailure("Differing rows: 2.");
+      cluster.upgradeAllOffices();
       cluster.waitUntilValue("depot", "SELECT count(*) FROM item", 2999);
-      cluster.waitUntilValue(
-          "depot",
-          "SELECT count(*) FROM rowship.status_problem WHERE message LIKE '%head gets the changes that it lacks once it is upgraded'",
-          1);
-      for (String office : cluster.getOfficeNames()) {
-        cluster
-            .runCommand("verify", "--office", office)
-            .assertFailure("Differing rows: 1. Offices not compared: none.");
-      }
-      assertThat(cluster.runCommand("verify", "--office", "depot").stdout())
-          .contains("The schema of head was not compared")
-          .doesNotContain("The schema of depot");
-      cluster
-          .runReleasedCommand("verify")
-          .assertFailure("Differing rows: 1. Offices not compared: none.");
-
-      upgradeOffice(cluster, "head");
       cluster.waitUntilValue("head", "SELECT count(*) FROM item", 2999);
       cluster.runCommand("verify").assertSuccess();
     }
   }
 
-  /** Release 0.2.0 hashes a nested value without its XML declaration. */
   @Test
-  void comparesNestedXmlInTheFormThatAllOfficesHave() throws Exception {
+  void comparesTheDeclarationOfNestedXml() throws Exception {
     String damage =
         "SET session_replication_role = replica; UPDATE public.item SET documents = '{%s}'";
     try (TestCluster cluster =
@@ -61,32 +41,19 @@ class MixedReleaseIT {
                 "item: {}",
                 "CREATE TYPE letter AS (body xml); CREATE TABLE item (id int PRIMARY KEY, documents xml[], letter letter)")
             .withExpectedDamage()
-            .startReleased(ReleasedVersion.FORMAT_2)) {
-      cluster.upgradeOffice("head");
+            .start()) {
       cluster.execute(
           "head",
           "INSERT INTO item SELECT 1, ARRAY[x], ROW(x)::letter FROM CAST('<?xml version=\"1.0\"?><a/>' AS xml) x");
       cluster.waitUntilConverged();
       cluster.runCommand("verify").assertSuccess();
-      cluster.runReleasedCommand("verify", "--office", "depot").assertSuccess();
+
       cluster.executeAsAdmin("head", damage.formatted("<b/>"));
       cluster.runCommand("verify", "--repair", "--source", "depot").assertSuccess();
       assertThat(cluster.queryString("head", "SELECT documents[1]::text FROM item"))
-          .endsWith("<a/>");
-
-      cluster.upgradeOffice("depot");
-      // verify sends each request once, so the upgraded office must have reconnected.
-      cluster.waitUntilValue("head", "SELECT rowship.get_outdated_offices()", "{}");
-      cluster.waitUntilConverged();
-      cluster.execute("head", "UPDATE item SET documents[1] = '<?xml version=\"1.0\"?><a/>'");
-      cluster.runCommand("verify").assertSuccess();
+          .isEqualTo("<?xml version=\"1.0\"?><a/>");
       cluster.executeAsAdmin("head", damage.formatted("<a/>"));
       cluster.runCommand("verify").assertFailure("Differing rows: 1.");
     }
-  }
-
-  private static void upgradeOffice(TestCluster cluster, String office) throws Exception {
-    cluster.kill(office, ProcessKind.AGENT);
-    cluster.start(office, ProcessKind.AGENT);
   }
 }
