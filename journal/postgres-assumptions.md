@@ -2,7 +2,7 @@
 
 ## A1: on PostgreSQL 18, capture stopped after an import with savepoints
 
-**Problem.** The watchdog of [T3](bug-T3-subtransaction-import.md) ran only before PostgreSQL 17. On 18, an agent that restarted after an
+**Problem.** The watchdog of [T3](bug-T3-subtransaction-spills.md) ran only before PostgreSQL 17. On 18, an agent that restarted after an
 import of 400,000 subtransactions (1 GB) shipped nothing again.
 
 **Wrong guess.** Running the watchdog on all versions, and replacing the slot after a read timeout, did not pass the case. Samples of
