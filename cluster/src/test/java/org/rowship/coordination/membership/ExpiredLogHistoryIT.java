@@ -1,5 +1,7 @@
 package org.rowship.coordination.membership;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -106,6 +108,48 @@ class ExpiredLogHistoryIT {
     cluster.start(DEPOT, ProcessKind.AGENT);
     assertValues(5, "third", "first");
     assertValues(6, "later", "second");
+  }
+
+  /** The hub has a stale mark for the depot, and no sample of what the depot has got since. */
+  @Test
+  void returnToFormerParentMakesNoConflict() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.kill(DEPOT, ProcessKind.AGENT);
+    updateItem(HUB, 7, "early");
+    expireLog(HUB);
+    cluster.runCommand("office", "move", DEPOT, "--parent", "head").assertSuccess();
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    cluster.waitUntilConverged();
+
+    cluster.kill(DEPOT, ProcessKind.AGENT);
+    updateItem(HUB, 7, "last");
+    expireLog(HUB);
+    int logLength = cluster.readAgentLog(HUB).length();
+    cluster.runCommand("office", "move", DEPOT, "--parent", HUB).assertSuccess();
+    cluster.start(DEPOT, ProcessKind.AGENT);
+    assertValues(7, "last");
+    assertThat(cluster.readAgentLog(HUB).substring(logLength)).doesNotContain("reconnecting");
+  }
+
+  @Test
+  void listsStagedLoserOnce() throws Exception {
+    cluster.waitUntilConverged();
+    cluster.cutLink(DEPOT);
+    updateItem(HUB, 8, "loser");
+    updateItem(DEPOT, 8, "winner");
+    cluster.healLink(DEPOT);
+    cluster.waitUntilConverged();
+    cluster.executeAsAdmin(
+        HUB,
+        """
+        WITH staged AS (
+          INSERT INTO rowship.adopted_row (origin, edited_at, token_holder, table_id, shape_id, key, row_values)
+          SELECT origin # 8, edited_at, token_holder, table_id, shape_id, key, row_values FROM rowship.conflict_entry
+          WHERE row_key = '{"id": 8}' RETURNING origin)
+        INSERT INTO rowship.approved_adoption TABLE staged
+        """);
+    cluster.waitUntilValue(HUB, "SELECT count(*) FROM rowship.approved_adoption", 0);
+    assertValues(8, "winner", "loser");
   }
 
   private static void updateItem(String office, int id, String name) throws Exception {

@@ -18,7 +18,7 @@ final class EntropyWiring {
   private EntropyWiring() {}
 
   static HistoryGuard createHistoryGuard(OfficeContext office, Replication replication) {
-    return new HistoryGuard(office.origin, office.log, office.pool, replication);
+    return new HistoryGuard(office.origin, office.log, office.marks, office.pool, replication);
   }
 
   static CloneGuard startCloneGuard(OfficeContext office, Rpc rpc)

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.rowship.core.change.Change;
-import org.rowship.core.segment.Segment;
+import org.rowship.core.version.CounterSet;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Catalog;
@@ -17,6 +17,14 @@ import org.rowship.storage.log.VersionVectorStore;
  * log drops a page that is published again after a crash.
  */
 public final class AdoptionPublisher {
+  /** An unreported loser can still be deleted, and a migration can have changed the values. */
+  private static final String DELETE_LOGGED_LOSERS =
+      """
+      DELETE FROM rowship.adopted_row a WHERE a.origin = ? AND EXISTS (
+        SELECT FROM rowship.conflict_entry e WHERE (e.table_id, e.key, e.edited_at) = (a.table_id, a.key, a.edited_at) AND e.is_reported
+          AND (e.row_values IS NOT DISTINCT FROM a.row_values OR (e.origin, e.counter) = (a.unproven_origin, a.unproven_counter)))
+      """;
+
   private final Connection connection;
   private final StagedRows rows;
   private final DemotedChanges demoted;
@@ -67,6 +75,7 @@ public final class AdoptionPublisher {
 
   private void publishOrigin(Catalog catalog, int headId, long origin, VersionVector networkChanges)
       throws SQLException, InterruptedException, ExecutionException {
+    deleteLoggedLosers(origin);
     for (List<Change> page = readPage(origin, 0); !page.isEmpty(); ) {
       publishPage(catalog, headId, page, networkChanges);
       long lastCounter = page.get(page.size() - 1).id().counter();
@@ -79,6 +88,15 @@ public final class AdoptionPublisher {
       page = readPage(origin, lastCounter);
     }
     Sql.update(connection, "DELETE FROM rowship.approved_adoption WHERE origin = ?", origin);
+  }
+
+  /** Publishing a row whose original is a loser would list that edit twice. */
+  private void deleteLoggedLosers(long origin) throws SQLException {
+    connection.setAutoCommit(false);
+    Sql.execute(connection, "SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on");
+    Sql.update(connection, DELETE_LOGGED_LOSERS, origin);
+    connection.commit();
+    connection.setAutoCommit(true);
   }
 
   /** Skips the rows of other origins, which may not be approved. */
@@ -103,9 +121,10 @@ public final class AdoptionPublisher {
         changes.add(change.demote(origin, change.stamp().tokenHolder() == 0 ? 0 : headId));
       }
     }
+    // The counters of deleted rows would stay gaps in each version vector.
     demoted.appendSegment(
         origin,
-        Segment.collectCounters(page),
+        CounterSet.ofRange(page.get(0).id().counter(), page.get(page.size() - 1).id().counter()),
         DemotedRank.rankBelowStoredRows(connection, catalog, changes, networkChanges));
   }
 }

@@ -3,7 +3,6 @@ package org.rowship.coordination.recovery;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.rowship.core.shipping.History;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
@@ -60,7 +59,7 @@ public record CloneGuard(int officeId, long priority, Rpc rpc, ConnectionPool po
             NO_ORIGIN,
             VersionVector.EMPTY,
             parentId,
-            new History.Fork(officeId, VersionVector.EMPTY));
+            new Halt.Fork(officeId, VersionVector.EMPTY));
     tasks.start(
         "clone-halt",
         () -> {

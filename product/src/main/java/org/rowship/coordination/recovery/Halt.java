@@ -3,7 +3,6 @@ package org.rowship.coordination.recovery;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
-import org.rowship.core.shipping.History.Fork;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.FatalAgentException;
@@ -19,6 +18,9 @@ import org.rowship.storage.log.VersionVectorStore;
  */
 public record Halt(
     Kind kind, String message, long origin, VersionVector delivered, int peerId, Fork fork) {
+  /** A rollback of {@code officeId}. Its change IDs outside {@code common} are ambiguous. */
+  public record Fork(int officeId, VersionVector common) {}
+
   /** Why the office halted. */
   public enum Kind {
     /** Another copy of the office is connected. The change IDs of both are valid. */

@@ -1,8 +1,10 @@
 package org.rowship.coordination.recovery;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +37,7 @@ public final class HistoryGuard implements HistoryCheck {
   private final long origin;
   private final int officeId;
   private final SegmentLog log;
+  private final Marks marks;
   private final ConnectionPool pool;
   private final SampleSelector samples;
   private final Replication replication;
@@ -44,10 +47,12 @@ public final class HistoryGuard implements HistoryCheck {
 
   private final PendingSamples pendingSamples;
 
-  public HistoryGuard(long origin, SegmentLog log, ConnectionPool pool, Replication replication) {
+  public HistoryGuard(
+      long origin, SegmentLog log, Marks marks, ConnectionPool pool, Replication replication) {
     this.origin = origin;
     officeId = ChangeId.getOfficeId(origin);
     this.log = log;
+    this.marks = marks;
     this.pool = pool;
     samples = new SampleSelector(replication, log, pool);
     this.replication = replication;
@@ -92,13 +97,12 @@ public final class HistoryGuard implements HistoryCheck {
                 selected.add(
                     new History.Sample(
                         new ChangeId(unproven, counters.getMax()), History.Sample.CLOSED_GAP)));
-    return new History(selected, List.of(), List.of());
+    return new History(selected, readMovedOfficeIds(marks.get(peerId)));
   }
 
   @Override
   public void checkHello(int peerId, Message.Hello hello, Mark mark)
       throws SQLException, InterruptedException, ExecutionException {
-    checkFormat1Verdicts(peerId, hello, mark);
     if (!hello.hasRows()) {
       formerMarks.merge(peerId, mark.versionVector().filterOffice(officeId), VersionVector::union);
     }
@@ -138,16 +142,21 @@ public final class HistoryGuard implements HistoryCheck {
           "office %d has other changes under IDs that this office relays; reconnecting to keep both"
               .formatted(peerId));
     }
-    samples.prepareOlderSamples(peerId, hello);
+    Set<Integer> movedIds = new HashSet<>(readMovedOfficeIds(mark));
+    movedIds.addAll(hello.history().movedOfficeIds());
+    boolean isNewLink = movedIds.contains(peerId) || movedIds.contains(officeId);
+    samples.prepareOlderSamples(peerId, hello, isNewLink ? mark.versionVector() : log.getLogged());
     if (replication.hasRows()
         && pendingSamples.requestOlderSamples(peerId, hello, samples.getRemoteSamples())) {
       throw new LinkException(
           "office %d may have gone back in time; reconnecting to compare its changes with another neighbor's"
               .formatted(peerId));
     }
+    VersionVector delivered = readDeliveredChanges(peerId, !movedIds.isEmpty());
     if (pool.call(
         connection ->
-            recordUnprovenChanges(new UnprovenHistory(connection, peerId), claimed, mark, proof))) {
+            recordUnprovenChanges(
+                new UnprovenHistory(connection, peerId), claimed, delivered, proof))) {
       throw new LinkException(
           "office "
               + peerId
@@ -229,7 +238,7 @@ public final class HistoryGuard implements HistoryCheck {
 
   /** Returns whether the peer has yet to learn that this office needs samples. */
   private synchronized boolean recordUnprovenChanges(
-      UnprovenHistory history, VersionVector claimed, Mark mark, HistoryProof proof)
+      UnprovenHistory history, VersionVector claimed, VersionVector delivered, HistoryProof proof)
       throws SQLException {
     Connection connection = history.connection();
     connection.setAutoCommit(false);
@@ -239,8 +248,7 @@ public final class HistoryGuard implements HistoryCheck {
             .getWrittenChanges()
             .union(OwnHistory.DISCARDED.readChanges(connection))
             .intersect(claimed)
-            .subtract(readDeliveredChanges(connection, history.peerId(), mark))
-            .subtract(formerMarks.getOrDefault(history.peerId(), VersionVector.EMPTY))
+            .subtract(delivered)
             .subtract(OwnHistory.CHECKED.readChanges(connection))
             .union(history.withdrawRequests(proof::hasMatchIn))
             .subtract(proof.getProvenChanges());
@@ -260,70 +268,50 @@ public final class HistoryGuard implements HistoryCheck {
     return !requested.containsAll(unproven);
   }
 
-  /** After a move, the new neighbor has got this office's changes through the others. */
-  private static VersionVector readDeliveredChanges(Connection connection, int peerId, Mark mark)
-      throws SQLException {
-    VersionVector.Builder delivered = mark.versionVector().toBuilder();
-    SnapshotHeader sent = new OutgoingSnapshots(connection).readHeaders().get(peerId);
-    if (sent != null) {
-      delivered.add(sent.covered());
-    }
-    if (mark.versionVector().isEmpty()
-        && Sql.queryBoolean(
-            connection,
-            "SELECT EXISTS (SELECT FROM rowship.office_move WHERE office_id IN (?, rowship.get_office_id()))",
-            peerId)) {
-      Marks marks = new Marks(connection);
-      for (int otherId : UnprovenHistory.readPeerIds(connection)) {
-        delivered.add(marks.get(otherId).versionVector());
+  /** Returns the offices with a move that {@code mark} lacks. */
+  private List<Integer> readMovedOfficeIds(Mark mark) throws SQLException {
+    return pool
+        .call(
+            connection ->
+                Sql.query(
+                    connection,
+                    "SELECT _origin, _origin_counter, office_id FROM rowship.office_move WHERE new_parent_id <> 0",
+                    row -> Map.entry(new ChangeId(row.getLong(1), row.getLong(2)), row.getInt(3))))
+        .stream()
+        .filter(move -> !mark.versionVector().contains(move.getKey()))
+        .map(Map.Entry::getValue)
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns the changes that the peer can have got from this history. A former neighbor may have
+   * passed on what it had acknowledged. So may each other neighbor, if {@code hasMove} since the
+   * peer's last acknowledgement.
+   */
+  private VersionVector readDeliveredChanges(int peerId, boolean hasMove) throws SQLException {
+    VersionVector.Builder delivered =
+        formerMarks.getOrDefault(peerId, VersionVector.EMPTY).toBuilder();
+    Map<Integer, SnapshotHeader> sentSnapshots =
+        pool.call(connection -> new OutgoingSnapshots(connection).readHeaders());
+    List<Integer> neighborIds = replication.getNeighborIds();
+    for (int readerId : Sets.union(marks.getReaderIds(), Set.of(peerId))) {
+      if (readerId != officeId
+          && (readerId == peerId || hasMove || !neighborIds.contains(readerId))) {
+        delivered.add(marks.get(readerId).versionVector());
+        SnapshotHeader sent = sentSnapshots.get(readerId);
+        if (sent != null) {
+          delivered.add(sent.covered());
+        }
       }
     }
     return delivered.build();
   }
 
-  /**
-   * An office of format 1 refuses the older of two copies, and after its recovery the neighbors
-   * that have its discarded history, until they halt.
-   */
-  private void checkFormat1Verdicts(int peerId, Message.Hello hello, Mark mark)
-      throws SQLException {
-    if (hello.history().supersededOrigins().contains(origin)) {
-      haltOffice(
-          Halt.Kind.CLONE,
-          "another copy of this office's database has connected to office "
-              + peerId
-              + " since this one did",
-          peerId,
-          mark);
-    }
-    for (History.Fork fork : hello.history().forks()) {
-      if (!fork.isExceededBy(log.getLogged())) {
-        continue;
-      }
-      if (!hello.hasRows()) {
-        // Until then, the peer's version vector does not tell which of this office's edits survive.
-        throw new LinkException(
-            "office " + peerId + " is waiting for its first copy after a rollback");
-      }
-      haltOffice(
-          new Halt(
-              Halt.Kind.ROLLBACK,
-              "this office may have changes that office %d made after a rollback, under counters that it had used before"
-                  .formatted(fork.officeId()),
-              origin,
-              hello.logged(),
-              peerId,
-              fork));
-    }
-  }
-
   private void haltOffice(Halt.Kind kind, String message, int peerId, Mark mark)
       throws SQLException {
-    History.Fork fork = new History.Fork(officeId, mark.versionVector().filterOffice(officeId));
-    haltOffice(new Halt(kind, message, origin, mark.versionVector(), peerId, fork));
-  }
-
-  private void haltOffice(Halt halt) throws SQLException {
+    Halt.Fork fork = new Halt.Fork(officeId, mark.versionVector().filterOffice(officeId));
+    Halt halt = new Halt(kind, message, origin, mark.versionVector(), peerId, fork);
     pool.run(halt::write);
     throw halt.toException();
   }

@@ -112,12 +112,17 @@ final class SampleSelector {
    * restarted. It cannot check the newest samples, so the link is reopened with ones that it can. A
    * peer asks for the same by naming its own origins among its samples. The same holds for a peer
    * that lacks changes of an office behind it.
+   *
+   * @param expected the changes of the offices behind the peer that it has unless it went back in
+   *     time. On a new link, this office can have got the others first
    */
-  void prepareOlderSamples(int peerId, Message.Hello hello)
+  void prepareOlderSamples(int peerId, Message.Hello hello, VersionVector expected)
       throws SQLException, InterruptedException, ExecutionException {
     VersionVector known =
         log.getLogged().filterOffices(replication.getOfficeIdsBehind(peerId)::contains);
-    Set<Long> origins = new HashSet<>(known.subtract(hello.logged()).asMap().keySet());
+    VersionVector lost =
+        known.intersect(expected).union(known.filterOffice(peerId)).subtract(hello.logged());
+    Set<Long> origins = new HashSet<>(lost.asMap().keySet());
     origins.remove(hello.origin());
     hello.history().samples().stream()
         .map(History.Sample::id)

@@ -17,20 +17,11 @@ import org.rowship.core.version.VersionVector;
  * @param samples one counter from each of the newest segments in the neighbor's channel, newest
  *     first, and from older ones if the neighbor went back in time. A counter of the sender's own
  *     asks for older samples of its origin
- * @param supersededOrigins in format 1, the origins with which the neighbor connected before its
- *     newest one
- * @param forks the rollbacks of which the neighbor has the discarded history
+ * @param movedOfficeIds the offices whose moves the sender knows, and the neighbor has not
+ *     acknowledged. Format 3 reads them as origins, and ignores each but its own
  */
-public record History(List<Sample> samples, List<Long> supersededOrigins, List<Fork> forks) {
-  public static final History EMPTY = new History(List.of(), List.of(), List.of());
-
-  /** A rollback of {@code officeId}. Its change IDs outside {@code common} are ambiguous. */
-  public record Fork(int officeId, VersionVector common) {
-    /** Returns whether {@code versionVector} has an ambiguous change ID. */
-    public boolean isExceededBy(VersionVector versionVector) {
-      return !common.containsAll(versionVector.filterOffice(officeId));
-    }
-  }
+public record History(List<Sample> samples, List<Integer> movedOfficeIds) {
+  public static final History EMPTY = new History(List.of(), List.of());
 
   /** A change ID with the edit time of its change, or with {@link #CLOSED_GAP}. */
   public record Sample(ChangeId id, long editedAtMicros) {
@@ -89,10 +80,10 @@ public record History(List<Sample> samples, List<Long> supersededOrigins, List<F
           .writeUnsigned(sample.id().counter())
           .writeSigned(sample.editedAtMicros());
     }
-    output.writeUnsigned(supersededOrigins.size());
-    supersededOrigins.forEach(output::writeUnsigned);
-    output.writeUnsigned(forks.size());
-    forks.forEach(fork -> output.writeUnsigned(fork.officeId()).writeVersionVector(fork.common()));
+    output.writeUnsigned(movedOfficeIds.size());
+    movedOfficeIds.forEach(output::writeUnsigned);
+    // Format 3 expects a further list, which it leaves empty too.
+    output.writeUnsigned(0);
   }
 
   static History decode(Decoder input) {
@@ -101,14 +92,11 @@ public record History(List<Sample> samples, List<Long> supersededOrigins, List<F
       samples.add(
           new Sample(new ChangeId(input.readUnsigned(), input.readUnsigned()), input.readSigned()));
     }
-    List<Long> origins = new ArrayList<>();
-    for (int count = input.readCount("an origin count"); count > 0; count--) {
-      origins.add(input.readUnsigned());
+    List<Integer> movedOfficeIds = new ArrayList<>();
+    for (int count = input.readCount("an office count"); count > 0; count--) {
+      movedOfficeIds.add(input.readInt("an office ID", Office.MAX_ID));
     }
-    List<Fork> forks = new ArrayList<>();
-    for (int count = input.readCount("a fork count"); count > 0; count--) {
-      forks.add(new Fork(input.readInt("an office ID", Office.MAX_ID), input.readVersionVector()));
-    }
-    return new History(samples, origins, forks);
+    input.readInt("the length of an unused list", 0);
+    return new History(samples, movedOfficeIds);
   }
 }

@@ -33,7 +33,7 @@ public interface HistoryCheck {
 
   /**
    * Throws {@link LinkException} if the handshake must be repeated, because the peer has {@code
-   * counters} of this office's origin that were neither in its hello nor sent on this link.
+   * counters} of this office's origin that were neither in its hello nor sent on any link.
    */
   default void checkUnsentChanges(int peerId, CounterSet counters) {}
 }

@@ -31,21 +31,21 @@ final class MarkTracker {
   }
 
   /**
-   * Returns where to resume for a peer that has sent {@code hello}, and resets its mark to that.
+   * Returns where to resume for a peer that has sent {@code hello}, and removes from its mark what
+   * it lacks.
    */
   Mark resumeMark(Message.Hello hello) {
     VersionVector logged = local.log().getLogged();
     // The peer has its current origin's changes, even those that it must capture again after a
     // crash.
     VersionVector stated = hello.logged().union(logged.filterOrigin(hello.origin()));
-    Mark resumePoint = local.marks().get(peerId).getResumePoint(stated);
-    // The peer can still dispute the changes that this office has made or relays, which are then
-    // checked against the old mark. The peer's first acknowledgement replaces that mark.
-    VersionVector disputable =
-        stated
-            .filterOffices(officeId -> officeId != peerId)
-            .subtract(local.marks().get(peerId).versionVector());
-    local.marks().set(peerId, resumePoint.withVersionVector(stated.subtract(disputable)));
+    Mark mark = local.marks().get(peerId);
+    Mark resumePoint = mark.getResumePoint(stated);
+    // The peer can still refuse this office's hello, and the next handshake then starts from this
+    // mark. So only the peer's first acknowledgement adds to it.
+    local
+        .marks()
+        .set(peerId, resumePoint.withVersionVector(stated.intersect(mark.versionVector())));
     peer.acknowledged = resumePoint;
     return resumePoint;
   }

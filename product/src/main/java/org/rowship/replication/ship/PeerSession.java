@@ -54,6 +54,7 @@ public final class PeerSession implements LinkListener {
   private final Ticker ticker;
   private final Link link;
   private final Peer peer;
+  private final SentCounters sentCounters;
   private final BooleanSupplier isChild;
   private final BooleanSupplier isCaughtUp;
   private final Consumer<Message.Routed> router;
@@ -89,12 +90,14 @@ public final class PeerSession implements LinkListener {
       LocalOffice local,
       Link link,
       Peer peer,
+      SentCounters sentCounters,
       BooleanSupplier isChild,
       BooleanSupplier isCaughtUp,
       Consumer<Message.Routed> router) {
     this.local = local;
     this.link = link;
     this.peer = peer;
+    this.sentCounters = sentCounters;
     this.isChild = isChild;
     this.isCaughtUp = isCaughtUp;
     this.router = router;
@@ -259,7 +262,7 @@ public final class PeerSession implements LinkListener {
   private Shipper startShipper(Message.Hello hello) throws SQLException {
     local.helloListener().recordHello(link.getPeerId(), hello.logged());
     Mark resumePoint = markTracker.resumeMark(hello);
-    Shipper started = new Shipper(local, frames, peer, resumePoint, hello.chunkCounts());
+    Shipper started = new Shipper(local, frames, peer, resumePoint, hello, sentCounters);
     snapshots = new SnapshotProtocol(local, hello, started, frames, this::runInSession);
     peer.applied = VersionVector.EMPTY;
     peerLogged = hello.logged();
@@ -316,9 +319,7 @@ public final class PeerSession implements LinkListener {
   }
 
   private void checkOwnCounters(CounterSet claimed, Shipper shipper) {
-    local
-        .historyCheck()
-        .checkUnsentChanges(link.getPeerId(), shipper.findUnsentCounters(local.origin(), claimed));
+    local.historyCheck().checkUnsentChanges(link.getPeerId(), shipper.findUnsentCounters(claimed));
   }
 
   private void recordCaughtUp(boolean isStated, Shipper shipper) {

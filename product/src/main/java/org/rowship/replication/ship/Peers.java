@@ -41,6 +41,7 @@ public final class Peers implements LinkAcceptor {
   private final TaskStarter tasks;
   private final TreeRouter router;
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final SentCounters sentCounters = new SentCounters();
   private volatile boolean areTokensResumed;
 
   public Peers(
@@ -81,6 +82,7 @@ public final class Peers implements LinkAcceptor {
             local,
             link,
             peer,
+            sentCounters,
             () -> topology.get().getParentId(peerId) == officeId,
             () -> isCaughtUpFor(peerId),
             router::routeMessage);

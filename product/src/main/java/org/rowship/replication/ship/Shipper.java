@@ -39,6 +39,9 @@ final class Shipper {
   /** The channel ID under which a snapshot transfer takes its turn. */
   private static final int SNAPSHOT_TURN = 0;
 
+  private final long origin;
+  private final long peerOrigin;
+  private final SentCounters sentCounters;
   private final SegmentLog log;
   private final Ticker ticker;
   private final FrameWriter frames;
@@ -61,7 +64,6 @@ final class Shipper {
   private @Nullable Long incompletePayloadId;
 
   private boolean hasSentSnapshot;
-  private VersionVector sentInSnapshots = VersionVector.EMPTY;
   private int lastTurn;
   private long deadlineNanos;
 
@@ -78,14 +80,18 @@ final class Shipper {
       FrameWriter frames,
       Peer peer,
       Mark resumePoint,
-      Map<Long, Integer> chunkCounts) {
+      Message.Hello hello,
+      SentCounters sentCounters) {
+    origin = local.origin();
+    peerOrigin = hello.origin();
+    this.sentCounters = sentCounters;
     log = local.log();
     ticker = local.ticker();
     this.frames = frames;
     this.peer = peer;
     this.resumePoint = resumePoint;
     peerVersionVector = new PeerVersionVector(resumePoint.versionVector());
-    sentChunkCounts = new HashMap<>(chunkCounts);
+    sentChunkCounts = new HashMap<>(hello.chunkCounts());
     peer.largeTransactions.clear();
   }
 
@@ -109,15 +115,15 @@ final class Shipper {
   }
 
   /**
-   * Returns those {@code counters} of {@code origin} that the peer has neither stated nor been
-   * sent.
+   * Returns those {@code counters} of this office's origin that the peer has not stated, and that
+   * no link has sent.
    */
-  CounterSet findUnsentCounters(long origin, CounterSet counters) {
+  CounterSet findUnsentCounters(CounterSet counters) {
     return counters.isEmpty()
         ? counters
         : counters
             .subtract(peerVersionVector.toVersionVector().getCounters(origin))
-            .subtract(sentInSnapshots.getCounters(origin));
+            .subtract(sentCounters.getCounters());
   }
 
   boolean hasSentSnapshot() {
@@ -126,7 +132,7 @@ final class Shipper {
 
   void startSnapshot(SnapshotHeader header) {
     hasSentSnapshot = true;
-    sentInSnapshots = sentInSnapshots.union(header.covered());
+    sentCounters.addCounters(header.covered().getCounters(origin));
     boolean isGrowth =
         incompletePayloadId != null && incompletePayloadId == header.chunkedPayload().id();
     frames.write(
@@ -222,7 +228,10 @@ final class Shipper {
     for (LogEntry entry = cursor.peek();
         entry != null && !isPaused(cursor.getChannel());
         entry = cursor.peek()) {
-      if (!peerVersionVector.covers(entry.segment())) {
+      if (entry.segment().origin() == peerOrigin) {
+        // A moved office can deliver the peer's changes before the peer itself has stated them.
+        peerVersionVector.add(entry.segment());
+      } else if (!peerVersionVector.covers(entry.segment())) {
         return entry.segment();
       }
       cursor.advance();
@@ -281,6 +290,9 @@ final class Shipper {
   }
 
   private void sendSegment(Segment segment) {
+    if (segment.origin() == origin) {
+      sentCounters.addCounters(segment.counters());
+    }
     frames.write(new Message.SegmentData(segment));
     peerVersionVector.add(segment);
     peer.sentRows.add(segment.rowCount());

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rowship.core.segment.Mark;
 import org.rowship.core.version.VersionVector;
@@ -37,6 +38,11 @@ public final class Marks {
 
   public Mark get(int readerId) {
     return marks.getOrDefault(readerId, Mark.START);
+  }
+
+  /** Returns the IDs of all readers, which include the former neighbors. */
+  public Set<Integer> getReaderIds() {
+    return Set.copyOf(marks.keySet());
   }
 
   public void set(int readerId, Mark mark) {

@@ -169,8 +169,7 @@ class DecoderFuzzTest {
     History history =
         new History(
             List.of(new History.Sample(new ChangeId(Samples.ORIGIN, 1), random.nextLong())),
-            List.of(Samples.ORIGIN + 1),
-            List.of(new History.Fork(3, Samples.createVersionVector(random))));
+            List.of(3));
     return new Message.Hello(Samples.ORIGIN, true, VersionVector.EMPTY, Map.of(), history);
   }
 

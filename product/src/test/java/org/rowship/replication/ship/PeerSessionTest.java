@@ -29,7 +29,14 @@ class PeerSessionTest {
             null,
             Ticker.systemTicker());
     PeerSession session =
-        new PeerSession(local, new SilentLink(), new Peer(), () -> true, () -> true, message -> {});
+        new PeerSession(
+            local,
+            new SilentLink(),
+            new Peer(),
+            new SentCounters(),
+            () -> true,
+            () -> true,
+            message -> {});
     List<Reference<byte[]>> bodies = new ArrayList<>();
     for (int index = 0; index < 64; index++) {
       byte[] body = new byte[1 << 20];
