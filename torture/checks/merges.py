@@ -1,4 +1,4 @@
-"""A merge function keeps both sides' edits, and equal inserts and deletes are logged as resolved."""
+"""A merge function keeps both sides' edits, equal deletes are logged as resolved, and equal inserts stay open."""
 
 from collections import Counter
 from collections.abc import Iterator
@@ -40,7 +40,9 @@ def check_tags(history: History) -> Iterator[Violation]:
 
 
 def check_resolutions(history: History) -> Iterator[Violation]:
+    """Deleted tags have negative keys, and inserted tags the others."""
     for office, contents in history.record.contents.items():
         for conflict in contents.conflicts:
-            if conflict.table in ("parcel", "tag") and conflict.state == "open":
-                yield Violation("merged", f"{office} still logs {conflict}")
+            is_equal_insert = conflict.table == "tag" and conflict.key >= 0
+            if conflict.table in ("parcel", "tag") and (conflict.state == "open") != is_equal_insert:
+                yield Violation("merged", f"{office} logs {conflict}, expected {'an' if is_equal_insert else 'no'} open conflict")

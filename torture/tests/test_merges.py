@@ -13,15 +13,15 @@ class MergesTest(RecordTestCase):
                 self.replace_contents(parcels=[row])
                 self.assert_violated("merged")
 
-    def test_requires_resolved_loser_of_equal_inserts(self) -> None:
+    def test_requires_open_loser_of_equal_inserts(self) -> None:
         self.add_surviving_transaction(1, 6, Edit("tag", "insert", 0, 15))
         self.add_surviving_transaction(3, 6, Edit("tag", "insert", 0, 34))
         self.assert_violated("winner", "conflict_logged")
         self.replace_contents(edited_tags=[0])
-        loser = Conflict("tag", 0, "concurrent_edit", "resolved", "b", None)
+        loser = Conflict("tag", 0, "concurrent_edit", "open", "b", None)
         self.add_conflict(loser)
         self.assert_violated()
-        self.record.contents["a"].conflicts[-1] = loser._replace(state="open")
+        self.record.contents["a"].conflicts[-1] = loser._replace(state="resolved")
         self.assert_violated("merged")
 
     def test_accepts_resolved_delete_only_beside_another_delete(self) -> None:

@@ -1,8 +1,8 @@
 import { callApi, DATABASE_TIMEOUT_MILLIS } from "./api.js";
 import { createDetail } from "./conflict-detail.js";
-import { createElement, createError, createNote, createValue, getElement, setOptions, showMessage } from "./dom.js";
+import { createElement, createError, createNote, createPill, createValue, getElement, setOptions, showMessage } from "./dom.js";
 import { formatAge, formatCount, formatIdentifier, formatTime } from "./format.js";
-import { resolveConflicts, resolveMatching } from "./resolution.js";
+import { resolveMatching, resolveSelected } from "./resolution.js";
 
 const SEARCH_DELAY_MILLIS = 300;
 // The response that the table shows, with its filter. It is null while another one is being loaded.
@@ -58,7 +58,7 @@ function createRow(conflict) {
     [createElement("input", { type: "checkbox", value: conflict.conflict_id, ariaLabel: `Select ${conflict.row_key}` })],
     [createElement("button", { className: "link" }, createValue(conflict.row_key)), createElement("small", {}, conflict.table_name)],
     [formatIdentifier(conflict.kind)],
-    [conflict.winning_office],
+    [conflict.winning_office, conflict.edited_since ? createElement("small", {}, createPill("behind", conflict.edited_again ? "edited again" : "possibly edited again")) : null],
     [conflict.losing_office, createElement("small", {}, formatTime(conflict.losing_edited_at))],
   ];
   const onclick = async (event) => {
@@ -95,7 +95,7 @@ function resolveInBulk(keep) {
   if (getElement("bulk-scope").value === "all") {
     handleResult(resolveMatching(list.filter, keep));
   } else if (selected.length) {
-    handleResult(resolveConflicts(selected, keep));
+    handleResult(resolveSelected(selected, keep));
   } else {
     showMessage("conflict-message", "Select at least one conflict.", true);
   }

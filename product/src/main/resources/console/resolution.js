@@ -18,10 +18,22 @@ async function sendChange(name, request) {
   }
 }
 
-export const createEditNotice = (conflict) => conflict.edited_since
-  ? createNotice(`The row was edited again after this conflict, at ${conflict.winning_office} on ${formatTime(conflict.winning_edited_at)}. `
-    + "Taking the loser's values overwrites that later edit.")
-  : "";
+export function createEditNotice({ edited_since, edited_again, winning_office, winning_edited_at }) {
+  if (!edited_since) return "";
+  const lastEdit = winning_office ? `, at ${winning_office} on ${formatTime(winning_edited_at)}` : "";
+  return createNotice(`The row ${edited_again ? "was" : "may have been"} edited again after this conflict${lastEdit}. `
+    + "Taking the loser's values overwrites that later edit.");
+}
+
+/** No office knows of an edit that has not reached it, so no resolution can skip that row. */
+async function createOfflineNotice(keep) {
+  if (keep === "WINNER") return "";
+  const { status } = await callApi("console/status", { after_millis: Number.MAX_SAFE_INTEGER });
+  const names = status.offices.filter((office) => !office.reachable || !office.current).map((office) => office.name);
+  if (names.length === 0) return "";
+  return createNotice(`${names.join(", ")} ${names.length === 1 ? "is" : "are"} unreachable and may have later edits, which this office cannot see or skip. `
+    + "Such an edit and the values that you keep now will make a new conflict, and either can lose.");
+}
 
 function createEffect({ table, row_key, action, columns }) {
   const createCell = (value, rowExists) => (rowExists ? createNullable(value) : createNote("no row"));
@@ -57,8 +69,8 @@ function summarizeResult(keep, { resolvedCount, failedCount, firstError, skipped
   return summary;
 }
 
-async function resolvePreviewed(previewsByConflict, keep, signal) {
-  const result = { resolvedCount: 0, failedCount: 0, skippedCount: 0, remainingCount: 0 };
+async function resolvePreviewed(previewsByConflict, keep, skippedCount, signal) {
+  const result = { resolvedCount: 0, failedCount: 0, skippedCount, remainingCount: 0 };
   for (const [{ conflict_id, winning_change }, { error, digest }] of previewsByConflict) {
     if (error || signal.aborted) {
       result[error ? "skippedCount" : "remainingCount"]++;
@@ -75,30 +87,49 @@ async function resolvePreviewed(previewsByConflict, keep, signal) {
   return summarizeResult(keep, result);
 }
 
-/** Each conflict is resolved only if it still has the effect that the dialog showed. */
-export const resolveConflicts = (conflicts, keep) =>
+function createSkipNotice(conflicts) {
+  if (conflicts.length === 0) return "";
+  const keys = conflicts.flatMap((conflict, index) => [index ? ", " : "", `${conflict.table_name} `, createValue(conflict.row_key)]);
+  return createNotice(`It skips ${formatQuantity(conflicts.length, "row")} that may have been edited again after the conflict. Open each to resolve it: `, ...keys);
+}
+
+/** Each conflict is resolved only if it still has the effect that the dialog showed. `skipped` are only named. */
+export const resolveConflicts = (conflicts, keep, skipped = []) =>
   confirmAction(`Keep the ${keep.toLowerCase()} of ${formatQuantity(conflicts.length, "conflict")}?`, "Resolve at all offices", async (signal) => {
+    if (conflicts.length === 0) return { content: [createSkipNotice(skipped)] };
     const previewsByConflict = new Map();
     for (const conflict of conflicts) {
       signal.throwIfAborted();
+      showProgress(`Previewed ${formatCount(previewsByConflict.size)} of ${formatCount(conflicts.length)}…`);
       const request = { conflict_id: conflict.conflict_id, keep };
       previewsByConflict.set(conflict, await callApi("console/preview", request, DATABASE_TIMEOUT_MILLIS).catch((error) => ({ error })));
     }
     const previews = [...previewsByConflict.values()];
     if (previews.every((preview) => preview.error)) throw previews[0].error;
     return {
-      content: [...previewsByConflict].flatMap(([conflict, preview]) => describePreview(conflict, keep, preview)),
-      run: (stopSignal) => resolvePreviewed(previewsByConflict, keep, stopSignal),
+      content: [
+        createSkipNotice(skipped),
+        await createOfflineNotice(keep),
+        ...[...previewsByConflict].flatMap(([conflict, preview]) => describePreview(conflict, keep, preview)),
+      ],
+      run: (stopSignal) => resolvePreviewed(previewsByConflict, keep, skipped.length, stopSignal),
     };
   });
+
+/** A later edit is overwritten only from its own conflict's panel, where its notice is in view. */
+export function resolveSelected(conflicts, keep) {
+  const isSkipped = (conflict) => keep === "LOSER" && conflict.edited_since;
+  return resolveConflicts(conflicts.filter((conflict) => !isSkipped(conflict)), keep, conflicts.filter(isSkipped));
+}
 
 export const mergeConflict = (conflict, winnerColumns, loserColumns) =>
   confirmAction("Merge this conflict?", "Merge at all offices", async () => {
     const [winner_columns, loser_columns] = [winnerColumns, loserColumns].map((columns) => columns.map((column) => column.name));
     const request = { conflict_id: conflict.conflict_id, winning_change: conflict.winning_change, winner_columns, loser_columns };
     const preview = await callApi("console/merge-preview", request, DATABASE_TIMEOUT_MILLIS);
+    const keep = loserColumns.length === 0 ? "WINNER" : "LOSER";
     return {
-      content: describePreview(conflict, loserColumns.length === 0 ? "WINNER" : "LOSER", preview),
+      content: [await createOfflineNotice(keep), ...describePreview(conflict, keep, preview)],
       async run() {
         await sendChange("console/merge", { ...request, digest: preview.digest });
         return "Merged 1 conflict.";
@@ -148,13 +179,14 @@ export const resolveMatching = (filter, keep) =>
     return {
       title: `Keep the ${keep.toLowerCase()} of ${formatQuantity(totalCount, "conflict")}?`,
       content: [
+        await createOfflineNotice(keep),
         createTable(["State", "Table", "Losing office", "Kind", "Key contains"],
           [[filter.state.toLowerCase(), filter.table, filter.losing_office, filter.kind && formatIdentifier(filter.kind), filter.key].map((value) => value ?? "any")]),
         keep === "WINNER"
           ? createParagraph("The losers remain only in the conflict log. A row that a collision has evicted is deleted permanently, and an orphan stays in its table.")
           : createNotice(`This overwrites up to ${formatQuantity(totalCount, "row")} with the losers' values, and logs the replaced values. `
-            + "It skips deletes, constraint violations, superseded losers, rows with several losers and rows that may have been edited again: "
-            + "select those to see their effects."),
+            + "It skips deletes, constraint violations, superseded losers and rows with several losers: select those to see their effects. "
+            + "It also skips the rows that the list marks as edited again."),
       ],
       run: (stopSignal) => resolveBatches(filter, batches, keep, stopSignal),
     };

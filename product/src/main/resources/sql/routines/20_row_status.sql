@@ -72,17 +72,6 @@ BEGIN
   RETURN stamped_row;
 END $$;
 
--- Returns whether the row with this key was written by a transaction below transaction_id.
-CREATE OR REPLACE FUNCTION rowship.is_row_older(relation regclass, key jsonb, transaction_id xid8) RETURNS boolean
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  is_older boolean;
-BEGIN
-  EXECUTE format('SELECT age(t.xmin) > age($1::xid) FROM %s t WHERE %s', relation, rowship.get_key_condition(relation, key))
-  INTO is_older USING transaction_id;
-  RETURN is_older;
-END $$;
-
 -- Returns no row if the key has none. A version is confirmed once the parent has applied it.
 CREATE OR REPLACE FUNCTION rowship.get_row_status("table" regclass, key jsonb)
 RETURNS TABLE (version bigint, confirmed boolean, origin text, token_holder text, edited_at timestamptz)

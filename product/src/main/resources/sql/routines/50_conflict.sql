@@ -23,6 +23,25 @@ BEGIN
     FROM rowship.conflict_log e, rowship.find_tombstone(e.table_id, e.key) d WHERE e.conflict_id = $1 AND e.colliders IS NULL LIMIT 1);
 END $$;
 
+-- Returns whether the winner, of which winner_stamp has the stamp columns, was edited again after the conflict. Null if unknown.
+-- An office can get a later edit before the loser, so an unchanged winner proves nothing unless this office saved it.
+-- No ancestor of a winner with the loser's version outranks the loser, so its author has not seen the conflict.
+CREATE OR REPLACE FUNCTION rowship.is_edited_again(conflict_id bigint, winner_stamp jsonb) RETURNS boolean
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN (SELECT CASE
+      WHEN (w._origin, w._origin_counter) = (e.first_winner_origin, e.first_winner_counter) AND e.is_first_winner_local THEN false
+      -- A token transfer changes the ID and the version, and is no edit.
+      WHEN w._token_epoch <> e.token_epoch THEN NULL
+      WHEN w._version <= greatest(e.version, 1) THEN false
+      WHEN (w._origin, w._origin_counter) <> (e.first_winner_origin, e.first_winner_counter) THEN true END
+    FROM jsonb_to_record($2) w (_origin bigint, _origin_counter bigint, _version bigint, _token_epoch bigint), (
+      SELECT c.version, c.token_epoch, c.first_winner_origin, c.first_winner_counter, c.is_first_winner_local
+      FROM rowship.conflict_entry c WHERE c.conflict_id = $1
+      UNION ALL SELECT v.version, v.token_epoch, NULL, NULL, NULL FROM rowship.violation v WHERE v.conflict_id = $1) e
+    LIMIT 1);
+END $$;
+
 -- Of concurrent resolutions, it shows the one whose row is in the table. An evicted row is listed before it is reported,
 -- because it is not in its table.
 CREATE OR REPLACE VIEW rowship.conflict_detail WITH (security_barrier) AS
@@ -88,7 +107,8 @@ SELECT conflict_id, relation::text AS table_name, row_key, losing_row,
     WHERE p.conflict_id = c.conflict_id AND p.keep <> 'winner'
       AND (p.row_index > 0 OR p.resolver_origin <> c.resolver_origin OR p.row_index = 0 AND p.result_epoch < 0)) AS other_replaced_rows,
   (SELECT e.merge_error FROM rowship.conflict_entry e WHERE c.state = 'open' AND e.conflict_id = c.conflict_id LIMIT 1) AS merge_error,
-  (SELECT v.return_error FROM rowship.violation v WHERE c.state = 'open' AND v.conflict_id = c.conflict_id LIMIT 1) AS return_error
+  (SELECT v.return_error FROM rowship.violation v WHERE c.state = 'open' AND v.conflict_id = c.conflict_id LIMIT 1) AS return_error,
+  CASE WHEN state <> 'resolved' THEN rowship.is_edited_again(conflict_id, w.stamp) END AS edited_again
 FROM rowship.conflict_detail c, LATERAL (SELECT coalesce(rowship.get_stamped_row(relation, winning_key), tombstone_stamp) AS stamp) w
 WHERE rowship.check_conflict_snapshot();
 GRANT SELECT ON rowship.readable_conflict, rowship.conflict_detail, rowship.conflict TO PUBLIC;

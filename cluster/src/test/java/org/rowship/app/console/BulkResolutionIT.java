@@ -11,13 +11,13 @@ import org.rowship.cluster.ProcessKind;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
 
-/** "All that match the filter" replaces only what its dialog has announced. */
+/** Keeping many losers replaces only what the dialog has announced, and no later edit. */
 class BulkResolutionIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
               TestCluster.CHAIN,
-              "moved: {}\nstepped: {}\nrestored: {}\nskipped: {}\nlocked: {}\ncounted: {}",
+              "moved: {}\nstepped: {}\nrestored: {}\nskipped: {}\nlocked: {}\ncounted: {}\nselected: {}\nrelayed: {}",
               """
               CREATE TABLE restored (id int PRIMARY KEY, note text);
               CREATE TABLE moved (id int PRIMARY KEY, note text);
@@ -25,6 +25,8 @@ class BulkResolutionIT {
               CREATE TABLE skipped (id int PRIMARY KEY, note text);
               CREATE TABLE locked (id int PRIMARY KEY, note text);
               CREATE TABLE counted (id int PRIMARY KEY, note text);
+              CREATE TABLE selected (id int PRIMARY KEY, note text);
+              CREATE TABLE relayed (id int PRIMARY KEY, note text);
               """)
           .withSeed(
               """
@@ -34,6 +36,8 @@ class BulkResolutionIT {
               INSERT INTO skipped SELECT generate_series(1, 4);
               INSERT INTO locked SELECT generate_series(1, 2);
               INSERT INTO counted SELECT generate_series(1, 2500);
+              INSERT INTO selected SELECT generate_series(1, 2);
+              INSERT INTO relayed SELECT generate_series(1, 3);
               """);
 
   @RegisterExtension final ConsoleExtension console = new ConsoleExtension();
@@ -63,6 +67,57 @@ class BulkResolutionIT {
   }
 
   @Test
+  void skipsALaterEditOnTheSelectedPageAndNamesAnUnreachableOffice() throws Exception {
+    editAfterConflict("selected");
+    Browser browser = openConflicts("public.selected", 2);
+    browser.waitForText("#conflict-rows .pill", "edited again");
+    cluster.kill("depot-1", ProcessKind.AGENT);
+    browser.waitUntil("document.getElementById('summary').textContent.includes('2 of 3')");
+
+    openBulkDialog(browser, "2 rows");
+    browser.waitUntilOnScreen("#dialog .notice", "depot-1 is unreachable and may have later edits");
+    browser.clickElement("#dialog-cancel", "");
+    browser.setValue("#bulk-scope", "selected");
+    browser.clickElement("#conflict-select-page", "");
+    browser.clickElement("button", "Keep losers");
+    browser.waitUntilOnScreen("#dialog .notice", "It skips 1 row that may have been edited again");
+    browser.waitUntilOnScreen("#dialog .notice", "depot-1 is unreachable and may have later edits");
+    browser.saveScreenshot("skipped-conflicts");
+    browser.clickElement("#dialog-confirm", "");
+
+    browser.waitForText("#conflict-message", "Resolved 1, keeping the loser. Left 1");
+    assertThat(readNotes("selected")).containsExactly("1 later edit", "2 loser");
+  }
+
+  @Test
+  void reportsALaterEditThatArrivesTogetherWithItsConflict() throws Exception {
+    cluster.cutLink("hub-1");
+    cluster.cutLink("depot-1");
+    cluster.execute("hub-1", "UPDATE relayed SET note = 'loser'");
+    cluster.execute("depot-1", "UPDATE relayed SET note = 'winner'");
+    cluster.execute("depot-1", "UPDATE relayed SET note = 'offline edit' WHERE id = 3");
+    cluster.healLink("depot-1");
+    String query =
+        "SELECT string_agg(coalesce(edited_again::text, 'null'), ' ' ORDER BY row_key) FROM rowship.conflict WHERE table_name ~ 'relayed'";
+    cluster.waitUntilValue("depot-1", query, "false false false");
+    cluster.execute("depot-1", "UPDATE relayed SET note = 'later edit' WHERE id = 1");
+    assertThat(cluster.queryString("depot-1", query)).isEqualTo("true false false");
+    cluster.healLink("hub-1");
+    cluster.waitUntilConverged();
+
+    // The order in which the head office applies the two channels decides between true and null.
+    assertThat(cluster.queryString("head", query)).matches("(true|null) false (true|null)");
+    Browser browser = openConflicts("public.relayed", 3);
+    browser.setValue("#conflict-key", "1");
+    browser.waitForText("#conflict-total", "of 1");
+    browser.waitForText("#conflict-detail .notice", "edited again after this conflict");
+    cluster
+        .runCommand("conflict", "resolve", "--all", "--table", "relayed", "--keep", "loser")
+        .assertFailure("2 not resolved, because their rows may have been edited again");
+    assertThat(readNotes("relayed")).containsExactly("1 later edit", "2 loser", "3 offline edit");
+  }
+
+  @Test
   void skipsALaterEditAfterABackwardClockStep() throws Exception {
     editAfterConflict("stepped");
     cluster.executeAsAdmin("head", "UPDATE rowship.conflict_entry SET detected_at = now()");
@@ -79,12 +134,10 @@ class BulkResolutionIT {
   }
 
   @Test
-  void skipsALaterEditOnAServerWithLowerTransactionIds() throws Exception {
+  void skipsALaterEditAfterADatabaseRestart() throws Exception {
     editAfterConflict("moved");
     cluster.kill("head", ProcessKind.BOTH);
     cluster.start("head", ProcessKind.BOTH);
-    // As after the restore of a dump on a new server.
-    cluster.executeAsAdmin("head", "UPDATE rowship.conflict_entry SET detection_xmin = '1000000'");
     cluster.execute("head", "UPDATE moved SET note = 'other' WHERE id = 1");
     cluster.execute("head", "UPDATE moved SET note = 'later edit' WHERE id = 1");
     assertKeepsLaterEdit("moved");

@@ -153,7 +153,15 @@ class ConsolePreviewIT {
 
   private static void keepLoser(String table) throws Exception {
     cluster
-        .runCommand("conflict", "resolve", "--all", "--table", table, "--keep", "loser")
+        .runCommand(
+            "conflict",
+            "resolve",
+            "--all",
+            "--table",
+            table,
+            "--keep",
+            "loser",
+            "--overwrite-later-edits")
         .assertSuccess();
   }
 

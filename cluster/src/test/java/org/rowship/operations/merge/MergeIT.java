@@ -38,6 +38,7 @@ class MergeIT {
         AS 'SELECT loser.ratio, loser.document, loser.bounds';
       CREATE TABLE job (id int PRIMARY KEY, note text);
       CREATE TABLE item (id int PRIMARY KEY, note text);
+      CREATE TABLE membership (id int, group_id int, PRIMARY KEY (id, group_id));
       """;
   private static final String JOB_FUNCTION =
       "CREATE OR REPLACE FUNCTION rowship_merge(winner job, loser job) RETURNS TABLE (note text) ";
@@ -46,7 +47,7 @@ class MergeIT {
   static final TestCluster cluster =
       new TestCluster(
               ConcurrentEdits.OFFICES,
-              "parcel: {}\naccount: {}\nmovement: {}\n'\"Odd? %s\"': {}\njob: {}\nitem: {}",
+              "parcel: {}\naccount: {}\nmovement: {}\n'\"Odd? %s\"': {}\njob: {}\nitem: {}\nmembership: {}",
               SCHEMA)
           .withSeed(
               "INSERT INTO parcel SELECT generate_series(1, 3000), 'booked'; INSERT INTO job SELECT generate_series(1, 6); INSERT INTO item VALUES (1), (2)")
@@ -208,15 +209,26 @@ class MergeIT {
   }
 
   @Test
-  void resolvesEqualDeletesAndInsertsWithoutAFunction() throws Exception {
+  void resolvesOnlyRedundantLosersWithoutAFunction() throws Exception {
     String edits =
-        "DELETE FROM item WHERE id = 1; UPDATE item SET note = 'x' WHERE id = 2; INSERT INTO item VALUES (3, 'x'), (4, rowship.get_office_id())";
+        "DELETE FROM item WHERE id = 1; UPDATE item SET note = 'x' WHERE id = 2; INSERT INTO item VALUES (3, 'x'), (4, rowship.get_office_id());"
+            + "INSERT INTO membership VALUES (7, 1)";
     editConcurrently(cluster, edits, edits);
     assertEverywhere(
-        cluster, selectConflicts("item", "> 0", "state"), "resolved", "open", "resolved", "open");
+        cluster, selectConflicts("item", "> 0", "state"), "resolved", "open", "open", "open");
+    assertEverywhere(cluster, selectConflicts("membership", "> 0", "state"), "resolved");
+
+    for (String office : cluster.getOfficeNames()) {
+      cluster.execute(
+          office,
+          "CREATE TABLE added (id int PRIMARY KEY, note text); INSERT INTO added VALUES (3, 'x'), (4, rowship.get_office_id())");
+    }
+    cluster.runCommand("table", "add", "added").assertSuccess();
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, selectConflicts("added", "> 0", "state"), "resolved", "open");
     assertOutdatedTableHasNoCandidates();
-    cluster.execute("head", "UPDATE item SET note = 'later' WHERE id = 3");
-    String conflictId = cluster.queryString("head", selectConflicts("item", "= 3", "conflict_id"));
+    cluster.execute("head", "UPDATE added SET note = 'later' WHERE id = 3");
+    String conflictId = cluster.queryString("head", selectConflicts("added", "= 3", "conflict_id"));
     assertThat(cluster.runCommand("conflict", "show", conflictId).assertSuccess().stdout())
         .containsPattern("note +x +x");
   }
@@ -224,14 +236,14 @@ class MergeIT {
   private static void assertOutdatedTableHasNoCandidates() throws Exception {
     try (Connection admin = cluster.connectAsAdmin("head")) {
       Database.applySettings(admin);
-      Table outdated = CatalogReader.readCatalog(admin).getUserTable("public.item");
-      cluster.applyMigration("ALTER TABLE item ADD weight int").assertSuccess();
+      Table outdated = CatalogReader.readCatalog(admin).getUserTable("public.added");
+      cluster.applyMigration("ALTER TABLE added ADD weight int").assertSuccess();
       Sql.execute(admin, "BEGIN; UPDATE rowship.conflict_entry SET is_examined = false");
       MergeQueue queue = new MergeQueue(admin);
       assertThat(queue.readPage(outdated, null, 0)).isEmpty();
       assertThat(queue.readPage(TableReader.readTable(admin, outdated.id()), null, 0))
-          .filteredOn(candidate -> candidate.rule().isEqual())
-          .hasSize(2);
+          .filteredOn(candidate -> candidate.rule().isRedundant())
+          .hasSize(1);
     }
   }
 

@@ -51,7 +51,7 @@ final class ConflictListCommand extends ReportCommand {
     if (page.conflicts().isEmpty()) {
       return "No conflicts match.";
     }
-    TextTable text = new TextTable("ID", "TABLE", "KEY", "KIND", "WINNER", "LOSER");
+    TextTable text = new TextTable("ID", "TABLE", "KEY", "KIND", "WINNER", "LOSER", "EDITED AGAIN");
     for (Conflict conflict : page.conflicts()) {
       text.addRow(
           conflict.conflictId(),
@@ -59,7 +59,8 @@ final class ConflictListCommand extends ReportCommand {
           conflict.rowKey(),
           conflict.kind(),
           Objects.toString(conflict.winningOffice(), "-"),
-          Objects.toString(conflict.losingOffice(), "-"));
+          Objects.toString(conflict.losingOffice(), "-"),
+          conflict.formatEditedAgain());
     }
     return text + (page.nextCursor() == null ? "" : "\nFor more, add --after " + page.nextCursor());
   }

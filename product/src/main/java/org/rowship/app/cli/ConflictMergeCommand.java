@@ -48,7 +48,7 @@ final class ConflictMergeCommand extends ReportCommand {
           .mergeSides(conflictId, winningChange, winnerColumns, loserColumns);
     }
     json.print(
-        new ConflictResolver.Result(1, 0, null, null), () -> "Merged conflict " + conflictId + ".");
+        new ConflictResolver.Result(1, 0, null), () -> "Merged conflict " + conflictId + ".");
     return 0;
   }
 }

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rowship.operations.conflict.BulkResolver;
 import org.rowship.operations.conflict.Conflict;
 import org.rowship.operations.conflict.ConflictResolver;
 import org.rowship.operations.conflict.ConflictResolver.Result;
@@ -38,30 +39,52 @@ final class ConflictResolveCommand extends ReportCommand {
   @Option(names = "--table", paramLabel = "NAME", description = "With --all: only this table's.")
   private @Nullable String table;
 
+  @Option(
+      names = "--overwrite-later-edits",
+      description = "With --all: also keep the losers of rows that may have been edited again.")
+  private boolean overwritesLaterEdits;
+
+  private long skippedCount;
+
   @Override
   public Integer call() throws IOException, SQLException {
     checkArgument(all == conflictIds.isEmpty(), "pass either conflict IDs or --all");
     checkArgument(all || table == null, "--table needs --all");
+    checkArgument(all || !overwritesLaterEdits, "--overwrite-later-edits needs --all");
     try (Connection connection = office.connect()) {
-      ConflictResolver resolver = new ConflictResolver(connection);
-      Result result = all ? resolveAll(resolver) : resolver.resolveIds(conflictIds, keep);
+      Result result =
+          all
+              ? resolveAll(new BulkResolver(connection))
+              : new ConflictResolver(connection).resolveIds(conflictIds, keep);
       json.print(result, () -> "Resolved: " + result.resolvedCount());
       if (result.firstError() != null) {
         System.err.println(
             TextTable.escapeControls(
                 "rowship: " + result.failedCount() + " not resolved; " + result.firstError()));
       }
-      return result.failedCount() == 0 ? 0 : 1;
+      if (skippedCount > 0) {
+        System.err.println(
+            "rowship: "
+                + skippedCount
+                + " not resolved, because their rows may have been edited again after the conflict;"
+                + " review them with 'rowship conflict list' and resolve them by ID, or add --overwrite-later-edits");
+      }
+      return result.failedCount() + skippedCount == 0 ? 0 : 1;
     }
   }
 
-  private Result resolveAll(ConflictResolver resolver) throws SQLException {
+  private Result resolveAll(BulkResolver resolver) throws SQLException {
     Conflict.Filter filter = new Conflict.Filter(Conflict.State.OPEN, table);
-    Result result = resolver.resolveMatching(filter, null, keep);
-    while (result.nextCursor() != null) {
-      result =
-          result.add(resolver.resolveMatching(filter, Long.valueOf(result.nextCursor()), keep));
-    }
+    BulkResolver.Scope scope =
+        overwritesLaterEdits ? BulkResolver.Scope.ALL : BulkResolver.Scope.UNEDITED;
+    Result result = Result.EMPTY;
+    Long afterId = null;
+    do {
+      BulkResolver.Batch batch = resolver.resolveBatch(filter, afterId, keep, scope);
+      result = result.add(batch.result());
+      skippedCount += batch.skippedCount();
+      afterId = batch.nextCursor() == null ? null : Long.valueOf(batch.nextCursor());
+    } while (afterId != null);
     return result;
   }
 }

@@ -89,6 +89,9 @@ final class ConflictShowCommand extends ReportCommand {
                 + conflict.kept()
                 + ". The winner is shown as it "
                 + (comparison.winnerIsHistorical() ? "was then." : "is now."));
+    if (conflict.kept() == null) {
+      details.add("Edited again after this conflict: " + conflict.formatEditedAgain());
+    }
     if (conflict.mergeError() != null) {
       details.add("Not merged: " + conflict.mergeError());
     }

@@ -71,7 +71,11 @@ final class ResolutionEndpoints {
         RESOLVE_BATCH,
         (connection, request) ->
             new BulkResolver(connection)
-                .resolveBatch(request.filter(), request.after(), request.keep()));
+                .resolveBatch(
+                    request.filter(),
+                    request.after(),
+                    request.keep(),
+                    BulkResolver.Scope.UNEDITED_UPDATES));
   }
 
   private static Json.Empty resolveConflict(Connection connection, ResolveRequest request)

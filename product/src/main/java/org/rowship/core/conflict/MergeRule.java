@@ -4,15 +4,15 @@ package org.rowship.core.conflict;
  * What the head office does with an open loser. Each action except {@link Action#WAIT} is final for
  * that loser, and none adds a loser, so merging ends whatever a merge function returns.
  *
- * @param isEqual whether the winner and the loser are both deletes, or both inserts with the same
- *     values
+ * @param isRedundant whether the loser has no effect that the winner lacks: both are deletes, or
+ *     inserts with the same values that cannot be two increments
  * @param areRows whether neither the winner nor the loser is a delete
  * @param isExcluded whether the row is protected, or the loser was set aside or is from a retired
  *     office or an adopted copy
  * @param hasMissingBase whether the row has a missing base that is not known to be destroyed
  */
 public record MergeRule(
-    boolean isEqual, boolean areRows, boolean isExcluded, boolean hasMissingBase) {
+    boolean isRedundant, boolean areRows, boolean isExcluded, boolean hasMissingBase) {
   /** The next step for one loser. */
   public enum Action {
     /** Resolves the conflict without a write, since no fact is hidden. */
@@ -25,11 +25,11 @@ public record MergeRule(
 
   /** {@code isSuspended} is whether this office may still be running from an old disk. */
   public Action chooseAction(boolean hasFunction, boolean isSuspended) {
-    // Equal inserts may each have added to a total, which only the function can know.
+    // Redundant inserts may each have added to a total, which only the function can know.
     boolean callsFunction = hasFunction && areRows && !isExcluded;
     if (callsFunction) {
       return isSuspended || hasMissingBase ? Action.WAIT : Action.CALL_FUNCTION;
     }
-    return isEqual ? Action.KEEP_WINNER : Action.LEAVE_OPEN;
+    return isRedundant ? Action.KEEP_WINNER : Action.LEAVE_OPEN;
   }
 }

@@ -10,28 +10,30 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.operations.conflict.ConflictResolver.Keep;
 import org.rowship.platform.database.Sql;
 
-/** Resolves conflicts without a preview, so a loser replaces only the edit that it lost to. */
+/** Resolves the conflicts that match a filter, a batch at a time and without a preview. */
 public final class BulkResolver {
-  /**
-   * A winner with the loser's version has no ancestor that outranks the loser. One with a higher
-   * version may have been saved after its office had the loser, and only that incarnation can tell:
-   * a restored office logs its conflicts again.
-   */
-  private static final String REPLACEABLE_WINNERS =
+  private static final String UNEDITED_WINNERS =
+      "SELECT conflict_id, winning_change FROM rowship.conflict c WHERE conflict_id = ANY (?) AND NOT edited_again";
+
+  private static final String IS_ONLY_LOSER_OF_TWO_ROWS =
       """
-      SELECT e.conflict_id, rowship.get_change_id(stamped_row)
-      FROM rowship.conflict_entry e JOIN rowship.replicated_table t USING (table_id),
-        rowship.get_stamped_row(t.relation, e.row_key) stamped_row,
-        jsonb_to_record(stamped_row) w (_origin bigint, _version bigint, _token_epoch bigint)
-      WHERE e.conflict_id = ANY (?) AND e.is_head AND e.row_values IS NOT NULL AND coalesce(w._token_epoch, 0) = e.token_epoch
-        AND (w._version = e.version OR w._origin = rowship.get_origin()
-          AND e.detection_server_start = pg_postmaster_start_time() AND rowship.is_row_older(t.relation, e.row_key, e.detection_xmin))
-        AND NOT EXISTS (
-          SELECT FROM rowship.conflict_entry o WHERE (o.table_id, o.key) = (e.table_id, e.key) AND o.is_head AND o.conflict_id <> e.conflict_id
-            AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = o.conflict_id) OFFSET 0)
+      rowship.find_tombstone_stamp(conflict_id) IS NULL AND EXISTS (
+        SELECT FROM rowship.conflict_entry e WHERE e.conflict_id = c.conflict_id AND e.is_head AND e.row_values IS NOT NULL
+          AND NOT EXISTS (
+            SELECT FROM rowship.conflict_entry o WHERE (o.table_id, o.key) = (e.table_id, e.key) AND o.is_head AND o.conflict_id <> e.conflict_id
+              AND NOT EXISTS (SELECT FROM rowship.resolution r WHERE r.conflict_id = o.conflict_id) OFFSET 0) OFFSET 0)
       """;
 
   private final Connection connection;
+
+  /** The losers that a batch keeps. */
+  public enum Scope {
+    ALL,
+    /** Those that replace only the edit to which they lost. */
+    UNEDITED,
+    /** Of those, the ones that replace the values of one row, and have no other loser. */
+    UNEDITED_UPDATES
+  }
 
   /** {@code nextCursor} is null if no matching conflict follows. */
   public record IdPage(List<String> conflictIds, @Nullable String nextCursor) {}
@@ -55,24 +57,25 @@ public final class BulkResolver {
         : new IdPage(ids, null);
   }
 
-  public Batch resolveBatch(Conflict.Filter filter, @Nullable Long afterId, Keep keep)
+  public Batch resolveBatch(Conflict.Filter filter, @Nullable Long afterId, Keep keep, Scope scope)
       throws SQLException {
     IdPage page = findIds(filter, afterId);
     List<Long> ids = page.conflictIds().stream().map(Long::valueOf).toList();
     ConflictResolver resolver = new ConflictResolver(connection);
     ConflictResolver.Result result =
-        keep == Keep.WINNER
+        keep == Keep.WINNER || scope == Scope.ALL
             ? resolver.resolveIds(ids, keep)
-            : resolver.replaceWinners(readReplaceableWinners(ids));
+            : resolver.replaceWinners(readReplaceableWinners(ids, scope));
     return new Batch(
         result, ids.size() - result.resolvedCount() - result.failedCount(), page.nextCursor());
   }
 
-  private Map<Long, String> readReplaceableWinners(List<Long> ids) throws SQLException {
+  private Map<Long, String> readReplaceableWinners(List<Long> ids, Scope scope)
+      throws SQLException {
     Map<Long, String> winningChangesById = new HashMap<>();
     Sql.forEachRow(
         connection,
-        REPLACEABLE_WINNERS,
+        UNEDITED_WINNERS + (scope == Scope.UNEDITED ? "" : " AND " + IS_ONLY_LOSER_OF_TWO_ROWS),
         row -> winningChangesById.put(row.getLong(1), row.getString(2)),
         (Object) Longs.toArray(ids));
     return winningChangesById;

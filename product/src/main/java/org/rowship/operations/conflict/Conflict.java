@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param conflictId a string, because many JSON readers round integers above 2^53
  * @param rowKey JSON text
- * @param editedSince whether the winner was saved after this office detected the conflict
+ * @param editedAgain as in the view: null if it is unknown, or the conflict is resolved
+ * @param editedSince whether keeping the loser may overwrite a later edit
  */
 public record Conflict(
     String conflictId,
@@ -29,6 +30,7 @@ public record Conflict(
     @Nullable String kept,
     @Nullable String mergeError,
     boolean loserIsDelete,
+    @Nullable Boolean editedAgain,
     boolean editedSince,
     @Nullable Instant resolvedAt,
     @Nullable String resolvedBy) {
@@ -42,7 +44,7 @@ public record Conflict(
   static final String COLUMNS =
       "conflict_id, table_name, row_key, kind, state, coalesce(rowship.get_office_name(resolved_winning_origin >> 48), winning_office) AS winning_office,"
           + " coalesce(resolved_winning_edited_at, winning_edited_at) AS winning_edited_at, losing_office, losing_edited_at, winning_change, kept, merge_error,"
-          + " losing_row IS NULL AS loser_is_delete, detected_at, resolved_at, resolved_by";
+          + " losing_row IS NULL AS loser_is_delete, edited_again, resolved_at, resolved_by";
 
   /** The state of a conflict, as in SQL. */
   public enum State {
@@ -108,8 +110,15 @@ public record Conflict(
       @Nullable String losingValue,
       boolean different) {}
 
+  public String formatEditedAgain() {
+    if (editedAgain == null) {
+      return editedSince ? "possibly" : "-";
+    }
+    return editedAgain ? "yes" : "no";
+  }
+
   static Conflict read(ResultSet row) throws SQLException {
-    Instant winningEditedAt = readInstant(row, "winning_edited_at");
+    Boolean editedAgain = row.getObject("edited_again", Boolean.class);
     return new Conflict(
         row.getString("conflict_id"),
         row.getString("table_name"),
@@ -117,14 +126,15 @@ public record Conflict(
         row.getString("kind"),
         row.getString("state"),
         row.getString("winning_office"),
-        winningEditedAt,
+        readInstant(row, "winning_edited_at"),
         row.getString("losing_office"),
         readInstant(row, "losing_edited_at"),
         row.getString("winning_change"),
         row.getString("kept"),
         row.getString("merge_error"),
         row.getBoolean("loser_is_delete"),
-        winningEditedAt != null && winningEditedAt.isAfter(readInstant(row, "detected_at")),
+        editedAgain,
+        !Boolean.FALSE.equals(editedAgain) && row.getString("kept") == null,
         readInstant(row, "resolved_at"),
         row.getString("resolved_by"));
   }

@@ -34,20 +34,15 @@ public final class ConflictResolver {
     LOSER
   }
 
-  /** {@code nextCursor} is null if no matching conflict follows. */
-  public record Result(
-      long resolvedCount,
-      long failedCount,
-      @Nullable String firstError,
-      @Nullable String nextCursor) {
-    public static final Result EMPTY = new Result(0, 0, null, null);
+  /** The outcome of resolving several conflicts. */
+  public record Result(long resolvedCount, long failedCount, @Nullable String firstError) {
+    public static final Result EMPTY = new Result(0, 0, null);
 
     public Result add(Result next) {
       return new Result(
           resolvedCount + next.resolvedCount,
           failedCount + next.failedCount,
-          firstError == null ? next.firstError : firstError,
-          next.nextCursor);
+          firstError == null ? next.firstError : firstError);
     }
   }
 
@@ -60,14 +55,6 @@ public final class ConflictResolver {
 
   public ConflictResolver(Connection connection) {
     this.connection = connection;
-  }
-
-  /** Resolves one batch of the conflicts after {@code afterId} that match {@code filter}. */
-  public Result resolveMatching(Conflict.Filter filter, @Nullable Long afterId, Keep keep)
-      throws SQLException {
-    List<Long> ids = new ConflictReader(connection).findIds(filter, afterId, BATCH_SIZE);
-    String nextCursor = ids.size() < BATCH_SIZE ? null : ids.get(BATCH_SIZE - 1).toString();
-    return resolveIds(ids, keep).add(new Result(0, 0, null, nextCursor));
   }
 
   /** A conflict that cannot be resolved is counted, and does not stop the others. */
@@ -92,7 +79,7 @@ public final class ConflictResolver {
           keep,
           winningChangesById,
           ids.size() == 1 ? SINGLE_LOCK_TIMEOUT : BATCH_LOCK_TIMEOUT);
-      return new Result(ids.size(), 0, null, null);
+      return new Result(ids.size(), 0, null);
     } catch (PSQLException e) {
       if (e.getServerErrorMessage() == null) {
         throw e;
@@ -101,10 +88,7 @@ public final class ConflictResolver {
                 && SqlStates.SERIALIZATION_FAILURE.equals(e.getSQLState())
             ? Result.EMPTY
             : new Result(
-                0,
-                1,
-                "conflict " + ids.get(0) + ": " + e.getServerErrorMessage().getMessage(),
-                null);
+                0, 1, "conflict " + ids.get(0) + ": " + e.getServerErrorMessage().getMessage());
       }
       int middle = ids.size() / 2;
       return resolveIds(ids.subList(0, middle), keep, winningChangesById)

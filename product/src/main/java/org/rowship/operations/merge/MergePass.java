@@ -72,7 +72,7 @@ final class MergePass {
       List<Candidate> page, @Nullable MergeFunction function, MergeSession session)
       throws SQLException {
     Map<Long, String> errorsById = new HashMap<>();
-    List<Long> equalIds = new ArrayList<>();
+    List<Long> redundantIds = new ArrayList<>();
     // A merge changes the winner, so a row's further losers are left to the next pass.
     Map<ByteBuffer, Candidate> callsByKey = new LinkedHashMap<>();
     for (Candidate candidate : page) {
@@ -80,7 +80,7 @@ final class MergePass {
           ? MergeRule.Action.LEAVE_OPEN
           : candidate.rule().chooseAction(function != null, isSuspended)) {
         case LEAVE_OPEN -> errorsById.put(candidate.conflictId(), "");
-        case KEEP_WINNER -> equalIds.add(candidate.conflictId());
+        case KEEP_WINNER -> redundantIds.add(candidate.conflictId());
         case WAIT -> hasWaitingLoser = true;
         case CALL_FUNCTION -> callsByKey.putIfAbsent(ByteBuffer.wrap(candidate.key()), candidate);
       }
@@ -89,15 +89,16 @@ final class MergePass {
       List<Long> ids = callsByKey.values().stream().map(Candidate::conflictId).toList();
       errorsById.putAll(session.mergeLosers(function, ids, destroyedSequenceNumber));
       for (Candidate call : callsByKey.values()) {
-        if (call.rule().isEqual() && !errorsById.getOrDefault(call.conflictId(), "").isEmpty()) {
-          equalIds.add(call.conflictId());
+        if (call.rule().isRedundant()
+            && !errorsById.getOrDefault(call.conflictId(), "").isEmpty()) {
+          redundantIds.add(call.conflictId());
         }
       }
     }
-    equalIds.forEach(id -> errorsById.put(id, ""));
+    redundantIds.forEach(id -> errorsById.put(id, ""));
     if (!errorsById.isEmpty()
         && MergeQueue.call(
-                pool, queue -> queue.keepWinners(equalIds) + queue.markExamined(errorsById))
+                pool, queue -> queue.keepWinners(redundantIds) + queue.markExamined(errorsById))
             > 0) {
       hasProgress = true;
     }

@@ -17,6 +17,7 @@ import org.rowship.platform.config.Json;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.storage.catalog.Table;
+import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.store.SetAsideMarkers;
 
 /** The open losers that the merger has not examined. */
@@ -31,21 +32,26 @@ record MergeQueue(Connection connection) {
    * Version 0 is an adopted row or a retired office's late change. An evicted winner is no delete.
    * The merge of a loser that was set aside would be rejected again. Format 2 writes no marker, but
    * a winner 2 microseconds after the loser is from {@link SetAsideRule}.
+   *
+   * <p>Two equal inserts can be two upserts that each add to a value. They are redundant only if
+   * the table has no value column, both rows predate its replication, or the loser is an adopted
+   * row.
    */
   private static final String PAGE =
       """
       SELECT e.conflict_id, e.key, %1$s,
         CASE WHEN e.row_values IS NULL THEN w._version IS NULL AND NOT EXISTS (
             SELECT FROM rowship.violation v WHERE (v.cause, v.table_id, v.key) = ('eviction', e.table_id, e.key) AND v.is_head OFFSET 0)
-          ELSE w.is_equal_insert END,
+          ELSE w.is_equal_insert AND (%9$s OR %10$s AND %11$s OR e.version = 0 AND NOT o.is_retired) END,
         e.row_values IS NOT NULL AND w._version IS NOT NULL,
         e.version = 0 OR w._token_holder <> 0 OR w._edited_at = e.edited_at + interval '2 microseconds'
-          OR e.origin >> 48 IN (SELECT id FROM rowship.office WHERE retired) OR %8$s,
+          OR o.is_retired OR %8$s,
         EXISTS (SELECT FROM rowship.missing_base m WHERE (m.table_id, m.key) = (e.table_id, e.key) AND m.sequence_number > ? OFFSET 0)
       FROM (SELECT *, sum(length(row_values)) OVER (ORDER BY key, conflict_id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS preceding_bytes
           FROM (SELECT * FROM rowship.conflict_entry WHERE %2$s AND table_id = ? AND (key, conflict_id) > (?, ?)
               AND NOT EXISTS (SELECT FROM rowship.earlier_shape s WHERE s.shape_id = ?)
             ORDER BY key, conflict_id LIMIT %3$s) e) e
+        CROSS JOIN LATERAL (SELECT e.origin >> 48 IN (SELECT id FROM rowship.office WHERE retired)) o (is_retired)
         LEFT JOIN LATERAL (SELECT t._version, t._token_holder, t._edited_at, CASE WHEN greatest(t._version, e.version) <= 1 THEN %5$s = e.row_values END AS is_equal_insert
           FROM %6$s t WHERE %7$s OFFSET 0) w ON true
       WHERE coalesce(e.preceding_bytes, 0) < %4$s ORDER BY e.key, e.conflict_id
@@ -110,7 +116,10 @@ record MergeQueue(Connection connection) {
             table.schemaVersion().getValuesImage("t"),
             table.name(),
             keyMatch,
-            SetAsideMarkers.getCondition("e.conflict_id")),
+            SetAsideMarkers.getCondition("e.conflict_id"),
+            table.schemaVersion().valueColumns().isEmpty(),
+            TableInstaller.getAddedRowCondition("e.edited_at"),
+            TableInstaller.getAddedRowCondition("w._edited_at")),
         row ->
             new Candidate(
                 row.getLong(1),

@@ -125,7 +125,7 @@ final class InPlaceMerge {
     for (Map.Entry<SchemaVersion, List<Change>> group :
         transaction.groupBySchemaVersion(superseded).entrySet()) {
       new ConflictStore(transaction.getConnection())
-          .insertEntries(group.getKey(), group.getValue(), false, true);
+          .insertSuperseded(group.getKey(), group.getValue());
     }
   }
 

@@ -65,7 +65,10 @@ public final class TableInstaller {
     return enableTable(connection, config, new ChangeId(origin, 0), migrationId);
   }
 
-  /** Makes the rows of a table that was just added inserts of this office. */
+  /**
+   * Makes the rows of a table that was just added inserts of this office. Their edit time is a
+   * whole second, by which {@link #getAddedRowCondition} tells them from an application's inserts.
+   */
   public static void publishRows(Connection connection, SchemaVersion schemaVersion)
       throws SQLException {
     int outboxIndex = LocalState.readOutboxIndex(connection);
@@ -76,6 +79,7 @@ public final class TableInstaller {
         WITH stamped AS (
           UPDATE %s t SET (_counter, _origin_counter) = (
             SELECT n, n FROM (SELECT rowship.draw_counter() AS n WHERE t._version = 1) drawn),
+            _edited_at = date_trunc('second', now()),
             _token_holder = CASE WHEN _token_holder = 0 THEN 0 ELSE (SELECT id FROM rowship.office WHERE parent_id = 0) END
           RETURNING _origin, _origin_counter, _version, _edited_at, _token_epoch, _token_holder, %s, 0, 0, %s, %s, %s)
         INSERT INTO rowship.outbox_%s TABLE stamped;
@@ -90,6 +94,11 @@ public final class TableInstaller {
                 outboxIndex);
     InternalWrite.STAMP.runMarked(
         connection, () -> ApplicationSettings.executeScript(connection, script));
+  }
+
+  /** Returns the SQL condition that {@link #publishRows} may have set the time {@code editedAt}. */
+  public static String getAddedRowCondition(String editedAt) {
+    return "%1$s = date_trunc('second', %1$s)".formatted(editedAt);
   }
 
   private static Table enableTable(

@@ -9,9 +9,11 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
@@ -189,42 +191,57 @@ public final class ConflictStore {
   }
 
   /**
-   * Logs losers of one schema version. An existing entry keeps its values, and can only become a
-   * head.
+   * Logs heads of one schema version. An existing entry keeps its values, and becomes a head.
+   *
+   * @param winnerIds returns the change ID of a loser's winner
    */
-  public void insertEntries(
-      SchemaVersion schemaVersion, List<Change> losers, boolean isHead, boolean isReported)
+  void insertHeads(
+      SchemaVersion schemaVersion,
+      List<Change> losers,
+      boolean isReported,
+      Function<Change, ChangeId> winnerIds)
       throws SQLException {
     if (losers.isEmpty()) {
       return;
     }
-    if (insertEntries(entryTable, schemaVersion, losers, isHead, isReported) < losers.size()
-        && isHead) {
+    ChangeRelation relation =
+        withConflictIds(losers)
+            .withNumber("winner_origin", WireType.INT8, loser -> winnerIds.apply(loser).origin())
+            .withNumber("winner_counter", WireType.INT8, loser -> winnerIds.apply(loser).counter());
+    Map<String, String> columns = new LinkedHashMap<>(getStateColumns(true, isReported));
+    columns.put("first_winner_origin", "winner_origin");
+    columns.put("first_winner_counter", "winner_counter");
+    columns.put("is_first_winner_local", "winner_origin = (SELECT rowship.get_origin())");
+    if (insertEntries(entryTable, schemaVersion, relation, columns) < losers.size()) {
       updateEntries(
           losers,
           "UPDATE " + entryTable + " t SET is_head = true, is_reported = " + isReported + " FROM ");
     }
   }
 
-  /**
-   * Logs losers in a table with the columns of {@code rowship.conflict_entry}, and returns how many
-   * were new.
-   */
-  public int insertEntries(
+  /** Logs losers of one schema version that are no heads. */
+  public void insertSuperseded(SchemaVersion schemaVersion, List<Change> losers)
+      throws SQLException {
+    insertEntries(entryTable, schemaVersion, losers, false, true);
+  }
+
+  /** Logs losers in a table with the columns of {@code rowship.conflict_entry}. */
+  public void insertEntries(
       String logName,
       SchemaVersion schemaVersion,
       List<Change> losers,
       boolean isHead,
       boolean isReported)
       throws SQLException {
-    return insertEntries(
-        logName,
-        schemaVersion,
-        withConflictIds(losers),
-        ImmutableMap.of(
-            "conflict_id", "conflict_id",
-            "is_head", String.valueOf(isHead),
-            "is_reported", String.valueOf(isReported)));
+    insertEntries(
+        logName, schemaVersion, withConflictIds(losers), getStateColumns(isHead, isReported));
+  }
+
+  private static Map<String, String> getStateColumns(boolean isHead, boolean isReported) {
+    return ImmutableMap.of(
+        "conflict_id", "conflict_id",
+        "is_head", String.valueOf(isHead),
+        "is_reported", String.valueOf(isReported));
   }
 
   /**

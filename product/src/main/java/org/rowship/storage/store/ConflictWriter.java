@@ -1,14 +1,20 @@
 package org.rowship.storage.store;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.rowship.core.change.Change;
+import org.rowship.core.change.RowKey;
 import org.rowship.core.conflict.Loser;
 import org.rowship.core.conflict.LoserAction;
 import org.rowship.core.conflict.RowHeads;
@@ -18,12 +24,19 @@ import org.rowship.storage.catalog.SchemaVersion;
 /** Collects how merges change the losers and missing bases of rows, and writes that in sets. */
 public final class ConflictWriter {
   private final ListMultimap<LoserAction, Change> losers = ArrayListMultimap.create();
+  private final Map<RowKey, ChangeId> winnerIdsByKey = new HashMap<>();
   private final List<Change> newMissingBases = new ArrayList<>();
   private final List<Change> arrivedBases = new ArrayList<>();
 
   /** Adds the difference between one row's stored losers and missing bases, and {@code merged}. */
   public void addRow(List<Loser> storedLosers, List<Change> storedBases, RowHeads merged) {
-    LoserAction.computeActions(storedLosers, merged, losers::put);
+    LoserAction.computeActions(
+        storedLosers,
+        merged,
+        (action, loser) -> {
+          losers.put(action, loser);
+          winnerIdsByKey.computeIfAbsent(loser.key(), key -> merged.getWinner().id());
+        });
     Set<ChangeId> storedIds = new HashSet<>();
     for (Change base : storedBases) {
       storedIds.add(base.id());
@@ -55,8 +68,10 @@ public final class ConflictWriter {
   /** All new losers must have {@code schemaVersion}. */
   public void writeDifferences(ConflictStore conflicts, SchemaVersion schemaVersion)
       throws SQLException {
-    conflicts.insertEntries(schemaVersion, losers.get(LoserAction.INSERT_REPORTED), true, true);
-    conflicts.insertEntries(schemaVersion, losers.get(LoserAction.INSERT_UNREPORTED), true, false);
+    Function<Change, ChangeId> winnerIds = loser -> requireNonNull(winnerIdsByKey.get(loser.key()));
+    conflicts.insertHeads(schemaVersion, losers.get(LoserAction.INSERT_REPORTED), true, winnerIds);
+    conflicts.insertHeads(
+        schemaVersion, losers.get(LoserAction.INSERT_UNREPORTED), false, winnerIds);
     conflicts.markReported(losers.get(LoserAction.REPORT));
     conflicts.markSuperseded(losers.get(LoserAction.SUPERSEDE));
     conflicts.deleteEntries(losers.get(LoserAction.DELETE));
