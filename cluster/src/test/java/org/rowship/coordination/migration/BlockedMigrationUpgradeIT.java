@@ -90,7 +90,7 @@ final class BlockedMigrationUpgradeIT {
 
       cluster.upgradeAllOffices();
 
-      runAndWait(cluster, "table", "remove", "truck", "--allow-offline");
+      runAndWait(cluster, "table", "remove", "truck", "--discard-late-changes");
       cluster.execute("depot-1", "ALTER TABLE truck ALTER plate TYPE varchar(10)");
       runAndWait(cluster, "table", "add", "truck");
       assertThat(cluster.queryStrings("head", "SELECT id FROM item UNION SELECT id FROM truck"))

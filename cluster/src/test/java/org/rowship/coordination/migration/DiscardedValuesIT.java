@@ -190,7 +190,7 @@ final class DiscardedValuesIT {
   void removesATableWithHundredsOfColumns() throws Exception {
     cluster.kill("depot-1", ProcessKind.AGENT);
     cluster.execute("depot-1", "INSERT INTO form (id, field_300) VALUES (6, 7)");
-    cluster.runCommand("table", "remove", "form", "--allow-offline").assertSuccess();
+    cluster.runCommand("table", "remove", "form", "--discard-late-changes").assertSuccess();
     cluster.start("depot-1", ProcessKind.AGENT);
     cluster.runCommand("wait").assertSuccess();
     assertThat(
@@ -211,7 +211,7 @@ final class DiscardedValuesIT {
         """
         DELETE FROM note; INSERT INTO note VALUES (102, '{high}', 1.50);
         INSERT INTO parcel (id, f) VALUES (103, 'late')""");
-    cluster.runCommand("table", "remove", "note", "--allow-offline").assertSuccess();
+    cluster.runCommand("table", "remove", "note", "--discard-late-changes").assertSuccess();
     waitUntilMigrated("hub-1");
     // Format 2 records only a removed table's schema version, not its ID.
     cluster.executeAsAdmin(

@@ -176,7 +176,7 @@ final class MigrationIT {
     cluster.execute(
         "depot-1",
         "UPDATE later SET note = 'late' WHERE id = 1; INSERT INTO fixed (id) VALUES (2)");
-    cluster.runCommand("table", "remove", "later", "--allow-offline").assertSuccess();
+    cluster.runCommand("table", "remove", "later", "--discard-late-changes").assertSuccess();
     cluster.healLink("depot-1");
     waitUntilEqual("fixed");
     cluster.execute(
@@ -193,9 +193,7 @@ final class MigrationIT {
     cluster.cutLink("depot-1");
     issueScript(
         "CREATE TABLE invoice (id bigserial PRIMARY KEY, fixed_id int REFERENCES fixed ON DELETE CASCADE)");
-    issueChange(
-        new SchemaChange(
-            "add", "", null, List.of(new TableConfig("invoice", false, null)), List.of()));
+    issueChange(SchemaChange.ofAddition(List.of(new TableConfig("invoice", false, null))));
     cluster.execute("head", "INSERT INTO invoice (fixed_id) VALUES (1)");
     cluster.healLink("depot-1");
     waitUntilEqual("invoice");
@@ -213,7 +211,7 @@ final class MigrationIT {
         "INSERT INTO memo VALUES (1); INSERT INTO draft VALUES (2); DELETE FROM draft WHERE id = 4");
     cluster.runCommand("table", "remove", "memo", "--timeout", "1s").assertFailure("depot-1");
     cluster.execute("head", "INSERT INTO draft VALUES (3)");
-    cluster.runCommand("table", "remove", "draft", "--allow-offline").assertSuccess();
+    cluster.runCommand("table", "remove", "draft", "--discard-late-changes").assertSuccess();
     cluster.start("depot-1", ProcessKind.AGENT);
     cluster.runCommand("table", "remove", "memo").assertSuccess();
     waitUntilEqual("fixed");
@@ -309,7 +307,7 @@ final class MigrationIT {
         "depot-1", "CALL rowship.acquire_token('tariff', '{\"code\": 1}'::jsonb, '1 minute')");
     cluster.execute("depot-1", "UPDATE tariff SET price = 11 WHERE code = 1");
     cluster.waitUntilValue("head", "SELECT sum(price) FROM tariff", 32);
-    issueChange(new SchemaChange("remove", "", null, List.of(), List.of("tariff")));
+    issueChange(SchemaChange.ofRemoval(List.of("tariff")));
     waitUntilEqual("tariff");
     cluster.execute("hub-1", "UPDATE tariff SET price = 0");
   }
@@ -336,7 +334,7 @@ final class MigrationIT {
         () -> assertThat(head.call(TokenQueues.GET, new Json.Empty()).queues()).hasSize(1));
     // The request outlives its table at the head office, because hub-1 does not get the migration.
     cluster.cutLink("hub-1");
-    issueChange(new SchemaChange("remove", "", null, List.of(), List.of("quota")));
+    issueChange(SchemaChange.ofRemoval(List.of("quota")));
     Waits.waitUntilAsserted(
         () -> assertThat(head.call(TokenQueues.GET, new Json.Empty()).queues()).isEmpty());
     cluster.healLink("hub-1");

@@ -77,7 +77,7 @@ final class RepeatedTableAddIT {
   void addsAnEmptyTableOffline() throws Exception {
     stopAgentWithPendingAdd("invoice");
     restoreOffline(backups.createBaseBackup());
-    assertThat(cluster.queryLong("depot", PENDING_COUNT)).isZero();
+    assertThat(cluster.queryStrings("depot", "TABLE rowship.pending_publication")).isEmpty();
   }
 
   private static void stopAgentWithPendingAdd(String table) throws Exception {
@@ -89,15 +89,11 @@ final class RepeatedTableAddIT {
     }
   }
 
-  /** Returns once the migration has run or reports that it waits for the head office. */
+  /** Returns once the migration has run, which needs no neighbor. */
   private void restoreOffline(Path backup) throws Exception {
     cluster.cutLink("depot");
     backups.restoreBaseBackup(backup);
     cluster.start("depot", ProcessKind.BOTH);
-    cluster.waitUntilValue(
-        "depot",
-        "SELECT (%s) = 0 OR EXISTS (SELECT FROM rowship.migration_failure WHERE cause ~ 'waits for head')"
-            .formatted(PENDING_COUNT),
-        "t");
+    cluster.waitUntilValue("depot", PENDING_COUNT, 0);
   }
 }

@@ -39,7 +39,7 @@ final class RestoredHubTableAddIT {
 
   @Test
   @Order(1)
-  void depotWaitsForTheCatchUpOfItsHub() throws Exception {
+  void depotPublishesNoRowAgainBehindItsRestoredHub() throws Exception {
     cluster.execute("depot-1", "INSERT INTO customer VALUES (1, 'in backup'), (2, 'deleted')");
     stopDepotWithPendingAdd("customer");
     Path hubBackup = hubBackups.createBaseBackup();
@@ -55,9 +55,8 @@ final class RestoredHubTableAddIT {
     depotBackups.restoreBaseBackup(depotBackup);
     cluster.start("hub-1", ProcessKind.BOTH);
     cluster.start("depot-1", ProcessKind.BOTH);
-    waitUntilDepotRunsOrReports("catch-up of hub-1");
-    cluster.healLink("hub-1");
     cluster.waitUntilValue("depot-1", PENDING_COUNT, 0);
+    cluster.healLink("hub-1");
     cluster.waitUntilConverged();
 
     for (String office : cluster.getOfficeNames()) {
@@ -71,7 +70,7 @@ final class RestoredHubTableAddIT {
 
   @Test
   @Order(2)
-  void depotWaitsForItsChangesAfterTheTokensOfItsHubHaveResumed() throws Exception {
+  void depotPublishesNoRowAgainAfterTheTokensOfItsHubHaveResumed() throws Exception {
     cluster.execute("depot-1", "INSERT INTO supplier VALUES (1, 'in backup'), (2, 'deleted')");
     stopDepotWithPendingAdd("supplier");
     Path hubBackup = hubBackups.createBaseBackup();
@@ -89,16 +88,15 @@ final class RestoredHubTableAddIT {
 
     hubBackups.restoreBaseBackup(hubBackup);
     depotBackups.restoreBaseBackup(depotBackup);
-    // Otherwise the hub's first offer would state that the depot has run the migration.
+    // The link must be slow before the publication starts to return.
     cluster.kill("head", ProcessKind.AGENT);
     cluster.slowLink("hub-1", 0, 1);
     cluster.start("hub-1", ProcessKind.BOTH);
     cluster.start("depot-1", ProcessKind.BOTH);
-    waitUntilDepotRunsOrReports("catch-up of hub-1");
     cluster.start("head", ProcessKind.AGENT);
-    waitUntilDepotRunsOrReports("behind a neighbor");
-    cluster.healLink("hub-1");
+    cluster.waitUntilValue("hub-1", "SELECT rowship.are_tokens_resumed()", "t");
     cluster.waitUntilValue("depot-1", PENDING_COUNT, 0);
+    cluster.healLink("hub-1");
     cluster.waitUntilConverged();
 
     for (String office : cluster.getOfficeNames()) {
@@ -112,7 +110,7 @@ final class RestoredHubTableAddIT {
 
   @Test
   @Order(3)
-  void hubSetsRowsAsideForTheSnapshotOfItsDepot() throws Exception {
+  void hubPublishesRowsAfterTheSnapshotOfItsDepot() throws Exception {
     cluster.execute("hub-1", "INSERT INTO carrier VALUES (1)");
     Path backup = hubBackups.createBaseBackup();
     for (int id = 1; id <= 3; id++) {
@@ -147,17 +145,8 @@ final class RestoredHubTableAddIT {
     cluster.healLink("hub-1");
 
     cluster.waitUntilValue("hub-1", "SELECT count(*) FROM item", 3);
-    assertThat(cluster.queryLong("hub-1", "SELECT count(*) FROM rowship.adopted_row")).isEqualTo(1);
-    cluster.executeAsAdmin("hub-1", "DELETE FROM rowship.adopted_row");
-    cluster.waitUntilConverged();
-  }
-
-  private static void waitUntilDepotRunsOrReports(String cause) {
-    cluster.waitUntilValue(
-        "depot-1",
-        "SELECT (%s) = 0 OR EXISTS (SELECT FROM rowship.migration_failure WHERE cause ~ '%s')"
-            .formatted(PENDING_COUNT, cause),
-        "t");
+    cluster.runCommand("wait").assertSuccess();
+    assertThat(cluster.queryStrings("head", "SELECT id FROM carrier")).containsExactly("1");
   }
 
   private static void stopDepotWithPendingAdd(String table) throws Exception {

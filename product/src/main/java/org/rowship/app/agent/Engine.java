@@ -143,7 +143,7 @@ final class Engine implements Replication {
     while (true) {
       CompletableFuture<MigrationProgress> request = captureRequests.take();
       // Read before the marker, so that the marker follows the commit of each applied migration.
-      MigrationProgress versions = office.pool.call(MigrationProgress::read);
+      MigrationProgress versions = office.pool.call(MigrationProgress::readWithRemoval);
       office.pool.call(segmentWriter::writeMarker).thenRun(() -> request.complete(versions));
     }
   }
@@ -187,10 +187,6 @@ final class Engine implements Replication {
 
   private boolean isCatchingUp() {
     return apply.applier.isCatchingUp();
-  }
-
-  @Nullable VersionVector getStatedVersionVector(int peerId) {
-    return peers.getStatedVersionVector(peerId);
   }
 
   Router getRouter() {

@@ -6,6 +6,7 @@ import org.rowship.app.console.ConsoleSite;
 import org.rowship.app.console.OverviewEndpoint;
 import org.rowship.app.console.TokenEndpoints;
 import org.rowship.app.extension.Extension;
+import org.rowship.coordination.adoption.PendingPublications;
 import org.rowship.coordination.membership.OfficeTable;
 import org.rowship.coordination.token.TokenService;
 import org.rowship.coordination.upgrade.ReleaseExchange;
@@ -96,7 +97,10 @@ final class Operations implements AutoCloseable {
             rpc,
             lossDetector::requestCheck,
             merger::requestDrain,
-            () -> antiEntropy.expediteUrgentWork() || tokens.isRestoringEdits(),
+            () ->
+                antiEntropy.expediteUrgentWork()
+                    || tokens.isRestoringEdits()
+                    || pool.call(PendingPublications::hasPendingRows),
             () -> pool.call(DatabaseProbes::hasUnadoptedRows),
             () ->
                 pool.call(

@@ -1,13 +1,19 @@
 package org.rowship.app.agent;
 
+import java.time.Duration;
+import java.util.stream.Collectors;
+import org.rowship.coordination.migration.FirstRunProof;
 import org.rowship.coordination.migration.MigrationRecovery;
 import org.rowship.coordination.migration.MigrationService;
-import org.rowship.coordination.migration.PublicationCheck;
+import org.rowship.coordination.migration.TableDrain;
 import org.rowship.coordination.token.TokenService;
+import org.rowship.operations.convergence.Convergence;
+import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.routing.Rpc;
 
 /** Starts the services for schema migrations. */
 final class UpgradeWiring {
+  private static final Duration DRAIN_TIMEOUT = Duration.ofDays(1);
 
   private UpgradeWiring() {}
 
@@ -23,13 +29,29 @@ final class UpgradeWiring {
             engine,
             engine.snapshots.maintenance::isMergeFinishing,
             lossProbe,
-            new PublicationCheck(
-                engine,
-                engine::getStatedVersionVector,
-                tokens::getOwnChangeReport,
-                office.log,
-                office.marks),
+            new FirstRunProof(engine, tokens::getOwnChangeReport),
             office.tasks)
         .start(rpc, office.scheduler, new MigrationRecovery(engine, office.log, office.marks));
+    if (engine.isHeadOffice()) {
+      AdminClient client = new AdminClient(office.directory);
+      TableDrain drain =
+          new TableDrain(
+              office.directory,
+              (version, onDelay) ->
+                  Convergence.tryAwaitMigration(
+                          client,
+                          version,
+                          DRAIN_TIMEOUT,
+                          result -> onDelay.accept(formatOffices(result)))
+                      .converged());
+      office.tasks.startPeriodic(
+          "table-drain", TableDrain.INTERVAL, () -> drain.removeDrainedTables(office.pool));
+    }
+  }
+
+  private static String formatOffices(Convergence.Result result) {
+    return result.behind().isEmpty()
+        ? "the offices to converge"
+        : result.behind().stream().map(Convergence.Delay::office).collect(Collectors.joining(", "));
   }
 }

@@ -3,12 +3,9 @@ package org.rowship.app.cli;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import org.rowship.coordination.migration.MigrationIssuer;
 import org.rowship.coordination.migration.SchemaChange;
-import org.rowship.operations.convergence.Convergence;
-import org.rowship.platform.admin.AdminClient;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.storage.catalog.IncompatibilityFinder;
@@ -49,11 +46,24 @@ final class MigrationOptions {
 
   int issueMigration(SchemaChange change, boolean allowsConstraints)
       throws IOException, SQLException, InterruptedException {
-    MigrationIssuer.Report report =
-        new MigrationIssuer(
-                office.open(),
-                new MigrationIssuer.Options(isDryRun, allowsConstraints, assumesCurrent))
-            .issueMigration(change);
+    return printReport(runMigration(change, allowsConstraints));
+  }
+
+  MigrationIssuer.Report runMigration(SchemaChange change, boolean allowsConstraints)
+      throws IOException, SQLException, InterruptedException {
+    return new MigrationIssuer(
+            office.open(), new MigrationIssuer.Options(isDryRun, allowsConstraints, assumesCurrent))
+        .issueMigration(change);
+  }
+
+  /** Checks {@code change} by a dry run, also without {@code --dry-run}. */
+  MigrationIssuer.Report checkMigration(SchemaChange change)
+      throws IOException, SQLException, InterruptedException {
+    return new MigrationIssuer(office.open(), new MigrationIssuer.Options(true, false, true))
+        .issueMigration(change);
+  }
+
+  int printReport(MigrationIssuer.Report report) throws IOException {
     report.warnings().forEach(warning -> System.err.println("rowship: warning: " + warning));
     json.print(
         report,
@@ -65,22 +75,11 @@ final class MigrationOptions {
     return 0;
   }
 
-  /**
-   * Checks {@code change}, and then waits until all offices have what was saved before the call.
-   */
-  void awaitSavedChanges(SchemaChange change, Duration timeout)
-      throws IOException, SQLException, InterruptedException {
-    if (!isDryRun) {
-      OfficeDirectory directory = office.open();
-      new MigrationIssuer(directory, new MigrationIssuer.Options(true, false, true))
-          .issueMigration(change);
-      Convergence.Result result =
-          Convergence.tryAwaitConvergence(new AdminClient(directory), timeout);
-      if (!result.converged()) {
-        throw new IllegalStateException(
-            result.formatDelays("nothing was changed, because offices may have unshipped changes")
-                + "\nRepeat the command when they have caught up.");
-      }
-    }
+  boolean isDryRun() {
+    return isDryRun;
+  }
+
+  OfficeDirectory openOffice() throws IOException {
+    return office.open();
   }
 }

@@ -45,8 +45,6 @@ final class TableAddCommand implements Callable<Integer> {
     if (!migration.checkAddedTables(tables, fixScript)) {
       return 1;
     }
-    return migration.issueMigration(
-        new SchemaChange("table add " + String.join(" ", names), "", null, tables, List.of()),
-        false);
+    return migration.issueMigration(SchemaChange.ofAddition(tables), false);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.text.TextTable;
 import org.rowship.storage.catalog.TableEntry;
+import org.rowship.storage.catalog.WriteRefusal;
 import picocli.CommandLine.Command;
 
 /** {@code rowship table list}. */
@@ -16,21 +17,28 @@ import picocli.CommandLine.Command;
     footer = "  rowship table list")
 final class TableListCommand extends ReportCommand {
 
-  record Report(List<TableConfig> tables) {
+  record Report(List<TableConfig> tables, List<String> beingRemoved) {
     String formatText() {
       TextTable text = new TextTable("TABLE", "PROTECTION");
       for (TableConfig table : tables) {
         String condition = table.tokenCondition() == null ? "" : " if " + table.tokenCondition();
         text.addRow(table.name(), table.token() ? "token" + condition : "none");
       }
-      return text.toString();
+      return beingRemoved.isEmpty()
+          ? text.toString()
+          : text.toString().stripTrailing()
+              + "\nRead-only until their removal is complete: "
+              + TextTable.escapeControls(String.join(", ", beingRemoved));
     }
   }
 
   @Override
   public Integer call() throws IOException, SQLException {
     try (Connection connection = office.open().getDatabase().connect()) {
-      Report report = new Report(TableEntry.filterUserTables(TableEntry.readAll(connection)));
+      Report report =
+          new Report(
+              TableEntry.filterUserTables(TableEntry.readAll(connection)),
+              WriteRefusal.readTableNames(connection));
       json.print(report, report::formatText);
     }
     return 0;

@@ -48,6 +48,7 @@ public final class AdoptionPublisher {
    */
   public static boolean preparePublication(Connection connection) throws SQLException {
     DroppedValues.publishValues(connection);
+    PendingPublications.approveFirstRuns(connection);
     return Sql.queryBoolean(
         connection,
         "SELECT has_rows AND EXISTS (TABLE rowship.approved_adoption) FROM rowship.local_state");

@@ -39,11 +39,13 @@ public final class RowStaging {
     deleteRows(connection);
   }
 
-  /** Moves all rows of {@code table}. */
-  public static void moveRows(Connection connection, Table table) throws SQLException {
-    copyRows(connection, createOrigin(connection), table.schemaVersion());
+  /** Moves all rows of {@code table}, and returns the origin of the copies. */
+  public static long moveRows(Connection connection, Table table) throws SQLException {
+    long origin = createOrigin(connection);
+    copyRows(connection, origin, table.schemaVersion());
     deleteRows(connection, List.of(table));
     Sql.execute(connection, "SET LOCAL session_replication_role = origin");
+    return origin;
   }
 
   /**

@@ -82,6 +82,19 @@ final class AddedTables {
     }
   }
 
+  /** Returns whether one of the local {@code tables} may have rows, without reading any. */
+  static boolean hasPages(Connection connection, List<TableConfig> tables) throws SQLException {
+    for (TableConfig table : tables) {
+      if (Sql.queryBoolean(
+          connection,
+          "SELECT EXISTS (SELECT FROM rowship.get_table_tree(?::regclass) member WHERE pg_relation_size(member) > 0)",
+          TableInstaller.findName(connection, table.name()).orElse(null))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   static boolean hasRows(Connection connection, Table table) throws SQLException {
     return Sql.queryBoolean(connection, "SELECT EXISTS (SELECT FROM " + table.name() + ")");
   }

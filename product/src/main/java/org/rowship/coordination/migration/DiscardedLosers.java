@@ -82,8 +82,8 @@ final class DiscardedLosers {
   }
 
   /**
-   * Saves the losers of a table whose conflict log is about to be deleted. The head office has no
-   * open one, since it would refuse the removal.
+   * Saves the losers of a table whose conflict log is about to be deleted. They are from conflicts
+   * that arose after the command's check.
    */
   static void saveRows(Connection connection, int version, Table table) throws SQLException {
     Sql.execute(connection, "LOCK TABLE " + table.name());

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.VersionVector;
@@ -18,6 +19,8 @@ import org.rowship.storage.catalog.SchemaVersionStep;
  * @param headVersionVector the changes that the head office had applied or saved
  * @param addsConstraints whether changes in {@code headVersionVector} must be applied first, since
  *     they may violate its constraints or belong to a table that it removes
+ * @param runningOrigins see {@link FirstRunProof}; null if an office before format 4 issued or
+ *     relayed the migration
  * @param addedTableDigests see {@link AddedTables}; null if an office before format 3 issued or
  *     relayed the migration
  * @param newPartitions null in the same case
@@ -32,6 +35,7 @@ public record Migration(
     List<SchemaVersionStep> steps,
     @JsonProperty("head_knowledge") VersionVector headVersionVector,
     boolean addsConstraints,
+    @Nullable Set<Long> runningOrigins,
     @Nullable Map<String, String> addedTableDigests,
     @Nullable List<NewPartitions.Partition> newPartitions,
     @Nullable Map<Integer, ConstraintNames.Effect> constraintEffects) {

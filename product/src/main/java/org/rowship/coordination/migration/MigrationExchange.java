@@ -5,8 +5,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.database.ConnectionPool;
@@ -38,14 +38,16 @@ final class MigrationExchange {
   /** Doubles after each failed call, until it exceeds the link's round trip. */
   private final Map<Integer, Duration> timeoutsByNeighbor = new HashMap<>();
 
-  /** For {@code runVersions}, see {@link MigrationStore#readRunVersions}. */
+  private final Map<Integer, Set<Long>> offeredOriginsByParent = new HashMap<>();
+
+  /** Only a child of format 4 or later sends {@code runningOrigins}, for {@link FirstRunProof}. */
   record Offer(
       int lastVersion,
       int lastId,
       @Nullable Migration migration,
-      Map<Integer, Integer> runVersions) {}
+      @Nullable Set<Long> runningOrigins) {}
 
-  record Reply(int lastVersion, Map<Integer, Integer> runVersions) {}
+  record Reply(int lastVersion) {}
 
   MigrationExchange(Replication replication, Rpc rpc, Runnable onArrival) {
     this.onArrival = onArrival;
@@ -72,34 +74,36 @@ final class MigrationExchange {
       }
       boolean hasFailed = call != null && call.isCompletedExceptionally();
       if (call != null && !hasFailed) {
-        MigrationStore.recordRunVersions(connection, call.join().runVersions());
         recordVersion(connection, neighborId, call.join().lastVersion(), lastVersion);
       }
       callsByNeighbor.remove(neighborId);
       Duration baseTimeout = timeoutsByNeighbor.getOrDefault(neighborId, MIN_CALL_TIMEOUT);
       if (!replication.getConnectedIds().contains(neighborId)) {
         timeoutsByNeighbor.remove(neighborId);
+        offeredOriginsByParent.remove(neighborId);
         continue;
       } else if (hasFailed) {
         baseTimeout = Comparators.min(baseTimeout.multipliedBy(2), MAX_CALL_TIMEOUT);
         timeoutsByNeighbor.put(neighborId, baseTimeout);
       }
       Integer version = versionsByNeighbor.get(neighborId);
-      if (version == null || version != lastVersion) {
+      Set<Long> origins =
+          neighborId == replication.getParentId()
+              ? MigrationStore.readRunningOrigins(connection)
+              : null;
+      boolean hasNewOrigins =
+          origins != null && !origins.equals(offeredOriginsByParent.put(neighborId, origins));
+      if (version == null || version != lastVersion || hasNewOrigins || hasFailed) {
         // After a failure the link is probed first, so that an outage queues no large messages.
         Migration next =
-            version == null || version > lastVersion || hasFailed
+            version == null || version >= lastVersion || hasFailed
                 ? null
                 : MigrationStore.readMigration(connection, version + 1);
         Duration timeout =
             baseTimeout.plusSeconds(
                 next == null ? 0 : next.change().script().length() / SLOWEST_CHARACTERS_PER_SECOND);
         Offer offer =
-            new Offer(
-                lastVersion,
-                MigrationStore.readId(connection, lastVersion),
-                next,
-                MigrationStore.readRunVersions(connection));
+            new Offer(lastVersion, MigrationStore.readId(connection, lastVersion), next, origins);
         callsByNeighbor.put(neighborId, rpc.callAsync(neighborId, ENDPOINT, offer, timeout));
       }
     }
@@ -114,22 +118,15 @@ final class MigrationExchange {
     if (offer.lastVersion() <= lastVersion) {
       checkSameHistory(connection, senderId, offer.lastVersion(), offer.lastId());
     }
-    MigrationStore.recordRunVersions(connection, offer.runVersions());
+    if (offer.runningOrigins() != null) {
+      MigrationStore.recordRunningOrigins(connection, senderId, offer.runningOrigins());
+    }
     Migration migration = offer.migration();
     if (migration != null && storeIfNext(connection, senderId, migration)) {
       lastVersion++;
     }
     recordVersion(connection, senderId, offer.lastVersion(), lastVersion);
-    return new Reply(lastVersion, MigrationStore.readRunVersions(connection));
-  }
-
-  /** Returns whether each connected neighbor has stated which migrations this office has run. */
-  synchronized boolean hasNeighborVersions() {
-    List<Integer> connectedIds =
-        replication.getNeighborIds().stream()
-            .filter(replication.getConnectedIds()::contains)
-            .toList();
-    return !versionsByNeighbor.isEmpty() && versionsByNeighbor.keySet().containsAll(connectedIds);
+    return new Reply(lastVersion);
   }
 
   /** Returns whether {@code migration} had the next version and was stored. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.config.OfficeDirectory;
@@ -13,6 +14,7 @@ import org.rowship.platform.database.ApplicationSettings;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.task.Deadline;
+import org.rowship.storage.catalog.Catalog;
 import org.rowship.storage.catalog.DdlGuard;
 import org.rowship.storage.catalog.IncompatibilityFinder;
 import org.rowship.storage.catalog.LocalState;
@@ -36,6 +38,13 @@ public final class MigrationIssuer {
 
   private final OfficeDirectory office;
   private final Options options;
+  private final Precondition precondition;
+
+  /** Runs under the lock that excludes other migrations, and throws to refuse the change. */
+  @FunctionalInterface
+  interface Precondition {
+    void check(Connection connection, SchemaChange change, Catalog catalog) throws SQLException;
+  }
 
   /** The checks that an administrator has waived, and whether to roll back. */
   public record Options(boolean isDryRun, boolean allowsConstraints, boolean assumesCurrent) {}
@@ -44,6 +53,11 @@ public final class MigrationIssuer {
   public record Report(int version, String description, boolean committed, List<String> warnings) {}
 
   public MigrationIssuer(OfficeDirectory office, Options options) {
+    this(office, options, TableDrain::checkCommand);
+  }
+
+  MigrationIssuer(OfficeDirectory office, Options options, Precondition precondition) {
+    this.precondition = precondition;
     this.office = office;
     this.options = options;
   }
@@ -89,7 +103,7 @@ public final class MigrationIssuer {
       throw new IllegalStateException(
           "this office has not finished the earlier migrations; see 'rowship schema list'");
     }
-    prepareRemoval(connection, change.findRemovedTables(connection, transaction.getCatalog()));
+    precondition.check(connection, change, transaction.getCatalog());
     int version = MigrationStore.readLastVersion(connection) + 1;
     int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
     // Dynamic SQL need not name its tables.
@@ -120,6 +134,9 @@ public final class MigrationIssuer {
             effect.steps(),
             effect.seen(),
             options.allowsConstraints() || !change.removedTables().isEmpty(),
+            change.addedTables().isEmpty()
+                ? Set.of()
+                : MigrationStore.readRunningOrigins(connection),
             AddedTables.readDigests(connection, change.addedTables()),
             NewPartitions.readPartitions(connection),
             effect.constraintEffects());
@@ -162,24 +179,6 @@ public final class MigrationIssuer {
         throw new IllegalStateException(
             "the agent has not reached %s since this database started, so a migration may be missing here; if the database was not restored from a backup, pass --assume-current"
                 .formatted(String.join(", ", names)));
-      }
-    }
-  }
-
-  /** Locks {@code tables}, and refuses to remove one that has an open conflict. */
-  private static void prepareRemoval(Connection connection, List<Table> tables)
-      throws SQLException {
-    for (Table table : tables) {
-      Sql.execute(connection, "LOCK TABLE " + table.name());
-      long conflictCount =
-          Sql.queryLong(
-              connection,
-              "SELECT count(*) FROM rowship.conflict_detail WHERE relation = ?::regclass AND state = 'open'",
-              table.name());
-      if (conflictCount > 0) {
-        throw new IllegalArgumentException(
-            "table %s has %d open conflicts; resolve them first with 'rowship conflict resolve'"
-                .formatted(table.name(), conflictCount));
       }
     }
   }

@@ -78,9 +78,6 @@ public final class MigrationRecovery {
         }
       }
       for (Migration migration : copies) {
-        if (!migration.change().addedTables().isEmpty() && !exchange.hasNeighborVersions()) {
-          return;
-        }
         exchange.storeIfNext(connection, headId, migration);
       }
       scannedPosition = entry.end();

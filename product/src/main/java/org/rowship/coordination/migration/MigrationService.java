@@ -49,7 +49,7 @@ public final class MigrationService {
   private final Replication replication;
   private final BooleanSupplier isMergeFinishing;
   private final LossProbe lossProbe;
-  private final PublicationCheck publicationCheck;
+  private final FirstRunProof firstRunProof;
   private final TaskGroup tasks;
 
   /** Whether the last attempt that got its locks failed for rows that a change can correct. */
@@ -73,9 +73,9 @@ public final class MigrationService {
       Replication replication,
       BooleanSupplier isMergeFinishing,
       LossProbe lossProbe,
-      PublicationCheck publicationCheck,
+      FirstRunProof firstRunProof,
       TaskGroup tasks) {
-    this.publicationCheck = publicationCheck;
+    this.firstRunProof = firstRunProof;
     this.lossProbe = lossProbe;
     this.isMergeFinishing = isMergeFinishing;
     this.database = database;
@@ -121,11 +121,11 @@ public final class MigrationService {
     if (migration.addsConstraints() || !migration.change().removedTables().isEmpty()) {
       awaitEarlierChanges(migration, name);
     }
+    firstRunProof.awaitProof(pool, migration);
     Retries retries = new Retries(name);
     Attempt attempt =
         (connection, transaction) ->
-            transaction.replayMigration(
-                migration, mustDeferConstraints(connection), publicationCheck);
+            transaction.replayMigration(migration, mustDeferConstraints(connection), firstRunProof);
     while (!retries.tryAttempt(attempt)) {
       retries.waitForRetry();
     }

@@ -3,9 +3,8 @@ package org.rowship.coordination.migration;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
@@ -73,25 +72,37 @@ public final class MigrationStore {
     clearFailure(connection);
   }
 
-  /** Returns the last migration that each office is known to have run, also before a restore. */
-  static Map<Integer, Integer> readRunVersions(Connection connection) throws SQLException {
-    Map<Integer, Integer> versionsByOfficeId = new HashMap<>();
-    Sql.forEachRow(
-        connection,
-        "SELECT office_id, max(version) FROM (TABLE rowship.migration_run UNION ALL SELECT _origin >> 48, version FROM rowship.schema_version) r GROUP BY 1",
-        row -> versionsByOfficeId.put(row.getInt(1), row.getInt(2)));
-    return versionsByOfficeId;
+  /** Returns the last known origins of this office and the offices behind it. */
+  static Set<Long> readRunningOrigins(Connection connection) throws SQLException {
+    return Set.copyOf(
+        Sql.queryLongs(
+            connection,
+            "SELECT rowship.get_origin() UNION SELECT unnest(origins) FROM rowship.descendant_origin JOIN rowship.office ON id = child_id AND parent_id = rowship.get_office_id()"));
   }
 
-  static void recordRunVersions(Connection connection, Map<Integer, Integer> versionsByOfficeId)
+  static void recordRunningOrigins(Connection connection, int childId, Set<Long> origins)
       throws SQLException {
-    for (Map.Entry<Integer, Integer> entry : versionsByOfficeId.entrySet()) {
-      Sql.update(
-          connection,
-          "INSERT INTO rowship.migration_run AS r VALUES (?, ?) ON CONFLICT (office_id) DO UPDATE SET version = excluded.version WHERE r.version < excluded.version",
-          entry.getKey(),
-          entry.getValue());
-    }
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.descendant_origin VALUES (?, ?) ON CONFLICT (child_id) DO UPDATE SET origins = excluded.origins",
+        childId,
+        origins.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  static void recordRemovalDelay(Connection connection, int version, String cause)
+      throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO rowship.removal_delay VALUES (true, ?, ?) ON CONFLICT (is_singleton) DO UPDATE SET version = excluded.version, cause = excluded.cause",
+        version,
+        cause);
+  }
+
+  /** Returns why the next migration has not run or, for a {@link TableDrain}, been issued. */
+  public static List<String> readDelays(Connection connection) throws SQLException {
+    return Sql.queryStrings(
+        connection,
+        "SELECT cause FROM rowship.migration_failure UNION ALL SELECT cause FROM rowship.removal_delay WHERE version = (SELECT max(version) FROM rowship.migration)");
   }
 
   static void clearFailure(Connection connection) throws SQLException {

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.rowship.coordination.adoption.DroppedValues;
+import org.rowship.coordination.adoption.PendingPublications;
 import org.rowship.coordination.adoption.RowStaging;
 import org.rowship.core.change.Change;
 import org.rowship.core.version.VersionVector;
@@ -37,6 +38,7 @@ import org.rowship.storage.catalog.Table;
 import org.rowship.storage.catalog.TableInstaller;
 import org.rowship.storage.catalog.TableReader;
 import org.rowship.storage.catalog.TableRemover;
+import org.rowship.storage.catalog.WriteRefusal;
 import org.rowship.storage.store.VisibleVersionVector;
 
 /** Makes one schema change at one office. The caller commits or closes the connection. */
@@ -86,8 +88,7 @@ final class MigrationTransaction {
    * Runs a migration that the head office has committed. With {@code defersConstraints}, rows that
    * violate its constraints stay, and those become {@link DeferredConstraints}.
    */
-  void replayMigration(
-      Migration migration, boolean defersConstraints, PublicationCheck publicationCheck)
+  void replayMigration(Migration migration, boolean defersConstraints, FirstRunProof firstRunProof)
       throws SQLException {
     DiscardedValues.saveUnseenValues(connection, migration, catalog, officeId);
     TableCopy.Attempt reproduction = currentCopies -> reproduceChange(migration, currentCopies);
@@ -100,11 +101,12 @@ final class MigrationTransaction {
       copies = TableCopy.runOnEmptiedDefaultPartitions(connection, catalog, reproduction);
     }
     for (Table table : addedTables) {
-      if (!LocalState.hasRows(connection)
-          || (AddedTables.hasRows(connection, table)
-              && publicationCheck.mayHavePublished(connection, migration))) {
-        // A first copy needs empty tables. After a restore, some rows may be new and others stale.
+      if (!LocalState.hasRows(connection)) {
+        // A first copy needs empty tables.
         RowStaging.moveRows(connection, table);
+      } else if (AddedTables.hasRows(connection, table)
+          && !firstRunProof.isFirstRun(connection, migration)) {
+        PendingPublications.deferRows(connection, table, migration.version());
       } else {
         TableInstaller.publishRows(connection, table.schemaVersion());
       }
@@ -204,7 +206,9 @@ final class MigrationTransaction {
       Table table = TableReader.findTable(connection, before.table().id());
       if (table == null) {
         throw new IllegalArgumentException(
-            "the migration drops " + before.table().name() + "; run 'rowship table remove' first");
+            "the migration drops "
+                + before.table().name()
+                + "; run 'rowship table remove' first, and 'rowship wait' if that had --allow-offline");
       }
       IndexFunctions.pinSearchPath(connection, table.name());
       TableDefinition after = TableDefinition.read(connection, table);
@@ -324,6 +328,12 @@ final class MigrationTransaction {
       FirstCopyGuard.removePolicies(connection, List.of(table));
       RowStaging.restoreRows(connection, catalog, table);
       TableRemover.removeTable(connection, table);
+    }
+    SchemaChange.Drain drain = change.drain();
+    if (drain != null) {
+      for (Table table : SchemaChange.findTables(connection, catalog, drain.tables())) {
+        WriteRefusal.setEnabled(connection, table.name(), !drain.isCanceled());
+      }
     }
     for (TableConfig config : change.addedTables()) {
       addedTables.add(TableInstaller.addTable(connection, config, migrationId));

@@ -18,14 +18,36 @@ import org.rowship.storage.catalog.TableInstaller;
  *
  * @param script SQL statements, or empty
  * @param role runs the script; null for the owner of the replicated tables
+ * @param removedTables their replication ends at once
  */
 public record SchemaChange(
     String description,
     String script,
     @Nullable String role,
     List<TableConfig> addedTables,
-    List<String> removedTables) {
+    List<String> removedTables,
+    @Nullable Drain drain) {
   public static final int MAX_SCRIPT_BYTES = 256 << 10;
+
+  /** Makes {@code tables} read-only until {@link TableDrain} removes them, or undoes that. */
+  public record Drain(List<String> tables, boolean isCanceled) {}
+
+  public static SchemaChange ofAddition(List<TableConfig> tables) {
+    List<String> names = tables.stream().map(TableConfig::name).toList();
+    return new SchemaChange(
+        "table add " + String.join(" ", names), "", null, tables, List.of(), null);
+  }
+
+  public static SchemaChange ofRemoval(List<String> names) {
+    return new SchemaChange(
+        "table remove " + String.join(" ", names), "", null, List.of(), names, null);
+  }
+
+  public static SchemaChange ofDrain(Drain drain) {
+    String prefix = drain.isCanceled() ? "cancel table remove " : "begin table remove ";
+    return new SchemaChange(
+        prefix + String.join(" ", drain.tables()), "", null, List.of(), List.of(), drain);
+  }
 
   /** Drops a byte order mark, and a BEGIN and COMMIT around the script, which is atomic anyway. */
   public static SchemaChange ofScript(String description, String text, @Nullable String role) {
@@ -37,12 +59,17 @@ public record SchemaChange(
     if (script.isBlank()) {
       throw new IllegalArgumentException(description + " has no statements");
     }
-    return new SchemaChange(description, script, role, List.of(), List.of());
+    return new SchemaChange(description, script, role, List.of(), List.of(), null);
   }
 
   List<Table> findRemovedTables(Connection connection, Catalog catalog) throws SQLException {
+    return findTables(connection, catalog, removedTables);
+  }
+
+  static List<Table> findTables(Connection connection, Catalog catalog, List<String> names)
+      throws SQLException {
     Set<Table> tables = new LinkedHashSet<>();
-    for (String configuredName : removedTables) {
+    for (String configuredName : names) {
       tables.add(catalog.getUserTable(TableInstaller.resolveName(connection, configuredName)));
     }
     return List.copyOf(tables);
@@ -63,6 +90,6 @@ public record SchemaChange(
       return this;
     }
     String prefix = "SET LOCAL " + name + " = " + Sql.quoteLiteral(value) + ";\n";
-    return new SchemaChange(description, prefix + script, role, addedTables, removedTables);
+    return new SchemaChange(description, prefix + script, role, addedTables, removedTables, drain);
   }
 }

@@ -103,6 +103,15 @@ public final class Convergence {
     return new Convergence(client).runProbes(timeout, onDelay);
   }
 
+  /** Like {@link #tryAwaitConvergence}, but awaits no migration after {@code version}. */
+  public static Result tryAwaitMigration(
+      AdminClient client, int version, Duration timeout, Consumer<Result> onDelay)
+      throws IOException, InterruptedException {
+    Convergence convergence = new Convergence(client);
+    convergence.requiredVersion = version;
+    return convergence.runProbes(timeout, onDelay);
+  }
+
   /** Also fails, without waiting for an operator, if an office has rows that are set aside. */
   public static Result tryAwaitDelivery(
       AdminClient client, Duration timeout, Consumer<Result> onDelay)

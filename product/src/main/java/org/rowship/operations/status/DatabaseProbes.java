@@ -96,7 +96,6 @@ public final class DatabaseProbes {
   }
 
   static List<String> findMigrationWaits(Connection connection) throws SQLException {
-    String cause = MigrationStore.readFailure(connection);
-    return cause == null ? List.of() : List.of(cause);
+    return MigrationStore.readDelays(connection);
   }
 }

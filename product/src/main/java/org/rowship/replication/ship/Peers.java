@@ -125,11 +125,6 @@ public final class Peers implements LinkAcceptor {
     return getPeer(peerId).firstVersionVector;
   }
 
-  /** Returns what the peer has logged by its last report, or null before its first hello. */
-  public @Nullable VersionVector getStatedVersionVector(int peerId) {
-    return getPeer(peerId).logged;
-  }
-
   /** Returns the neighbors whose first stated version vector is not yet applied here. */
   public List<Integer> getUnmergedNeighborIds() {
     return topology.get().getNeighborIds(officeId).stream()

@@ -22,6 +22,15 @@ public record MigrationProgress(int minApplied, int maxReceived) {
         row -> new MigrationProgress(row.getInt(1), row.getInt(2)));
   }
 
+  /** Also counts the migration that must follow while a table is being removed. */
+  public static MigrationProgress readWithRemoval(Connection connection) throws SQLException {
+    // It is read first, so that a removal which ends in between is not counted twice.
+    MigrationProgress progress = read(connection);
+    return WriteRefusal.readTableNames(connection).isEmpty()
+        ? progress
+        : progress.merge(new MigrationProgress(progress.minApplied, progress.minApplied + 1));
+  }
+
   public MigrationProgress merge(MigrationProgress other) {
     return new MigrationProgress(
         Math.min(minApplied, other.minApplied), Math.max(maxReceived, other.maxReceived));

@@ -7,7 +7,12 @@ import org.rowship.platform.config.TableConfig;
 import org.rowship.platform.database.Sql;
 
 /** The part of a row of {@code rowship.replicated_table} that is equal at all offices. */
-public record TableEntry(int tableId, TableConfig config, int migrationId, String restoreActions) {
+public record TableEntry(
+    int tableId,
+    TableConfig config,
+    int migrationId,
+    String restoreActions,
+    boolean isBeingRemoved) {
   public static List<TableConfig> filterUserTables(List<TableEntry> tables) {
     return tables.stream()
         .map(TableEntry::config)
@@ -16,6 +21,7 @@ public record TableEntry(int tableId, TableConfig config, int migrationId, Strin
   }
 
   public static List<TableEntry> readAll(Connection connection) throws SQLException {
+    List<String> removedNames = WriteRefusal.readTableNames(connection);
     return Sql.query(
         connection,
         "SELECT table_id, relation::text, token, token_condition, migration_id, restore_actions FROM rowship.replicated_table ORDER BY 2",
@@ -24,6 +30,7 @@ public record TableEntry(int tableId, TableConfig config, int migrationId, Strin
                 row.getInt(1),
                 new TableConfig(row.getString(2), row.getBoolean(3), row.getString(4)),
                 row.getInt(5),
-                row.getString(6)));
+                row.getString(6),
+                removedNames.contains(row.getString(2))));
   }
 }

@@ -111,7 +111,7 @@ public final class TableInstaller {
         name.equals("rowship.schema_version")
             ? Change.MIGRATION_TABLE_ID
             : SchemaVersion.computeId(name + " " + migrationId);
-    return installTable(connection, new TableEntry(tableId, config, 0, "{}"), seed);
+    return installTable(connection, new TableEntry(tableId, config, 0, "{}", false), seed);
   }
 
   /** Enables a table under given IDs. It has the stamp columns if another office's dump made it. */
@@ -135,6 +135,9 @@ public final class TableInstaller {
       new TombstoneTable(table.schemaVersion()).create(connection);
       CaptureTriggers.install(connection, table, seed.getOfficeId());
     }
+    if (entry.isBeingRemoved()) {
+      WriteRefusal.setEnabled(connection, name, true);
+    }
     CatalogReader.incrementVersion(connection);
     return table;
   }
@@ -144,7 +147,8 @@ public final class TableInstaller {
    * writers only of a table that is almost a page wide. The caller must roll back.
    */
   public static void checkRows(Connection connection, TableConfig config) throws SQLException {
-    TableEntry entry = new TableEntry(SchemaVersion.computeId(config.name()), config, 0, "{}");
+    TableEntry entry =
+        new TableEntry(SchemaVersion.computeId(config.name()), config, 0, "{}", false);
     String name = insertEntry(connection, entry);
     IndexFunctions.pinSearchPath(connection, name);
     Table table = TableReader.readTable(connection, entry.tableId());

@@ -1,0 +1,1 @@
+DROP TABLE IF EXISTS rowship.migration_run;
