@@ -110,7 +110,7 @@ $$;
 
 -- Returns whether a user's trigger sorts among the constraint checks that a restamp fires. See capture/restamp_triggers.sql.
 CREATE OR REPLACE FUNCTION rowship.has_reserved_name(g pg_trigger) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN NOT g.tgisinternal AND g.tgtype & 19 = 17 AND EXISTS (SELECT FROM unnest('{RI_ConstraintTrigger_c,Unique_ConstraintTrigger}'::text[]) prefix
+RETURN NOT g.tgisinternal AND g.tgtype & 3 = 1 AND g.tgtype & 20 <> 0 AND EXISTS (SELECT FROM unnest('{RI_ConstraintTrigger_c,Unique_ConstraintTrigger}'::text[]) prefix
   WHERE g.tgname > (prefix || '!rowship')::name AND g.tgname < (prefix || '~rowship')::name);
 
 -- Returns each reason why the table's changes cannot be captured or applied. fix is null if it takes a decision.

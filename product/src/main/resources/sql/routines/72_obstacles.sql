@@ -48,7 +48,9 @@ RETURNS TABLE (message text, fix text, relation regclass, column_name name) LANG
     FROM pg_attribute a JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = a.attrelid AND refobjsubid = a.attnum
       JOIN pg_attrdef d ON classid = 'pg_attrdef'::regclass AND d.oid = objid AND adnum <> a.attnum
       JOIN pg_attribute g ON g.attrelid = adrelid AND g.attnum = adnum
-    WHERE a.attrelid = relation AND a.attname = column_name LIMIT 1) b (blocker) ON true;
+    WHERE a.attrelid = relation AND a.attname = column_name LIMIT 1) b (blocker) ON true
+  UNION ALL
+  SELECT r.message, NULL, relation, r.column_name FROM unnest(tables) relation, rowship.find_unstable_references(relation) r;
 $$;
 
 CREATE OR REPLACE FUNCTION rowship.find_table_obstacles(tables regclass[]) RETURNS TABLE (message text, fix text)

@@ -17,13 +17,14 @@ class SetAsideIT {
   static final TestCluster cluster =
       new TestCluster(
               TestCluster.CHAIN,
-              "item: {}\nparcel: {}",
+              "item: {}\nparcel: {}\npallet: {}",
               """
       CREATE FUNCTION is_accepted(amount int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql
         AS 'BEGIN IF amount < 0 THEN RETURN rowship.get_office_id() = 3; END IF; RETURN true; END';
       CREATE DOMAIN amount AS int CHECK (public.is_accepted(VALUE));
       CREATE TABLE item (id int PRIMARY KEY, amount amount);
-      CREATE TABLE parcel (id int PRIMARY KEY, weight int)
+      CREATE TABLE parcel (id int PRIMARY KEY, weight int);
+      CREATE TABLE pallet (id int PRIMARY KEY, box_count int, note text)
       """)
           .withSeed("INSERT INTO item VALUES (1, 1); INSERT INTO parcel VALUES (1, 1)");
 
@@ -114,5 +115,31 @@ class SetAsideIT {
         "1");
     assertEverywhere(
         cluster, "SELECT convalidated FROM pg_constraint WHERE conname = 'positive_weight'", "t");
+  }
+
+  @Test
+  void setsAsideTheRowsOnWhichAMigrationFailsWithoutAConstraint() throws Exception {
+    cluster.cutLink("depot-1");
+    cluster.execute(
+        "depot-1",
+        """
+        INSERT INTO pallet VALUES (1, 0, 'a'), (2, 2, 'b'),
+          (3, 3, (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 400) n))""");
+    cluster
+        .applyMigration(
+            "ALTER TABLE pallet ADD share int GENERATED ALWAYS AS (10 / box_count) STORED; CREATE INDEX ON pallet (note)",
+            "--allow-constraints",
+            "--assume-current")
+        .assertSuccess();
+    cluster.healLink("depot-1");
+    waitUntilBlocked("fails and will be retried");
+    cluster.runCommand("conflict", "set-aside", "--office", "depot-1").assertSuccess();
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, "SELECT share FROM pallet", "5");
+    assertEverywhere(
+        cluster,
+        "SELECT row_key ->> 'id' FROM rowship.conflict WHERE table_name = 'pallet' AND state = 'open' ORDER BY 1",
+        "1",
+        "3");
   }
 }

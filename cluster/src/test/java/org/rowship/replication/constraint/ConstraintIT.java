@@ -13,6 +13,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.cluster.ProcessKind;
 import org.rowship.operations.convergence.Convergence;
 import org.rowship.operations.verify.Verifier;
@@ -190,18 +191,24 @@ class ConstraintIT {
     assertEverywhere(selectConflicts("stop", 40));
   }
 
-  @Test
-  void findsADeferrableDuplicateOfAnOpenTransaction() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"stop", "scan"})
+  void deferrableDuplicateWaitsForAnOpenTransaction(String table) throws Exception {
     try (Connection connection = cluster.connect("head")) {
       connection.setAutoCommit(false);
-      Sql.execute(connection, "INSERT INTO stop VALUES (51, 50)");
-      cluster.execute("depot-1", "INSERT INTO stop VALUES (52, 50)");
-      waitUntilChecked();
+      Sql.execute(connection, "INSERT INTO " + table + " (id, position) VALUES (551, 550)");
+      cluster.execute("depot-1", "INSERT INTO " + table + " (id, position) VALUES (552, 550)");
+      Waits.waitUntilAsserted(
+          () -> assertThat(cluster.runCommand("status").stdout()).contains("lock timeout"));
       connection.commit();
     }
-    Waits.waitUntilAsserted(
-        () -> assertEverywhere(selectConflicts("stop", 50), "unique_violation open 51 52"));
-    assertEverywhere(selectIds("stop", 50), "52");
+    assertThat(cluster.queryStrings("head", selectIds(table, 550))).hasSize(1);
+    waitUntilChecked();
+    assertEverywhere(selectConflicts(table, 550), "unique_violation open 551 552");
+    assertEverywhere(selectIds(table, 550), "552");
+    cluster.execute("head", "UPDATE " + table + " SET position = 551 WHERE id = 552");
+    waitUntilChecked();
+    cluster.execute("head", "DELETE FROM " + table + " WHERE id IN (551, 552)");
   }
 
   @Test

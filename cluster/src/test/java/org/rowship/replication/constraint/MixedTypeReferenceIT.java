@@ -1,13 +1,17 @@
 package org.rowship.replication.constraint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
 import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
 import static org.rowship.testing.ServerStatistics.readHeadCounter;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.operations.conflict.ConcurrentEdits;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
 
@@ -19,20 +23,18 @@ class MixedTypeReferenceIT {
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
-              ConcurrentEdits.OFFICES,
-              "carrier: {}\ntruck: {}\nslot: {}\nvisit: {}\ncustomer: {}\nshipment: {}\nyard: {}\ntrailer: {}\ntour: {}\nshift: {}",
-              """
+          ConcurrentEdits.OFFICES,
+          "carrier: {}\ntruck: {}\nslot: {}\ncustomer: {}\nshipment: {}\nyard: {}\ntrailer: {}\ntour: {}",
+          """
               CREATE TABLE carrier (id int PRIMARY KEY, code char(8) UNIQUE);
               CREATE TABLE truck (id int PRIMARY KEY, code text REFERENCES carrier (code));
               CREATE TABLE yard (code char(8) PRIMARY KEY); CREATE TABLE trailer (id int PRIMARY KEY, code text);
               CREATE TABLE slot (starts_at timestamptz PRIMARY KEY);
               CREATE TABLE visit (id int PRIMARY KEY, starts_at timestamp REFERENCES slot);
-              CREATE TABLE tour (id int PRIMARY KEY, starts_at timestamp);
-              CREATE TABLE shift (id int PRIMARY KEY, starts_at timestamp);
+              CREATE TABLE tour (id int PRIMARY KEY, starts_at timestamp, day date);
               CREATE TABLE customer (code varchar(8) PRIMARY KEY);
               CREATE TABLE shipment (id int PRIMARY KEY, code char(8) REFERENCES customer)
-              """)
-          .withPostgresSetting("timezone", "Europe/Berlin");
+              """);
 
   @Test
   void reportsOnlyThePaddedReferenceWhoseParentIsDeleted() throws Exception {
@@ -44,13 +46,23 @@ class MixedTypeReferenceIT {
     assertEverywhere(cluster, ORPHAN_IDS.formatted("truck"), "2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"starts_at", "day"})
+  void refusesAReferenceThatDependsOnTheTimeZone(String column) throws Exception {
+    String statement = "ALTER TABLE tour ADD FOREIGN KEY (" + column + ") REFERENCES slot";
+    assertThatThrownBy(() -> cluster.execute("head", statement))
+        .hasMessageContaining("depend on the time zone");
+    CommandResult result = cluster.applyMigration(statement, "--allow-constraints");
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.stderr()).contains("give both columns one type");
+  }
+
   @Test
-  void comparesTimestampsInUtcDespiteTheServersTimeZone() throws Exception {
-    cluster.execute(
-        "depot",
-        "SET timezone = 'UTC'; INSERT INTO slot VALUES ('2027-01-01 09:00'); INSERT INTO visit VALUES (1, '2027-01-01 09:00')");
-    cluster.waitUntilConverged();
-    assertEverywhere(cluster, ORPHAN_IDS.formatted("visit"));
+  void refusesToAddATableWithSuchAReference() throws Exception {
+    CommandResult result = cluster.runCommand("table", "add", "visit");
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.stdout() + result.stderr())
+        .contains("visit_starts_at_fkey", "give both columns one type");
   }
 
   @Test
@@ -62,31 +74,6 @@ class MixedTypeReferenceIT {
     cluster.execute("depot", "INSERT INTO trailer VALUES (2, 'gone    ')");
     setAsideViolations("ALTER TABLE trailer ADD FOREIGN KEY (code) REFERENCES yard");
     assertEverywhere(cluster, "SELECT id FROM trailer", "1");
-  }
-
-  @Test
-  void setsAsideOnlyTheTimestampWithoutAParentInTheMigrationsTimeZone() throws Exception {
-    cluster.execute(
-        "head",
-        "INSERT INTO slot VALUES ('2027-02-01 09:00+01'); INSERT INTO tour VALUES (1, '2027-02-01 09:00')");
-    cluster.waitUntilConverged();
-    cluster.cutLink("depot");
-    cluster.execute("depot", "INSERT INTO tour VALUES (2, '2027-02-01 08:00')");
-    setAsideViolations("ALTER TABLE tour ADD FOREIGN KEY (starts_at) REFERENCES slot");
-    assertEverywhere(cluster, "SELECT id FROM tour", "1");
-  }
-
-  @Test
-  void setsAsideOnlyTheTimestampWithoutAParentInTheZoneThatTheScriptSets() throws Exception {
-    cluster.execute(
-        "head",
-        "INSERT INTO slot VALUES ('2027-03-01 09:00+09'); INSERT INTO shift VALUES (1, '2027-03-01 09:00')");
-    cluster.waitUntilConverged();
-    cluster.cutLink("depot");
-    cluster.execute("depot", "INSERT INTO shift VALUES (2, '2027-03-01 01:00')");
-    setAsideViolations(
-        "SET LOCAL TIME ZONE 'Asia/Tokyo'; ALTER TABLE shift ADD FOREIGN KEY (starts_at) REFERENCES slot");
-    assertEverywhere(cluster, "SELECT id FROM shift", "1");
   }
 
   private static void setAsideViolations(String migration) throws Exception {

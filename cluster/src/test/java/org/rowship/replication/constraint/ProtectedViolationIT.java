@@ -8,6 +8,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rowship.operations.conflict.ConcurrentEdits;
 import org.rowship.platform.database.Sql;
 import org.rowship.testing.TestCluster;
@@ -35,6 +37,15 @@ class ProtectedViolationIT {
   private static String selectOpen(String columns, int id) {
     return "SELECT %s FROM rowship.conflict WHERE state = 'open' AND row_key = '{\"id\": %s}'"
         .formatted(columns, id);
+  }
+
+  private static void deletePayerAtHead(int id) throws SQLException {
+    cluster.execute(
+        "head",
+        """
+        ALTER TABLE account DROP CONSTRAINT account_payer_id_fkey; DELETE FROM customer WHERE id = %s;
+        ALTER TABLE account ADD FOREIGN KEY (payer_id) REFERENCES customer NOT VALID"""
+            .formatted(id));
   }
 
   /** Evicts {@code id}, whose token the depot holds, by the next ID. */
@@ -138,6 +149,40 @@ class ProtectedViolationIT {
     assertThat(cluster.queryString("depot", state)).isEqualTo("resolved");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptanceOfAnOrphanEndsWhenItLosesAnotherParent(boolean arrivesLate) throws Exception {
+    int id = arrivesLate ? 31 : 33;
+    cluster.execute("head", "INSERT INTO customer VALUES (%s), (%1$s + 1)".formatted(id));
+    editConcurrently(
+        cluster,
+        "DELETE FROM customer WHERE id = " + id,
+        "INSERT INTO account (id, is_protected, customer_id, payer_id) VALUES (%s, false, %1$s, %1$s + 1)"
+            .formatted(id));
+    String accept = selectOpen("rowship.resolve_conflict(conflict_id, 'winner')", id);
+    String state =
+        "SELECT state FROM rowship.conflict WHERE row_key = '{\"id\": %s}'".formatted(id);
+    if (arrivesLate) {
+      cluster.cutLink("depot");
+    }
+    cluster.execute("depot", accept);
+    if (!arrivesLate) {
+      cluster.waitUntilValue("head", state, "resolved");
+    }
+    deletePayerAtHead(id + 1);
+    cluster.waitUntilValue(
+        "head",
+        "SELECT cardinality(foreign_key_names) FROM rowship.violation WHERE row_key = '{\"id\": %s}'"
+            .formatted(id),
+        2);
+    cluster.healLink("depot");
+    cluster.waitUntilValue("depot", state, "open");
+    cluster.waitUntilConverged();
+    cluster.execute("depot", accept);
+    cluster.waitUntilConverged();
+    assertEverywhere(cluster, state, "resolved");
+  }
+
   @Test
   void invitationKeepsTheRank() throws Exception {
     evictProtectedRow(3);
@@ -186,8 +231,7 @@ class ProtectedViolationIT {
     cluster.execute("head", "INSERT INTO customer VALUES (1)");
     cluster.waitUntilConverged();
     assertThat(cluster.queryString("head", state)).isNull();
-    cluster.execute("head", "ALTER TABLE account DROP CONSTRAINT account_payer_id_fkey");
-    cluster.execute("head", "DELETE FROM customer WHERE id = 2");
+    deletePayerAtHead(2);
     cluster.waitUntilValue("depot", state, "open");
     cluster.execute("depot", selectOpen("rowship.resolve_conflict(conflict_id, 'winner')", 5));
   }

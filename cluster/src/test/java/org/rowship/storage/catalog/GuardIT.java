@@ -325,6 +325,8 @@ final class GuardIT {
             "read_free_space agent definer",
             "restore_publication agent definer",
             "lock_published_tables definer",
+            "mark_new_foreign_keys definer",
+            "mark_foreign_keys_not_valid",
             "exchange_files agent definer",
             "cancel_deadlocked_blockers agent definer",
             "cancel_stalled_waits agent definer",

@@ -96,7 +96,7 @@ final class MigrationTransaction {
     if (migration.change().script().isEmpty()) {
       reproduction.run(copies);
     } else if (defersConstraints) {
-      copies = TableCopy.runOnEmptiedTables(connection, catalog, "", reproduction);
+      copies = TableCopy.runOnEmptiedTables(connection, catalog, "", List.of(), reproduction);
     } else {
       copies = TableCopy.runOnEmptiedDefaultPartitions(connection, catalog, reproduction);
     }

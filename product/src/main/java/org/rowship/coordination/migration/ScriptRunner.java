@@ -72,13 +72,6 @@ final class ScriptRunner {
     }
   }
 
-  /** Sets the time zone in which this transaction's last script ended, until the commit. */
-  static void applyScriptTimeZone(Connection connection) throws SQLException {
-    Sql.execute(
-        connection,
-        "SELECT set_config('TimeZone', current_setting('rowship.script_time_zone'), true)");
-  }
-
   static void executeSql(Connection connection, String sql) throws SQLException {
     try {
       Sql.call(connection, "SELECT rowship.run_script(?)", sql);
@@ -115,9 +108,6 @@ final class ScriptRunner {
             + "; SET search_path = public; SET row_security = on; SET check_function_bodies = off");
     action.run();
     Sql.execute(connection, "SET CONSTRAINTS ALL IMMEDIATE; RESET ROLE");
-    Sql.execute(
-        connection,
-        "SELECT pg_catalog.set_config('rowship.script_time_zone', pg_catalog.current_setting('TimeZone'), true)");
     Database.applySettings(connection);
     Map<Integer, String> writtenTables = readWrittenTables(connection);
     writtenTables.keySet().removeAll(emptiedTableIds);

@@ -87,11 +87,17 @@ final class TableCopy {
   /**
    * Creates the deferred constraints and runs {@code attempt}. Each table whose rows make that fail
    * is emptied for the next attempt. {@code orderClause} numbers the rows of the alias {@code t}.
+   *
+   * @param suspectIds the tables to empty after a violation that names none, as a division by zero
    */
   static List<TableCopy> runOnEmptiedTables(
-      Connection connection, Catalog catalog, String orderClause, Attempt attempt)
+      Connection connection,
+      Catalog catalog,
+      String orderClause,
+      List<Integer> suspectIds,
+      Attempt attempt)
       throws SQLException {
-    return runOnEmptiedRelations(connection, catalog, orderClause, true, attempt);
+    return runOnEmptiedRelations(connection, catalog, orderClause, suspectIds, true, attempt);
   }
 
   /**
@@ -100,22 +106,20 @@ final class TableCopy {
    */
   static List<TableCopy> runOnEmptiedDefaultPartitions(
       Connection connection, Catalog catalog, Attempt attempt) throws SQLException {
-    return runOnEmptiedRelations(connection, catalog, "", false, attempt);
+    return runOnEmptiedRelations(connection, catalog, "", List.of(), false, attempt);
   }
 
   private static List<TableCopy> runOnEmptiedRelations(
       Connection connection,
       Catalog catalog,
       String orderClause,
+      List<Integer> suspectIds,
       boolean emptiesAnyTable,
       Attempt attempt)
       throws SQLException {
     Map<Integer, TableCopy> copies = new LinkedHashMap<>();
     Set<Source> emptiedSources = new HashSet<>();
-    List<Source> sources = new ArrayList<>();
-    for (int tableId : DeferredConstraints.readTableIds(connection)) {
-      sources.add(new Source(tableId, catalog.getTable(tableId).name()));
-    }
+    List<Source> sources = listSources(catalog, DeferredConstraints.readTableIds(connection));
     while (true) {
       for (Source source : sources) {
         TableCopy copy = copies.get(source.tableId());
@@ -135,12 +139,24 @@ final class TableCopy {
         connection.rollback(start);
         boolean emptiesPartition = !emptiesAnyTable && isPartitionViolation(e);
         sources = findViolatingSource(connection, e, emptiesPartition);
+        if (sources.isEmpty() && ViolatingRows.isViolation(e)) {
+          sources = listSources(catalog, suspectIds);
+        }
         if (emptiedSources.containsAll(sources)
             || !(emptiesAnyTable || emptiesPartition || !copies.isEmpty())) {
           throw e;
         }
       }
     }
+  }
+
+  private static List<Source> listSources(Catalog catalog, List<Integer> tableIds)
+      throws SQLException {
+    List<Source> sources = new ArrayList<>();
+    for (int tableId : tableIds) {
+      sources.add(new Source(tableId, catalog.getTable(tableId).name()));
+    }
+    return sources;
   }
 
   private void takeRows(String relationName) throws SQLException {

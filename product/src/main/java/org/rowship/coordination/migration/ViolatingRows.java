@@ -111,20 +111,24 @@ public final class ViolatingRows {
     return finder.readRows(filter);
   }
 
-  /** Returns whether the SQLSTATE has the class of integrity constraint violations. */
+  /** Returns whether a row's values can have caused {@code failure}. */
   static boolean isViolation(Exception failure) {
-    return SqlStates.hasState(failure, "23.*");
+    return SqlStates.hasState(failure, "23.*")
+        || SqlStates.isRowRejection(failure)
+        || SqlStates.isRaisedByApplication(failure);
   }
 
   private void findKeys(
       int officeId, LockBackoff backoff, @Nullable SchemaChange change, String orderClause)
       throws SQLException {
     Catalog catalog = new MigrationTransaction(connection, officeId, backoff).getCatalog();
+    Sql.execute(connection, "SET LOCAL rowship.keeps_validation = on");
     List<TableCopy> copies =
         TableCopy.runOnEmptiedTables(
             connection,
             catalog,
             orderClause,
+            change == null ? List.of() : AlteredTables.predictIds(connection, change.script()),
             currentCopies -> {
               if (change != null && !change.script().isEmpty()) {
                 ScriptRunner.runScript(connection, change, currentCopies);
@@ -132,10 +136,6 @@ public final class ViolatingRows {
             });
     for (TableCopy copy : copies) {
       copy.runWithoutTriggers(() -> insertValidRows(copy));
-    }
-    if (change != null && !change.script().isEmpty()) {
-      // The script validates a timestamp that references a timestamptz in its own time zone.
-      ScriptRunner.applyScriptTimeZone(connection);
     }
     // A removed orphan can be the parent of other rows.
     for (int keyCount = -1; keyCount < keysByTableId.size(); ) {

@@ -69,7 +69,7 @@ public abstract class ApplyDryRun implements LocalJob {
     rejections.clear();
     acceptedKeys.clear();
     Sql.execute(transaction.getConnection(), "SAVEPOINT dry_run; SET CONSTRAINTS ALL DEFERRED");
-    transaction.getChecks().expectCollision();
+    transaction.getChecks().beginDryRun();
     try {
       tryAllChanges(transaction);
     } catch (SQLException e) {

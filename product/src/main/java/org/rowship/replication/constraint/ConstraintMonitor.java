@@ -216,12 +216,7 @@ public final class ConstraintMonitor {
         if (table != null) {
           runGroup(connection, table, group, checkIds);
         }
-        if (table != null && table.hasDeferrableIndex() && !isRemoval) {
-          // A local transaction that wrote the duplicate first has not checked it, and may be open.
-          checks.repeatChecks(checkIds);
-        } else {
-          checks.deleteChecks(checkIds);
-        }
+        checks.deleteChecks(checkIds);
         commitIfCurrent(connection, definitions);
       }
     }
@@ -256,7 +251,7 @@ public final class ConstraintMonitor {
       DependencyVector dependencyVector)
       throws SQLException {
     if (table.hasDeferrableIndex()) {
-
+      // Writes of format 3 and of shadow tables have passed no check of PostgreSQL's.
       Evictor evictor = new Evictor(connection, table, dependencyVector);
       List<Change> duplicates = evictor.findDuplicates(keys);
       if (!duplicates.isEmpty()) {

@@ -16,6 +16,7 @@ import org.rowship.core.version.ChangeId;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
+import org.rowship.storage.catalog.ConstraintRechecks;
 import org.rowship.storage.catalog.InternalWrite;
 import org.rowship.storage.store.Arrival;
 import org.rowship.storage.store.RowStore;
@@ -127,6 +128,9 @@ final class Evictor implements CollisionRule.Rows<SQLException> {
     tombstones.deleteTombstones(changes);
     violations.deleteEntries(changes);
     violations.requeueMerges(changes);
+    if (table.hasDeferrableIndex()) {
+      ConstraintRechecks.enableForTransaction(connection);
+    }
     Function<Change, Arrival> arrivals = change -> new Arrival(0, 0);
     if (isUpdate) {
       InternalWrite.REMOVAL.runMarked(connection, () -> rows.appendRows(changes, arrivals));

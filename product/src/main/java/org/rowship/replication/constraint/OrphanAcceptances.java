@@ -1,14 +1,16 @@
 package org.rowship.replication.constraint;
 
-import java.nio.charset.StandardCharsets;
+import com.google.common.collect.Maps;
+import com.google.common.collect.ObjectArrays;
+import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
-import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.constraint.Evictor.Version;
 import org.rowship.replication.constraint.TableConstraints.ForeignKey;
@@ -18,26 +20,38 @@ import org.rowship.storage.store.RowStore;
 /**
  * The head office's maintenance of the resolutions of one table's orphans. An orphan's ID follows
  * from its change ID. So an acceptance is passed on to the entry that a token transfer has made,
- * and ends for a row whose parents are back, which may lose one again.
+ * and ends for a row that loses another parent, or whose parents are back and may go again.
  */
 final class OrphanAcceptances {
-  private static final String FOREIGN_KEY_NAMES =
-      "ARRAY(SELECT jsonb_array_elements_text(convert_from(u.names, 'UTF8')::jsonb))";
-
-  /** A row is no orphan without its foreign key either, as after the restore of a dump. */
-  private static final String FIND_REPAIRED =
+  /** Selects the acceptances {@code r} of the entries {@code v} of the rows {@code u}. */
+  private static final String FIND_ACCEPTANCES =
       """
       SELECT r.conflict_id FROM %s, LATERAL (SELECT * FROM rowship.violation v
           WHERE (v.table_id, v.cause, v.key, v.origin, v.counter) = (u.table_id, 'orphan', u.key, u.origin, u.counter) OFFSET 0) v,
-        LATERAL (SELECT * FROM rowship.resolution r WHERE r.conflict_id = v.conflict_id OFFSET 0) r
-      WHERE v.foreign_key_names <@ %s
+        LATERAL (SELECT * FROM rowship.resolution r WHERE r.conflict_id = v.conflict_id OFFSET 0) r,
+        LATERAL (SELECT %s, ?::text[]) n (violated_names, existing_names)
+      WHERE %s
       """;
+
+  /** A row is no orphan without its foreign key either, as after the restore of a dump. */
+  private static final String IS_REPAIRED = "v.foreign_key_names <@ existing_names";
+
+  /**
+   * An acceptance covers the foreign keys that were violated at its office, for as long as they
+   * stay violated. One of them that no longer exists may have been renamed, so it covers any other.
+   */
+  private static final String IS_EXCEEDED =
+      """
+      EXISTS (SELECT FROM (SELECT v.foreign_key_names UNION ALL SELECT rowship.get_accepted_keys(r)) a (accepted_names)
+        WHERE (SELECT count(*) FROM unnest(violated_names) name WHERE name <> ALL (accepted_names))
+          > (SELECT count(*) FROM unnest(accepted_names) name WHERE name <> ALL (existing_names)))""";
 
   /** Selects the open entry that token transfers have made of the entry {@code t}. */
   private static final String MOVED_ENTRY =
       """
       SELECT n.conflict_id FROM rowship.violation n WHERE (n.table_id, n.cause, n.key) = (t.table_id, t.cause, t.key)
-        AND n.is_head AND n.edited_at = t.edited_at AND n.token_epoch > t.token_epoch OFFSET 0""";
+        AND n.is_head AND n.edited_at = t.edited_at AND n.token_epoch > t.token_epoch
+        AND (cardinality(n.foreign_key_names) <= cardinality(t.foreign_key_names)) IS NOT FALSE OFFSET 0""";
 
   private static final String IS_CLOSED = "t.table_id = ? AND t.cause = 'orphan' AND NOT t.is_head";
 
@@ -68,19 +82,15 @@ final class OrphanAcceptances {
         : null;
   }
 
-  void recordForeignKeys(List<Change> orphans) throws SQLException {
-    if (!orphans.isEmpty()) {
-      violations.updateEntries(
-          withForeignKeyNames(orphans),
-          "foreign_key_names = " + FOREIGN_KEY_NAMES,
-          "t.foreign_key_names IS DISTINCT FROM " + FOREIGN_KEY_NAMES);
-    }
+  /** Ends the acceptances of rows that have lost another parent. It needs the earlier names. */
+  void endExceededAcceptances(Map<Change, List<String>> orphans) throws SQLException {
+    endAcceptances(orphans, IS_EXCEEDED);
   }
 
   /** Hides the entries of {@code cleared}, until {@link #passOnAcceptances} deletes them. */
   void closeEntries(List<Change> cleared) throws SQLException {
     if (!cleared.isEmpty()) {
-      endAcceptances(cleared);
+      endRepairedAcceptances(cleared);
       violations.updateEntries(
           new ChangeRelation(cleared), "is_head = false, is_reported = false", "true");
     }
@@ -102,23 +112,30 @@ final class OrphanAcceptances {
     }
   }
 
-  private void endAcceptances(List<Change> cleared) throws SQLException {
+  private void endRepairedAcceptances(List<Change> cleared) throws SQLException {
     Set<Version> stored =
         new RowStore(connection, table.schemaVersion())
             .readStamps(cleared, false).stream().map(Version::new).collect(Collectors.toSet());
+    endAcceptances(
+        Maps.toMap(
+            cleared.stream().filter(row -> stored.contains(new Version(row))).toList(),
+            row -> List.of()),
+        IS_REPAIRED);
+  }
+
+  private void endAcceptances(Map<Change, List<String>> violatedNames, String condition)
+      throws SQLException {
     ChangeRelation relation =
-        withForeignKeyNames(
-                cleared.stream().filter(row -> stored.contains(new Version(row))).toList())
-            .withRowKey()
-            .withId();
+        ViolationStore.withForeignKeyNames(violatedNames).withRowKey().withId();
+    Object existingNames =
+        table.foreignKeys().stream().map(ForeignKey::name).toArray(String[]::new);
     long[] conflictIds =
-        Sql.queryLongs(
+        Longs.toArray(
+            Sql.queryLongs(
                 connection,
-                FIND_REPAIRED.formatted(relation.toSql(), FOREIGN_KEY_NAMES),
-                relation.getParameters())
-            .stream()
-            .mapToLong(Long::longValue)
-            .toArray();
+                FIND_ACCEPTANCES.formatted(
+                    relation.toSql(), ViolationStore.FOREIGN_KEY_NAMES, condition),
+                ObjectArrays.concat(relation.getParameters(), existingNames)));
     if (conflictIds.length > 0) {
       executeReplicated(
           """
@@ -127,13 +144,6 @@ final class OrphanAcceptances {
           conflictIds,
           conflictIds);
     }
-  }
-
-  private ChangeRelation withForeignKeyNames(List<Change> rows) {
-    byte[] names =
-        Json.encodeText(table.foreignKeys().stream().map(ForeignKey::name).sorted().toList())
-            .getBytes(StandardCharsets.UTF_8);
-    return new ChangeRelation(rows).withBytes("names", row -> names);
   }
 
   /** The replica role would keep the writes from the other offices. */

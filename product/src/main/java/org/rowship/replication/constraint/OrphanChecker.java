@@ -3,9 +3,12 @@ package org.rowship.replication.constraint;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
@@ -33,9 +36,10 @@ final class OrphanChecker {
   /**
    * Rows without their values.
    *
+   * @param orphans each with the names of the foreign keys that it violates
    * @param undecided rows whose parent an open transaction is removing
    */
-  private record Result(List<Change> orphans, List<Change> undecided) {}
+  private record Result(Map<Change, List<String>> orphans, List<Change> undecided) {}
 
   OrphanChecker(Connection connection, TableConstraints table, int officeId) {
     this.connection = connection;
@@ -51,7 +55,7 @@ final class OrphanChecker {
     if (!result.undecided().isEmpty()) {
       checks.addRows(result.undecided(), dependencyVector);
     }
-    logOrphans(result.orphans());
+    logOrphans(List.copyOf(result.orphans().keySet()));
   }
 
   /**
@@ -97,7 +101,8 @@ final class OrphanChecker {
       List<Entry> page, VersionVector applied, @Nullable OrphanAcceptances acceptances)
       throws SQLException {
     Result result = findOrphans(page.stream().map(Entry::change).toList());
-    Set<Version> orphans = result.orphans().stream().map(Version::new).collect(Collectors.toSet());
+    Set<Version> orphans =
+        result.orphans().keySet().stream().map(Version::new).collect(Collectors.toSet());
     Set<RowKey> undecided =
         result.undecided().stream().map(Change::key).collect(Collectors.toSet());
     Set<Version> logged =
@@ -116,13 +121,16 @@ final class OrphanChecker {
     violations.markReported(certain);
     // A local edit of an orphan's other columns is not queued, and leaves it an orphan.
     logOrphans(
-        result.orphans().stream().filter(row -> !logged.contains(new Version(row))).toList());
+        result.orphans().keySet().stream()
+            .filter(row -> !logged.contains(new Version(row)))
+            .toList());
     if (acceptances == null) {
       violations.deleteEntries(cleared);
     } else {
-      acceptances.recordForeignKeys(result.orphans());
+      acceptances.endExceededAcceptances(result.orphans());
       acceptances.closeEntries(cleared);
     }
+    violations.updateForeignKeys(result.orphans());
   }
 
   /**
@@ -130,31 +138,44 @@ final class OrphanChecker {
    * Such a parent has an xmax and cannot be locked. The lock is tried only for rows with an xmax.
    */
   private Result findOrphans(List<Change> keys) throws SQLException {
-    Result result = new Result(new ArrayList<>(), new ArrayList<>());
+    Result result = new Result(new HashMap<>(), new ArrayList<>());
     if (table.foreignKeys().isEmpty()) {
       return result;
     }
     ChangeRelation relation = ChangeRelation.ofKeys(table.schemaVersion(), keys);
     Sql.forEachRow(
         connection,
-        "SELECT %s, %s FROM %s, %s, LATERAL (SELECT *, tableoid FROM %s t WHERE %s OFFSET 0) t WHERE %s"
+        "SELECT %s, ARRAY[%s] FROM %s, %s, LATERAL (SELECT *, tableoid FROM %s t WHERE %s OFFSET 0) t WHERE %s"
             .formatted(
                 StoredChanges.getRowStampRecord(table.schemaVersion()),
-                matchAnyKey(false),
+                String.join(", ", listViolationConditions(false)),
                 relation.toSql(),
                 table.selectKey(),
                 table.schemaVersion().tableName(),
                 table.probeKey(),
-                matchAnyKey(true)),
-        row ->
-            (row.getBoolean(2) ? result.orphans() : result.undecided())
-                .add(StoredChanges.readChange(row)),
+                String.join(" OR ", listViolationConditions(true))),
+        row -> {
+          Boolean[] areViolated = (Boolean[]) row.getArray(2).getArray();
+          List<String> names =
+              IntStream.range(0, areViolated.length)
+                  .filter(index -> Boolean.TRUE.equals(areViolated[index]))
+                  .mapToObj(index -> table.foreignKeys().get(index).name())
+                  .toList();
+          if (names.isEmpty()) {
+            result.undecided().add(StoredChanges.readChange(row));
+          } else {
+            result.orphans().put(StoredChanges.readChange(row), names);
+          }
+        },
         relation.getParameters());
     return result;
   }
 
-  /** Returns the condition that a parent is missing or, with {@code locksParent}, being removed. */
-  private String matchAnyKey(boolean locksParent) {
+  /**
+   * Returns, for each foreign key, the condition that its parent is missing or, with {@code
+   * locksParent}, being removed.
+   */
+  private List<String> listViolationConditions(boolean locksParent) {
     List<String> alternatives = new ArrayList<>();
     for (ForeignKey key : table.foreignKeys()) {
       String columns = key.joinChildColumns("t.%s", ", ");
@@ -170,7 +191,7 @@ final class OrphanChecker {
           "(%s AND num_nulls(%s) = 0 AND NOT %s)"
               .formatted(key.childCondition(), columns, hasParent));
     }
-    return String.join(" OR ", alternatives);
+    return alternatives;
   }
 
   /** Returns the condition that the rows of the FROM clause {@code parents} satisfy {@code key}. */

@@ -138,10 +138,7 @@ final class PendingChecks {
     return Sql.queryLong(connection, "SELECT max(check_id) FROM rowship.pending_check");
   }
 
-  /**
-   * Returns the first checks of one type up to {@code lastId}, as many as fit in memory. A
-   * transaction ID in the future comes from another server's dump.
-   */
+  /** Returns the first checks of one type up to {@code lastId}, as many as fit in memory. */
   List<Check> readPage(boolean isRemoval, long lastId) throws SQLException {
     return Sql.query(
         connection,
@@ -149,9 +146,7 @@ final class PendingChecks {
         SELECT check_id, table_id, foreign_key, frontier FROM (
           SELECT *, sum(item_count) OVER (ORDER BY check_id) - item_count AS preceding_count FROM (
             SELECT check_id, table_id, foreign_key, frontier, item_count FROM rowship.pending_check
-            WHERE check_id <= ? AND (foreign_key IS NOT NULL) = ?
-              AND (repeat_after IS NULL OR repeat_after < pg_snapshot_xmin(pg_current_snapshot())
-              OR repeat_after >= pg_snapshot_xmax(pg_current_snapshot())) ORDER BY check_id LIMIT ?) page) counted
+            WHERE check_id <= ? AND (foreign_key IS NOT NULL) = ? ORDER BY check_id LIMIT ?) page) counted
         WHERE preceding_count < ?
         """,
         row ->
@@ -230,18 +225,6 @@ final class PendingChecks {
             row -> DependencyVectorCodec.decode(row.getBytes(1)))
         .stream()
         .reduce(DependencyVector.EMPTY, DependencyVector::union);
-  }
-
-  /** Deletes the checks that have run twice, and repeats the others after the open transactions. */
-  void repeatChecks(long[] checkIds) throws SQLException {
-    Sql.update(
-        connection,
-        "DELETE FROM rowship.pending_check WHERE check_id = ANY (?) AND repeat_after IS NOT NULL",
-        (Object) checkIds);
-    Sql.update(
-        connection,
-        "UPDATE rowship.pending_check SET repeat_after = pg_current_xact_id() WHERE check_id = ANY (?)",
-        (Object) checkIds);
   }
 
   void deleteChecks(long[] checkIds) throws SQLException {

@@ -26,6 +26,7 @@ import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.ConstraintRechecks;
 
 /**
  * Keeps the constraints that span rows in one apply transaction, which runs in the replica role.
@@ -55,6 +56,7 @@ public final class TransactionChecks {
 
   private boolean expectsCollision;
   private boolean hasCollided;
+  private boolean isDryRun;
   private int savepointCount;
 
   /** Applies a part of a list of changes or rows. */
@@ -86,6 +88,12 @@ public final class TransactionChecks {
   /** Makes a job that is not retried resolve its collisions in its first attempt. */
   public void expectCollision() {
     expectsCollision = true;
+  }
+
+  /** Prepares for writes that are rolled back, in which no collision may count as a rejection. */
+  public void beginDryRun() {
+    expectCollision();
+    isDryRun = true;
   }
 
   public boolean hasConstraints() {
@@ -189,6 +197,11 @@ public final class TransactionChecks {
       List<Change> rows = group.stream().filter(change -> !change.isDelete()).toList();
       if (!rows.isEmpty() && table.hasDeferrableIndex()) {
         deferredChecks.put(checks.addRows(rows, dependencyVector), table);
+        if (!isDryRun) {
+          // PostgreSQL's checks must follow the evictions of finishChecks.
+          Sql.execute(connection, "SET CONSTRAINTS ALL DEFERRED");
+          ConstraintRechecks.enableForTransaction(connection);
+        }
       } else if (!rows.isEmpty() && !table.foreignKeys().isEmpty()) {
         checks.addRows(rows, dependencyVector);
       }

@@ -12,6 +12,7 @@ import org.rowship.core.change.Change;
 import org.rowship.core.codec.DependencyVectorCodec;
 import org.rowship.core.version.DependencyVector;
 import org.rowship.core.version.VersionVector;
+import org.rowship.platform.config.Json;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.WireType;
@@ -25,6 +26,11 @@ import org.rowship.storage.store.StoredChanges;
 final class ViolationStore {
   static final String EVICTION = "eviction";
   static final String ORPHAN = "orphan";
+
+  /** The names that {@link #withForeignKeyNames} adds to the relation {@code u}. */
+  static final String FOREIGN_KEY_NAMES =
+      "ARRAY(SELECT jsonb_array_elements_text(convert_from(u.names, 'UTF8')::jsonb))";
+
   private static final int PAGE_SIZE = 1000;
   private static final int PAGE_BYTES = 2 << 20;
 
@@ -237,6 +243,25 @@ final class ViolationStore {
         relation,
         "colliders = " + json + ", is_exclusion = u.is_exclusion = 1, return_error = NULL",
         "t.colliders <> " + json);
+  }
+
+  /** Stores which foreign keys each orphan violates. */
+  void updateForeignKeys(Map<Change, List<String>> orphans) throws SQLException {
+    if (!orphans.isEmpty()) {
+      updateEntries(
+          withForeignKeyNames(orphans),
+          "foreign_key_names = " + FOREIGN_KEY_NAMES,
+          "t.foreign_key_names IS DISTINCT FROM " + FOREIGN_KEY_NAMES);
+    }
+  }
+
+  static ChangeRelation withForeignKeyNames(Map<Change, List<String>> orphans) {
+    return new ChangeRelation(List.copyOf(orphans.keySet()))
+        .withBytes(
+            "names",
+            row ->
+                Json.encodeText(Objects.requireNonNull(orphans.get(row)).stream().sorted().toList())
+                    .getBytes(StandardCharsets.UTF_8));
   }
 
   private static Colliders getColliders(Map<Change, Colliders> colliders, Change change) {

@@ -55,12 +55,6 @@ public final class CaptureTriggers {
         FOR EACH ROW WHEN (rowship.is_row_trigger_due()) EXECUTE FUNCTION rowship.capture_row_%2$s();
       """;
 
-  /**
-   * PostgreSQL's triggers that check foreign keys, and deferrable unique or exclusion constraints.
-   */
-  private static final List<String> CONSTRAINT_TRIGGER_PREFIXES =
-      List.of("RI_ConstraintTrigger_c", "Unique_ConstraintTrigger");
-
   private static final String SAVE_LASTVAL = Sql.readScript("capture/save_lastval.sql");
 
   private CaptureTriggers() {}
@@ -119,10 +113,7 @@ public final class CaptureTriggers {
             String.join(", ", StampColumns.NAMES),
             table.token() ? " OR DELETE" : ""));
     members.forEach(member -> script.append(STATEMENT_TRIGGERS.formatted(member, table.id())));
-    for (String prefix : CONSTRAINT_TRIGGER_PREFIXES) {
-      variables.put("prefix", prefix);
-      script.append(SqlTemplate.render("capture/restamp_triggers.sql", variables));
-    }
+    script.append(ConstraintRechecks.formatTriggers(connection, table));
     Sql.execute(connection, script.toString());
     DdlGuard.installStatementTriggers(connection, table.name());
     InternalWrite.setTriggerConditions(connection, table.name(), true);

@@ -39,6 +39,7 @@ public final class TableRemover {
         connection,
         StampColumns.NAMES.stream()
             .collect(Collectors.joining(", DROP ", "ALTER TABLE " + table.name() + " DROP ", "")));
+    Sql.call(connection, "SELECT rowship.validate_foreign_keys(?::regclass)", table.name());
     SchemaVersionHistory.recordRemoval(connection, table.schemaVersion());
   }
 }
