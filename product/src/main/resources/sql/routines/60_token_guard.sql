@@ -145,6 +145,8 @@ CREATE OR REPLACE FUNCTION rowship.describe_token_suspension() RETURNS text LANG
 BEGIN
   IF rowship.is_retired() THEN
     RETURN format('%s is retired, and its tokens have returned to the head office', rowship.get_office_name(${office_id}));
+  ELSIF EXISTS (TABLE rowship.halt) THEN
+    RETURN format('the tokens of %s are suspended, because its replication is halted', rowship.get_office_name(${office_id}));
   END IF;
   RETURN format('the tokens of %s are suspended since its database started, until it has caught up with %s',
     rowship.get_office_name(${office_id}),

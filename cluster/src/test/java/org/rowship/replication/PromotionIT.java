@@ -12,6 +12,7 @@ import org.rowship.cluster.postgres.PostgresServer;
 import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.TaskGroup;
+import org.rowship.testing.CommandResult;
 import org.rowship.testing.Standby;
 import org.rowship.testing.TestCluster;
 import org.rowship.testing.Waits;
@@ -24,6 +25,7 @@ class PromotionIT {
   void waitIncludesTheEditsOfThePromotedStandby() throws Exception {
     try (TestCluster cluster = startCluster();
         Standby standby = Standby.start(cluster, HUB)) {
+      assertWaitFailsWithoutANewConnection(cluster);
       promoteStandby(cluster, standby);
       cluster.runCommand("wait", "--timeout", "2m").assertSuccess();
       assertThat(cluster.queryStrings("head", "TABLE item")).containsExactly("1");
@@ -31,11 +33,21 @@ class PromotionIT {
   }
 
   @Test
-  void idleAgentMovesToThePromotedStandby() throws Exception {
+  void idleAgentMovesToThePromotedStandbyAndHaltsAtTheOldPrimary() throws Exception {
     try (TestCluster cluster = startCluster();
         Standby standby = Standby.start(cluster, HUB)) {
       promoteStandby(cluster, standby);
       cluster.waitUntilValue("head", "SELECT count(*) FROM item", 1);
+
+      // An agent can also leave the old primary without writing the halt there.
+      cluster.executeAsAdmin(HUB, "DELETE FROM rowship.halt");
+      cluster.kill(HUB, ProcessKind.AGENT);
+      standby.server().process().kill();
+      cluster.runCommand("run", "--office", HUB).assertFailure("former primary");
+      assertThat(cluster.queryString(HUB, "SELECT rowship.are_tokens_resumed()")).isEqualTo("f");
+      cluster.runCommand("office", "recover", "--office", HUB).assertSuccess();
+      cluster.start(HUB, ProcessKind.AGENT);
+      cluster.waitUntilConverged();
     }
   }
 
@@ -49,20 +61,39 @@ class PromotionIT {
       Database newPrimary = new Database(standby.server().getApplicationUrl());
       try (Connection oldClaim = oldPrimary.connect();
           Connection newClaim = newPrimary.connect()) {
-        assertThat(newPrimary.bindTo(oldClaim).leadsToOtherPrimary(tasks)).isTrue();
-        assertThat(newPrimary.bindTo(newClaim).leadsToOtherPrimary(tasks)).isFalse();
-        assertThat(oldPrimary.bindTo(newClaim).leadsToOtherPrimary(tasks))
+        assertThat(newPrimary.bindTo(oldClaim).checkUrlTarget(tasks).isPromoted()).isTrue();
+        assertThat(newPrimary.bindTo(newClaim).checkUrlTarget(tasks))
+            .isEqualTo(new Database.UrlTarget(false, null));
+        assertThat(oldPrimary.bindTo(newClaim).checkUrlTarget(tasks).fault())
+            .contains("another server");
+        assertThat(oldPrimary.bindTo(newClaim).checkUrlTarget(tasks).isPromoted())
             .as("the agent returns to the old primary")
             .isFalse();
 
         try (Connection admin = new Database(standby.server().getAdminUrl()).connect()) {
           Sql.execute(admin, "REVOKE EXECUTE ON FUNCTION pg_walfile_name FROM PUBLIC");
         }
-        assertThat(newPrimary.bindTo(oldClaim).leadsToOtherPrimary(tasks)).isFalse();
-        assertThat(oldPrimary.bindTo(newClaim).leadsToOtherPrimary(tasks)).isFalse();
+        assertThat(newPrimary.bindTo(oldClaim).checkUrlTarget(tasks).isPromoted()).isFalse();
+        assertThat(oldPrimary.bindTo(newClaim).checkUrlTarget(tasks).isPromoted()).isFalse();
         newPrimary.bindTo(newClaim).connect().close();
       }
     }
+  }
+
+  /** A refusal does not show whether the agent's server or a new primary has sent it. */
+  private static void assertWaitFailsWithoutANewConnection(TestCluster cluster) throws Exception {
+    String role =
+        cluster.queryString(
+            HUB,
+            "SELECT relowner::regrole FROM pg_class WHERE oid = 'rowship.local_state'::regclass");
+    cluster.executeAsAdmin(HUB, "ALTER ROLE " + role + " CONNECTION LIMIT 0");
+    Waits.waitUntilAsserted(
+        () -> {
+          CommandResult result = cluster.runCommand("wait", "--timeout", "2s");
+          assertThat(result.stdout() + result.stderr()).contains("may write to another server");
+          assertThat(result.exitCode()).isEqualTo(1);
+        });
+    cluster.executeAsAdmin(HUB, "ALTER ROLE " + role + " CONNECTION LIMIT -1");
   }
 
   private static TestCluster startCluster() throws Exception {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.rowship.cluster.PortRange;
@@ -17,10 +20,16 @@ import org.rowship.testing.Waits;
 
 /** An agent is started on a restored dump of a depot, with a copy of the depot's directory. */
 @Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RestoredCopyIT {
   private static final String DEPOT = "depot";
   private static final String HALT_KIND = "SELECT max(kind) FROM rowship.halt";
   private static final String IDS = "SELECT string_agg(id::text, ',' ORDER BY id) FROM item";
+
+  /**
+   * Makes a copy pass the check of its location, as one with the office's host name and paths does.
+   */
+  private static final String DELETE_LOCATION = "UPDATE rowship.copy_priority SET location = NULL";
 
   @RegisterExtension
   static final TestCluster cluster =
@@ -30,14 +39,17 @@ class RestoredCopyIT {
           "CREATE TABLE item (id int PRIMARY KEY)");
 
   @Test
+  @Order(2)
   void copyYieldsToTheOfficeUntilItIsRecovered() throws Exception {
     cluster.execute(DEPOT, "INSERT INTO item VALUES (1)");
     cluster.waitUntilConverged();
+    assertCopyHaltsWhileTheOfficeIsOffline();
     assertCopyYieldsToReturningOffice();
     try (TestDatabase copy = new TestDatabase(cluster, DEPOT, "staging").create()) {
       restoreDepot(copy);
       copy.execute("INSERT INTO item VALUES (2)");
       String earlierLog = cluster.readAgentLog(DEPOT);
+      copy.executeAsAdmin(DELETE_LOCATION);
       copy.runCommand("run").assertFailure("another copy of this office's database is running");
       cluster.execute(DEPOT, "INSERT INTO item VALUES (3)");
       cluster.waitUntilValue("head", IDS, "1,3");
@@ -58,10 +70,44 @@ class RestoredCopyIT {
     }
   }
 
+  @Test
+  @Order(1)
+  void recoverSetsThePasswordThatARestoredDatabaseRefuses() throws Exception {
+    cluster.kill("head", ProcessKind.BOTH);
+    cluster.start("head", ProcessKind.DATABASE);
+    String role =
+        cluster.queryString(
+            "head",
+            "SELECT relowner::regrole FROM pg_class WHERE oid = 'rowship.local_state'::regclass");
+    cluster.executeAsAdmin("head", "ALTER ROLE " + role + " PASSWORD 'before the rebuild'");
+    cluster.start("head", ProcessKind.AGENT);
+    Waits.waitUntilAsserted(
+        () -> assertThat(cluster.readAgentLog("head")).contains("run 'rowship office recover'"));
+    cluster.runCommand("office", "recover", "--dry-run").assertSuccess();
+    cluster.runCommand("office", "recover").assertSuccess();
+    cluster.waitUntilValue(
+        "head", "SELECT started_origin = rowship.get_origin() FROM rowship.local_state", "t");
+  }
+
+  private static void assertCopyHaltsWhileTheOfficeIsOffline() throws Exception {
+    try (TestDatabase copy = new TestDatabase(cluster, DEPOT, "unconfirmed").create()) {
+      restoreDepot(copy);
+      cluster.kill(DEPOT, ProcessKind.AGENT);
+      copy.execute("DELETE FROM item");
+      copy.runCommand("office", "recover", "--dry-run").assertSuccess();
+      copy.runCommand("run").assertFailure("this can be a copy of the office");
+      copy.runCommand("office", "vouch").assertFailure("is halted");
+      cluster.start(DEPOT, ProcessKind.AGENT);
+      cluster.waitUntilConverged();
+      assertThat(cluster.queryString("head", IDS)).isEqualTo("1");
+    }
+  }
+
   private static void assertCopyYieldsToReturningOffice() throws Exception {
     try (TestDatabase copy = new TestDatabase(cluster, DEPOT, "outage").create()) {
       restoreDepot(copy);
       cluster.kill(DEPOT, ProcessKind.AGENT);
+      copy.executeAsAdmin(DELETE_LOCATION);
       copy.execute("INSERT INTO item VALUES (-1)");
       copy.startAgent();
       cluster.waitUntilValue("head", IDS, "-1,1");

@@ -77,6 +77,14 @@ public final class Agent {
       return tasks.awaitFailure();
     } catch (InterruptedException e) {
       throw e;
+    } catch (SQLException e) {
+      return SqlStates.hasState(e, SqlStates.INVALID_PASSWORD)
+          ? new SQLException(
+              e.getMessage()
+                  + "; if the database was restored to before the office's last rebuild, run 'rowship office recover' with a superuser's --database",
+              e.getSQLState(),
+              e)
+          : e;
     } catch (Exception e) {
       return e;
     }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.rowship.coordination.membership.TreeFile;
 import org.rowship.coordination.recovery.Halt;
+import org.rowship.coordination.recovery.LocationGuard;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Database;
@@ -64,6 +65,7 @@ final class OfficeContext {
     database = directory.getDatabase().bindTo(claimConnection);
     pool = new ConnectionPool(database, tasks);
     scheduler = new JobScheduler(pool, tasks);
+    LocationGuard.checkLocation(directory, claimConnection);
     Halt.checkAbsent(claimConnection);
     LogRepair.repairChannels(claimConnection, officeId);
     LogRetention.deleteAbandonedChunks(claimConnection, officeId);

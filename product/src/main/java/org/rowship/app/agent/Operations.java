@@ -73,6 +73,8 @@ final class Operations implements AutoCloseable {
         "releases", ReleaseExchange.INTERVAL, () -> pool.run(releases::synchronizeReleases));
     AntiEntropy antiEntropy =
         EntropyWiring.startAntiEntropy(office, replication, session.getHistoryGuard(), rpc);
+    ServerCheck serverCheck = new ServerCheck(office);
+    tasks.start("server-check", serverCheck::run);
     StatusService status =
         new StatusService(
             replication,
@@ -82,14 +84,14 @@ final class Operations implements AutoCloseable {
             releases::getReleases,
             antiEntropy::getStatus,
             office.topology::getUnknownDialerIds,
+            serverCheck::getFaults,
             tokens::isRetired);
     Merger merger = ConflictWiring.startMerger(office, replication);
     status.start(pool, office.directory.getTlsDirectory(), merger::getFailures, tasks);
     tasks.register(admin.register(StatusService.GET, status::getStatus));
     tasks.register(OverviewEndpoint.register(admin, status, hasLinkControls));
     tasks.register(monitoring.attachSession(status, replication));
-    ServerCheck serverCheck = new ServerCheck();
-    tasks.start("server-check", () -> serverCheck.run(office.database, tasks));
+
     LossDetector lossDetector = new LossDetector(replication, merger);
     ProbeService probes =
         new ProbeService(

@@ -3,8 +3,10 @@ package org.rowship.app.cli;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.rowship.app.setup.AgentPassword;
 import org.rowship.coordination.recovery.Halt;
 import org.rowship.coordination.recovery.HaltRecovery;
+import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.text.Units;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,18 +15,35 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "recover",
     description = {
-      "Ends the halt of an office that was cloned or rolled back. Run it at that office.",
-      "First stop any other copy of the office, and restart this one's PostgreSQL server.",
-      "A clone then resumes. An office that was rolled back, or has received changes from one, sets its undelivered edits aside, takes a new copy of the rows, and publishes the edits with 'rowship office adopt'."
+      "Ends the halt of an office that was copied, moved to another host or rolled back. Run it at that office.",
+      "First stop any other copy of the office. Never run it on a staging copy: its edits would reach all offices.",
+      "A copy then resumes. An office that was rolled back, or has received changes from one, needs a restart of PostgreSQL first. It sets its undelivered edits aside, takes a new copy of the rows, and publishes the edits with 'rowship office adopt'.",
+      "If a restored database refuses the agent's password, the command only sets that password."
     },
     footer = "  rowship office recover --dry-run")
 final class RecoverCommand extends ReportCommand {
   @Mixin private DryRunOption dryRun;
 
+  @Mixin private SuperuserOption superuser;
+
+  record PasswordResult(boolean setsPassword, boolean dryRun) {}
+
   @Override
   public Integer call() throws IOException, SQLException {
+    OfficeDirectory directory = office.open();
+    if (AgentPassword.isRefused(directory)) {
+      AgentPassword.restorePassword(
+          directory, superuser.getDatabase(office, directory), dryRun.isEnabled());
+      json.print(
+          new PasswordResult(true, dryRun.isEnabled()),
+          () ->
+              (dryRun.isEnabled() ? "Would set" : "Set")
+                  + " the agent's password to that in office.yaml.");
+      return 0;
+    }
     try (Connection connection = office.connect()) {
-      HaltRecovery.Result result = HaltRecovery.recoverOffice(connection, dryRun.isEnabled());
+      HaltRecovery.Result result =
+          HaltRecovery.recoverOffice(directory, connection, dryRun.isEnabled());
       json.print(result, () -> "Halted because " + result.cause() + ".\n" + describeEffect(result));
     }
     return 0;

@@ -2,14 +2,12 @@ package org.rowship.app.cli;
 
 import java.sql.Connection;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.rowship.app.agent.OfficeUpgrade;
 import org.rowship.coordination.upgrade.SuperuserUpgrade;
 import org.rowship.core.version.FormatVersion;
 import org.rowship.platform.config.OfficeDirectory;
-import org.rowship.platform.database.Database;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 /** {@code rowship upgrade}. */
 @Command(
@@ -21,20 +19,14 @@ import picocli.CommandLine.Option;
     footer = "  rowship upgrade --database postgresql://postgres:PASSWORD@localhost/freight")
 final class UpgradeCommand extends ReportCommand {
 
-  @Option(
-      names = "--database",
-      paramLabel = "URL",
-      description =
-          "A superuser's postgresql:// URL, which is not stored. Default: a local cluster's, or ROWSHIP_DATABASE.")
-  private @Nullable String databaseUrl;
+  @Mixin private SuperuserOption superuserOption;
 
   record Result(String office, String release, List<String> wasMissing) {}
 
   @Override
   public Integer call() throws Exception {
     OfficeDirectory directory = office.open();
-    String url = databaseUrl != null ? databaseUrl : office.findSuperuserUrl(directory);
-    try (Connection superuser = new Database(url).connect();
+    try (Connection superuser = superuserOption.getDatabase(office, directory).connect();
         Connection agent = directory.getDatabase().connect()) {
       OfficeUpgrade.awaitUpgrade(directory, System.err::println);
       List<String> wasMissing =

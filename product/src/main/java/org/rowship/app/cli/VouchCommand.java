@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
+import org.rowship.coordination.recovery.Halt;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.storage.catalog.LocalState;
 import org.rowship.storage.catalog.TokenResumption;
@@ -48,6 +49,10 @@ final class VouchCommand extends ReportCommand {
     OfficeDirectory directory = officeName == null ? office.open() : office.open(officeName);
     String name = directory.getSettings().name();
     try (Connection connection = office.connect()) {
+      checkState(
+          Halt.read(connection).isEmpty(),
+          "%s is halted; see 'rowship office recover --help'",
+          name);
       checkState(
           LocalState.hasRows(connection),
           "%s does not have its first copy of the rows, so its disk is not current",

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.enrolment.EnrolmentService;
 import org.rowship.coordination.enrolment.SchemaTemplate;
 import org.rowship.coordination.membership.TreeFile;
+import org.rowship.coordination.recovery.LocationGuard;
 import org.rowship.platform.config.NetworkConfig;
 import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.config.OfficeSettings;
@@ -17,6 +18,7 @@ import org.rowship.platform.database.Database;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.pki.CertificateAuthority;
 import org.rowship.storage.catalog.LocalState;
+import org.rowship.storage.catalog.StoredFormat;
 
 /**
  * Creates an office: its certificate, the schema {@code rowship} in its database, and its
@@ -116,8 +118,13 @@ public record OfficeSetup(
       }
     }
     credentials.issueCredentials(settings.id(), OfficeDirectory.getTlsDirectory(directory));
-    return importRetirements(
-        writeDirectory(login == null ? createInstaller().renewLogin() : login), template);
+    OfficeDirectory office = writeDirectory(login == null ? createInstaller().renewLogin() : login);
+    try (Connection connection = getDatabase().connect()) {
+      if (!StoredFormat.needsUpgrade(connection)) {
+        LocationGuard.acceptCopy(office, connection);
+      }
+    }
+    return importRetirements(office, template);
   }
 
   /** Returns the agent's stored login unless it needs renewal. A running agent goes on using it. */

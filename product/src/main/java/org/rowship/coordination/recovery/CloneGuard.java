@@ -3,7 +3,6 @@ package org.rowship.coordination.recovery;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.link.CloneHandler;
@@ -21,9 +20,6 @@ public record CloneGuard(int officeId, long priority, Rpc rpc, ConnectionPool po
   private static final Endpoint<Boolean, Long> PRIORITY =
       new Endpoint<>("recovery/priority", Boolean.class, Long.class);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(15);
-
-  /** A clone's change IDs are valid, so its recovery needs no new origin. */
-  private static final long NO_ORIGIN = 0;
 
   private static final String RECORD_LOCATION =
       """
@@ -53,13 +49,10 @@ public record CloneGuard(int officeId, long priority, Rpc rpc, ConnectionPool po
   @Override
   public void onRefusal(int parentId) {
     Halt halt =
-        new Halt(
-            Halt.Kind.CLONE,
-            "another copy of this office's database is running and connected to office " + parentId,
-            NO_ORIGIN,
-            VersionVector.EMPTY,
-            parentId,
-            new Halt.Fork(officeId, VersionVector.EMPTY));
+        Halt.createForCopy(
+            officeId,
+            "another copy of this office's database is running and connected to office "
+                + parentId);
     tasks.start(
         "clone-halt",
         () -> {

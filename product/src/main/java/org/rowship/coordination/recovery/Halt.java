@@ -3,9 +3,11 @@ package org.rowship.coordination.recovery;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
+import org.rowship.core.topology.Office;
 import org.rowship.core.version.VersionVector;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.task.FatalAgentException;
+import org.rowship.storage.catalog.TokenResumption;
 import org.rowship.storage.log.VersionVectorStore;
 
 /**
@@ -23,10 +25,21 @@ public record Halt(
 
   /** Why the office halted. */
   public enum Kind {
-    /** Another copy of the office is connected. The change IDs of both are valid. */
+    /** Another copy of the office replicates, or may do so. The change IDs of both are valid. */
     CLONE,
     /** The office has reused change IDs, is about to, or has received such changes. */
     ROLLBACK
+  }
+
+  /** A copy's change IDs are valid, so its recovery needs no new origin and no neighbor's state. */
+  static Halt createForCopy(int officeId, String message) {
+    return new Halt(
+        Kind.CLONE,
+        message,
+        0,
+        VersionVector.EMPTY,
+        Office.NONE,
+        new Fork(officeId, VersionVector.EMPTY));
   }
 
   /** Throws {@link FatalAgentException} if the office is halted. */
@@ -52,6 +65,7 @@ public record Halt(
                 new Fork(row.getInt(6), VersionVectorStore.decode(row.getBytes(7)))));
   }
 
+  /** Also suspends the tokens, which another copy or history may have moved. */
   void write(Connection connection) throws SQLException {
     Sql.update(
         connection,
@@ -63,6 +77,7 @@ public record Halt(
         peerId,
         fork.officeId(),
         VersionVectorStore.encode(fork.common()));
+    TokenResumption.suspendTokens(connection);
   }
 
   FatalAgentException toException() {

@@ -1,10 +1,13 @@
 package org.rowship.coordination.recovery;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import org.rowship.coordination.adoption.ReceivedRowStaging;
 import org.rowship.coordination.adoption.RowStaging;
+import org.rowship.platform.config.OfficeDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.replication.snapshot.FirstCopyGuard;
 import org.rowship.storage.catalog.CatalogReader;
@@ -43,11 +46,18 @@ public final class HaltRecovery {
   private HaltRecovery() {}
 
   /** A clone only resumes. An office that was rolled back discards its copy and takes a new one. */
-  public static Result recoverOffice(Connection connection, boolean isDryRun) throws SQLException {
+  public static Result recoverOffice(
+      OfficeDirectory directory, Connection connection, boolean isDryRun)
+      throws IOException, SQLException {
+    // The agent need not have started at a new location.
+    Optional<Halt> pendingHalt =
+        LocationGuard.findHalt(
+            directory, connection, LocationReader.readLocation(directory, connection));
     connection.setAutoCommit(false);
     Sql.execute(connection, "LOCK TABLE rowship.halt");
     Halt halt =
         Halt.read(connection)
+            .or(() -> pendingHalt)
             .orElseThrow(() -> new IllegalStateException("this office is not halted"));
     if (!isDryRun
         && Sql.queryBoolean(connection, "SELECT rowship.get_origin() = ?", halt.origin())) {
@@ -60,12 +70,11 @@ public final class HaltRecovery {
     } else if (halt.kind() == Halt.Kind.ROLLBACK) {
       stagedRowCount = discardCopy(connection, halt);
     }
-    Sql.execute(
-        connection,
-        "DELETE FROM rowship.halt; UPDATE rowship.copy_priority SET priority = DEFAULT");
+    Sql.execute(connection, "DELETE FROM rowship.halt");
     if (isDryRun) {
       connection.rollback();
     } else {
+      LocationGuard.acceptCopy(directory, connection);
       connection.commit();
     }
     return new Result(halt.kind(), halt.message(), stagedRowCount, isDryRun);

@@ -219,7 +219,11 @@ public final class Convergence {
     List<Delay> otherDelays = new ArrayList<>();
     for (OfficeStatus office : status.offices()) {
       String mergeQueue = DelayText.describeMergeQueue(office);
-      if (office.bottleneck() != OfficeStatus.Bottleneck.NONE
+      List<String> obstacles =
+          office.health() == null ? List.of() : office.health().listWaitObstacles();
+      if (!obstacles.isEmpty()) {
+        delays.add(new Delay(office.name(), String.join("; ", obstacles)));
+      } else if (office.bottleneck() != OfficeStatus.Bottleneck.NONE
           || Boolean.FALSE.equals(office.hasRows())) {
         delays.add(new Delay(office.name(), DelayText.describeDelay(office)));
       } else if (mergeQueue != null && pendingIds.contains(office.id())) {

@@ -59,8 +59,8 @@ public final class ProbeService {
 
   /**
    * {@code lossChecks} is {@link LossDetector#requestCheck}, and {@code mergeDrains} is {@link
-   * Merger#requestDrain}. A result of {@code serverChecks} completes unless the database URL leads
-   * to another primary.
+   * Merger#requestDrain}. A result of {@code serverChecks} completes once the database URL leads to
+   * the agent's own server.
    */
   public ProbeService(
       Replication replication,

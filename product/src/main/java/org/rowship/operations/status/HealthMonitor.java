@@ -35,6 +35,7 @@ final class HealthMonitor {
   private static final int MERGE_PAUSE_FACTOR = 20;
 
   private final Replication replication;
+  private final Supplier<List<String>> waitObstacles;
   private final UpdateLoop loop = new UpdateLoop();
   private final Stopwatch session = Stopwatch.createStarted();
   private volatile @Nullable Stopwatch runningQuery;
@@ -45,7 +46,8 @@ final class HealthMonitor {
   private volatile boolean hasUnadoptedRows;
   private Duration nextMergeReadTime = Duration.ZERO;
 
-  HealthMonitor(Replication replication) {
+  HealthMonitor(Replication replication, Supplier<List<String>> waitObstacles) {
+    this.waitObstacles = waitObstacles;
     this.replication = replication;
   }
 
@@ -82,7 +84,8 @@ final class HealthMonitor {
                         wait.getValue().elapsed().toSeconds(),
                         ReportSampler.shortenText(wait.getKey())))
             .toList(),
-        hasUnadoptedRows);
+        hasUnadoptedRows,
+        waitObstacles.get());
   }
 
   private void measureDatabase(ConnectionPool pool, List<String> taskFailures) throws SQLException {

@@ -13,6 +13,7 @@ import org.rowship.operations.merge.MergeStatus;
  * @param authoritySecondsLeft until the authority's certificate expires
  * @param merge null except at the head office
  * @param hasUnadoptedRows whether rows are set aside and wait for {@code rowship office adopt}
+ * @param waitObstacles why {@code rowship wait} cannot pass here, whatever has been delivered
  */
 public record OfficeHealth(
     long sessionSeconds,
@@ -22,7 +23,13 @@ public record OfficeHealth(
     @Nullable Long authoritySecondsLeft,
     @Nullable MergeStatus merge,
     List<Wait> waits,
-    boolean hasUnadoptedRows) {
+    boolean hasUnadoptedRows,
+    @Nullable List<String> waitObstacles) {
+  /** A report of format 3 has no {@code waitObstacles}. */
+  public List<String> listWaitObstacles() {
+    return waitObstacles == null ? List.of() : waitObstacles;
+  }
+
   static final int UNRESPONSIVE_SECONDS = 5;
 
   /** Work that does not proceed. {@code cause} is a sentence. */

@@ -127,6 +127,7 @@ final class ProblemFinder {
         .forEach(
             wait ->
                 addWarning("for " + DelayText.describeWait((double) wait.seconds(), wait.cause())));
+    health.listWaitObstacles().forEach(this::addWarning);
     if (health.hasUnadoptedRows()) {
       addWarning(DelayText.UNADOPTED_ROWS);
     }

@@ -53,12 +53,13 @@ public final class StatusService {
       Supplier<Map<Integer, OfficeRelease>> releases,
       Supplier<@Nullable AntiEntropyStatus> antiEntropy,
       Supplier<Set<Integer>> unknownDialerIds,
+      Supplier<List<String>> waitObstacles,
       BooleanSupplier isRetired) {
     this.isRetired = isRetired;
     this.unknownDialerIds = unknownDialerIds;
     this.releases = releases;
     this.replication = replication;
-    health = new HealthMonitor(replication);
+    health = new HealthMonitor(replication, waitObstacles);
     sampler =
         new ReportSampler(
             replication, suspendingIds, tokenCalls, StatusService::getMonotonicMillis);

@@ -61,6 +61,11 @@ public final class OfficeDirectory {
     return path.resolve(TREE_FILE);
   }
 
+  /** Returns the file that lists the former primaries of the office's database. */
+  public Path getPrimariesFile() {
+    return path.resolve("primaries.json");
+  }
+
   public Path getPath() {
     return path;
   }

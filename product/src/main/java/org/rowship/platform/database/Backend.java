@@ -17,10 +17,14 @@ record Backend(int pid, Instant startedAt) {
 
   /** {@code connection} must be of the same role, and may be a replication connection. */
   void requireRunning(Connection connection) throws SQLException {
-    if (!readBackends(connection, Integer.toString(pid)).contains(this)) {
+    if (!isRunning(connection)) {
       throw new SQLException(
           "backend " + pid + " has ended, so the database may have crashed or restarted");
     }
+  }
+
+  boolean isRunning(Connection connection) throws SQLException {
+    return readBackends(connection, Integer.toString(pid)).contains(this);
   }
 
   private static List<Backend> readBackends(Connection connection, String pidExpression)

@@ -1,11 +1,14 @@
 package org.rowship.platform.database;
 
+import static org.rowship.core.topology.DatabaseIdentity.UNKNOWN_TIMELINE;
+
 import com.google.common.collect.ImmutableMap;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -86,8 +89,13 @@ public final class Database {
           .put("socketTimeout", "20")
           .buildKeepingLast();
 
-  /** No timeline is higher, so an agent that cannot read its own stays on its server. */
-  private static final long UNKNOWN_TIMELINE = Long.MAX_VALUE;
+  /**
+   * The server that a new connection reaches.
+   *
+   * @param isPromoted whether it is a primary on a higher timeline than the bound server
+   * @param fault null if it is the bound server
+   */
+  public record UrlTarget(boolean isPromoted, @Nullable String fault) {}
 
   private final String url;
   private final DatabaseUrl parsedUrl;
@@ -105,6 +113,16 @@ public final class Database {
     this.parsedUrl = parsedUrl;
     this.requiredBackend = requiredBackend;
     this.boundTimeline = boundTimeline;
+  }
+
+  /** Returns the URL's hosts, ports and database. */
+  public String getAddress() {
+    return parsedUrl.address();
+  }
+
+  /** {@code name} is {@code user} or {@code password}. */
+  public @Nullable String getLoginPart(String name) {
+    return parsedUrl.properties().get(name);
   }
 
   public String getUrl() {
@@ -125,17 +143,12 @@ public final class Database {
    * committed, asynchronous commits included. {@code connection} must be in auto-commit mode.
    */
   public Database bindTo(Connection connection) throws SQLException {
-    Backend backend = Backend.identify(connection);
-    long timeline = UNKNOWN_TIMELINE;
-    try {
-      timeline = readTimeline(connection);
-    } catch (SQLException e) {
+    long timeline = readTimeline(connection);
+    if (timeline == UNKNOWN_TIMELINE) {
       LoggerFactory.getLogger(Database.class)
-          .warn(
-              "cannot read the server's timeline, so a promotion will not be detected: {}",
-              e.getMessage());
+          .warn("cannot call pg_walfile_name, so the agent will not follow a promotion");
     }
-    return new Database(url, parsedUrl, backend, timeline);
+    return new Database(url, parsedUrl, Backend.identify(connection), timeline);
   }
 
   /** Opens a connection with the server's default settings, as an application would. */
@@ -187,21 +200,19 @@ public final class Database {
     return openForAgent(REPLICATION_PROPERTIES, tasks);
   }
 
-  /**
-   * Returns whether a new connection reaches a primary on a higher timeline than that of {@link
-   * #bindTo}. A failed connection or query gives false, because the open connections still work at
-   * {@code max_connections}.
-   */
-  public boolean leadsToOtherPrimary(TaskGroup tasks) {
+  /** Compares the server of a new connection with that of {@link #bindTo}. */
+  public UrlTarget checkUrlTarget(TaskGroup tasks) {
     try (Connection connection =
         new Database(url, parsedUrl, null, UNKNOWN_TIMELINE)
             .open(SERVER_CHECK_PROPERTIES, opened -> registerAbort(opened, tasks))) {
-      return !Sql.queryBoolean(connection, "SELECT pg_catalog.pg_is_in_recovery()")
-          && readTimeline(connection) > boundTimeline;
+      if (Objects.requireNonNull(requiredBackend).isRunning(connection)) {
+        return new UrlTarget(false, null);
+      }
+      return new UrlTarget(
+          boundTimeline != UNKNOWN_TIMELINE && readTimeline(connection) > boundTimeline,
+          "the database URL leads to another server now; correct the URL, or stop the server that is no longer in use");
     } catch (SQLException e) {
-      LoggerFactory.getLogger(Database.class)
-          .debug("cannot check the server of the database URL", e);
-      return false;
+      return new UrlTarget(false, "a new connection to the database URL fails: " + e.getMessage());
     }
   }
 
@@ -230,12 +241,23 @@ public final class Database {
         });
   }
 
-  /** The timeline of {@code pg_control_checkpoint} would lag a promotion by one checkpoint. */
-  private static long readTimeline(Connection connection) throws SQLException {
-    String walFileName =
-        Sql.queryString(
-            connection, "SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn())");
-    return Long.parseLong(walFileName.substring(0, 8), 16);
+  /**
+   * Returns {@code UNKNOWN_TIMELINE} at a standby, or without the privilege. The timeline of {@code
+   * pg_control_checkpoint} would lag a promotion by one checkpoint.
+   */
+  public static long readTimeline(Connection connection) throws SQLException {
+    try {
+      String walFileName =
+          Sql.queryString(
+              connection,
+              "SELECT CASE WHEN pg_catalog.pg_is_in_recovery() THEN '00000000' ELSE pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()) END");
+      return Long.parseLong(walFileName.substring(0, 8), 16);
+    } catch (SQLException e) {
+      if (SqlStates.hasState(e, SqlStates.INSUFFICIENT_PRIVILEGE)) {
+        return UNKNOWN_TIMELINE;
+      }
+      throw e;
+    }
   }
 
   private static void registerAbort(Connection connection, TaskGroup tasks) throws SQLException {

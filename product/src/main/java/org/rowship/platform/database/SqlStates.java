@@ -21,6 +21,7 @@ public final class SqlStates {
   public static final String TOO_MANY_CONNECTIONS = "53300";
   public static final String UNDEFINED_OBJECT = "42704";
   public static final String PROGRAM_LIMIT_EXCEEDED = "54000";
+  public static final String INVALID_PASSWORD = "28P01";
   public static final String INSUFFICIENT_PRIVILEGE = "42501";
 
   /** Matches an error context whose innermost function is in one of Rowship's schemas. */

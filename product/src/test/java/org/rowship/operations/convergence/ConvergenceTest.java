@@ -61,6 +61,7 @@ class ConvergenceTest {
               Map::of,
               () -> null,
               Set::of,
+              List::of,
               () -> false);
       ProbeService probes =
           new ProbeService(

@@ -242,7 +242,8 @@ class TreeAnalyzerTest {
       int officeId, long queryWaitSeconds, MergeStatus merge, OfficeHealth.Wait... waits) {
     healthByOffice.put(
         officeId,
-        new OfficeHealth(100, queryWaitSeconds, 0L, null, null, merge, List.of(waits), false));
+        new OfficeHealth(
+            100, queryWaitSeconds, 0L, null, null, merge, List.of(waits), false, null));
   }
 
   private OfficeStatus analyzeOffice(int officeId) throws InterruptedException {
