@@ -33,3 +33,8 @@ BEGIN
     END;
   END LOOP;
 END $$;
+
+CREATE OR REPLACE FUNCTION rowship.can_read_table(relation oid) RETURNS boolean LANGUAGE sql STABLE
+RETURN has_table_privilege(relation, 'SELECT') AND has_schema_privilege((SELECT relnamespace FROM pg_class WHERE oid = relation), 'USAGE');
+
+GRANT SELECT ON rowship.local_foreign_key TO PUBLIC;

@@ -194,12 +194,12 @@ END $$;
 CREATE OR REPLACE FUNCTION rowship.find_table_problem(relation regclass) RETURNS text LANGUAGE sql STABLE
 RETURN (SELECT problem FROM rowship.list_table_problems(relation) problem WHERE problem !~ 'whose privileges the agent lacks' LIMIT 1);
 
--- Returns the foreign keys through which a change of the table writes to a table that is not replicated.
+-- Returns the foreign keys through which a change of the table writes to a local table, but only at its origin.
 CREATE OR REPLACE FUNCTION rowship.get_local_cascades(relation regclass) RETURNS SETOF text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT format('%I on %s', k.conname, k.conrelid::regclass) FROM pg_constraint k
   WHERE k.contype = 'f' AND k.conparentid = 0 AND k.confrelid IN (SELECT rowship.get_table_tree(relation))
-    AND (k.confdeltype IN ('c', 'n', 'd') OR k.confupdtype IN ('c', 'n', 'd'))
+    AND (k.confdeltype IN ('c', 'n', 'd') OR k.confupdtype IN ('c', 'n', 'd')) AND NOT rowship.has_cascade_trigger(k)
     AND NOT EXISTS (SELECT FROM rowship.replicated_table t WHERE t.relation IN (k.conrelid, pg_partition_root(k.conrelid)))
   ORDER BY 1;
 $$;

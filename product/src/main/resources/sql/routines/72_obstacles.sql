@@ -64,14 +64,14 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT conrelid, conrelid FROM cascade JOIN member ON part = confrelid
     UNION SELECT first, conrelid FROM cascade JOIN reached ON part = confrelid)
   SELECT format('the foreign key %I on %s cascades from the replicated table %s, but only at the office that makes the change; '
-      'replicate both tables (add %s), or replace the action with an ENABLE ALWAYS trigger', (foreign_key).conname, conrelid::regclass, relation,
+      'replicate both tables (add %s), or add a trigger that performs the action for applied changes, as --fix-script does', (foreign_key).conname, conrelid::regclass, relation,
       (SELECT string_agg(DISTINCT coalesce(pg_partition_root(r.part), r.part)::text, ', ') FROM reached r WHERE first = conrelid)),
     rowship.format_cascade_trigger(foreign_key)
-  FROM cascade JOIN member ON part = confrelid
+  FROM cascade JOIN member ON part = confrelid WHERE NOT rowship.has_cascade_trigger(foreign_key)
   UNION ALL
   SELECT format('the foreign key %I on %s continues such a cascade from %s', (foreign_key).conname, conrelid::regclass, confrelid::regclass),
     rowship.format_cascade_trigger(foreign_key)
-  FROM cascade WHERE confrelid IN (SELECT part FROM reached)
+  FROM cascade WHERE confrelid IN (SELECT part FROM reached) AND NOT rowship.has_cascade_trigger(foreign_key)
   UNION ALL
   SELECT * FROM rowship.find_outdated_cascades()
   UNION ALL

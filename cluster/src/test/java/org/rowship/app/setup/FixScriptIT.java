@@ -45,6 +45,11 @@ final class FixScriptIT {
     applyMigration(Files.readString(script));
   }
 
+  /** Runs {@code script} as the agent applies another office's change. */
+  private static void executeAsReplica(String script) throws Exception {
+    cluster.executeAsAdmin("head", "SET LOCAL session_replication_role = replica; " + script);
+  }
+
   @Test
   void cascadeEndsWithItsForeignKey() throws Exception {
     applyFixScript("port", "cascades from");
@@ -54,7 +59,8 @@ final class FixScriptIT {
     assertThatThrownBy(() -> cluster.execute("head", "DELETE FROM port WHERE id = 1"))
         .extracting("SQLState")
         .isEqualTo("23503");
-    cluster.execute("head", "DELETE FROM port WHERE id = 2");
+    executeAsReplica("DELETE FROM port");
+    assertThat(cluster.queryStrings("head", "TABLE route")).containsExactly("1");
   }
 
   @Test
@@ -62,27 +68,29 @@ final class FixScriptIT {
     applyFixScript("ship", "cascades from");
     String recreation =
         "ALTER TABLE cabin DROP CONSTRAINT cabin_ship_id_fkey, ADD FOREIGN KEY (ship_id) REFERENCES ship";
-    applyMigration(recreation);
+    applyMigration(
+        recreation + "; COMMENT ON CONSTRAINT cabin_ship_id_fkey ON cabin IS 'The owner'");
     cluster.execute("head", "INSERT INTO ship VALUES (1), (2); INSERT INTO cabin VALUES (1), (2)");
     assertThatThrownBy(() -> cluster.execute("head", "DELETE FROM ship WHERE id = 1"))
         .extracting("SQLState")
         .isEqualTo("23503");
+    executeAsReplica("DELETE FROM ship WHERE id = 1; INSERT INTO ship VALUES (1)");
+    assertThat(cluster.queryLong("head", "SELECT count(ship_id) FROM cabin")).isEqualTo(2);
 
     applyMigration(recreation + " ON DELETE SET NULL");
-    cluster.execute("head", "DELETE FROM ship WHERE id = 1");
-    assertThat(cluster.queryLong("head", "SELECT count(*) FROM cabin")).isEqualTo(2);
+    executeAsReplica("DELETE FROM ship WHERE id = 1");
+    assertThat(cluster.queryString("head", "SELECT count(*) || ' ' || count(ship_id) FROM cabin"))
+        .isEqualTo("2 1");
 
     applyMigration(recreation + " ON DELETE CASCADE");
-    cluster.executeAsAdmin(
-        "head", "SET LOCAL session_replication_role = replica; DELETE FROM ship WHERE id = 2");
+    executeAsReplica("DELETE FROM ship WHERE id = 2");
     assertThat(cluster.queryLong("head", "SELECT count(*) FROM cabin")).isEqualTo(1);
   }
 
   @Test
   void cascadeSurvivesAReplacedCommentAndADumpWithoutComments() throws Exception {
     applyFixScript("truck", "cascades from");
-    cluster.execute(
-        "head",
+    executeAsReplica(
         """
         INSERT INTO truck VALUES (1), (2); INSERT INTO tire VALUES (1), (2);
         COMMENT ON CONSTRAINT tire_truck_id_fkey ON tire IS 'The owner'; DELETE FROM truck WHERE id = 1;
@@ -94,7 +102,6 @@ final class FixScriptIT {
     assertThat(cluster.queryStrings("head", "TABLE tire")).isEmpty();
   }
 
-  /** A cascade trigger finds its foreign key by the comment. */
   @Test
   void replacedPrimaryKeyKeepsTheCommentsOfItsForeignKeys() throws Exception {
     applyFixScript("rate", "amount");
@@ -111,8 +118,7 @@ final class FixScriptIT {
     cluster.execute(
         "head",
         "INSERT INTO crane SELECT id, id, id FROM generate_series(1, 1000) id; INSERT INTO lift VALUES (1)");
-    cluster.execute(
-        "head",
+    executeAsReplica(
         """
         DO $$ DECLARE initial_count bigint := pg_stat_get_xact_numscans('pg_trigger_tgrelid_tgname_index'::regclass)
           + pg_stat_get_xact_numscans('pg_trigger'::regclass);
@@ -120,15 +126,8 @@ final class FixScriptIT {
           UPDATE crane SET name = 'renamed';
           ASSERT pg_stat_get_xact_numscans('pg_trigger_tgrelid_tgname_index'::regclass)
             + pg_stat_get_xact_numscans('pg_trigger'::regclass) - initial_count < 100, 'a catalog query for each row';
-
-          ALTER TABLE crane RENAME code TO number; ALTER TABLE crane RENAME name TO code;
-          UPDATE crane SET number = -1 WHERE id = 1;
-          ASSERT (TABLE lift) = -1, 'no cascade after the rename';
-
-          DELETE FROM lift;
-          ALTER TABLE lift DROP CONSTRAINT lift_code_fkey, ADD FOREIGN KEY (code) REFERENCES crane (alias) ON UPDATE CASCADE;
-          ALTER TABLE crane DROP number;
-          UPDATE crane SET alias = -2 WHERE id = 1;
+          UPDATE crane SET code = -1 WHERE id = 1;
+          ASSERT (TABLE lift) = -1, 'no cascade after the updates of other columns';
         END $$
         """);
   }
@@ -148,8 +147,7 @@ final class FixScriptIT {
                 "head",
                 "SELECT string_agg(drop_statement || '; ' || create_statement, '; ') FROM rowship.list_constraints('leg')")
             .get(0));
-    cluster.execute(
-        "head",
+    executeAsReplica(
         """
         INSERT INTO dock VALUES (1), (2); INSERT INTO leg VALUES (1, 2), (2, 2);
         UPDATE dock SET name = 'renamed'; DELETE FROM dock WHERE id = 1
@@ -160,8 +158,7 @@ final class FixScriptIT {
   @Test
   void cascadeComparesDifferentTypesLikeItsForeignKey() throws Exception {
     applyFixScript("yard", "cascades from");
-    cluster.execute(
-        "head",
+    executeAsReplica(
         "INSERT INTO yard VALUES ('a'); INSERT INTO trailer VALUES ('a       '); DELETE FROM yard");
     assertThat(cluster.queryStrings("head", "TABLE trailer")).isEmpty();
   }

@@ -1,5 +1,6 @@
 package org.rowship.replication.constraint;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.operations.conflict.ConcurrentEdits.assertEverywhere;
 import static org.rowship.operations.conflict.ConcurrentEdits.editConcurrently;
@@ -10,9 +11,13 @@ import org.rowship.cluster.ProcessKind;
 import org.rowship.coordination.membership.Backups;
 import org.rowship.operations.conflict.ConcurrentEdits;
 import org.rowship.testing.TestCluster;
+import org.rowship.testing.Waits;
 
 /** Orphans are reported in local tables too, and keep no dump from being restored. */
 class OrphanIT {
+  private static final String HAS_RECEIVABLE_ORPHANS =
+      "SELECT has_orphans FROM rowship.local_foreign_key WHERE name LIKE '%receivable%'";
+
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
@@ -20,7 +25,8 @@ class OrphanIT {
           "customer: {}\nshipment: {}",
           """
           CREATE TABLE customer (id int PRIMARY KEY);
-          CREATE TABLE shipment (id int PRIMARY KEY, customer_id int REFERENCES customer, payer_id int)
+          CREATE TABLE shipment (id int PRIMARY KEY, customer_id int REFERENCES customer, payer_id int);
+          CREATE TABLE receivable (customer_id int REFERENCES customer)
           """);
 
   @Test
@@ -63,5 +69,34 @@ class OrphanIT {
     cluster.runCommand("table", "remove", "berth", "port").assertSuccess();
     cluster.waitUntilConverged();
     assertEverywhere(cluster, isValid, "t");
+  }
+
+  @Test
+  void statusReportsALocalTablesOrphanUntilItIsDeleted() throws Exception {
+    cluster.execute("head", "INSERT INTO customer VALUES (11), (12)");
+    cluster.waitUntilConverged();
+    cluster.execute("depot", "INSERT INTO receivable VALUES (11), (NULL)");
+    cluster.waitUntilValue("depot", HAS_RECEIVABLE_ORPHANS, "f");
+    cluster.execute("head", "DELETE FROM customer WHERE id = 12");
+    cluster.waitUntilConverged();
+    assertThat(cluster.queryString("depot", HAS_RECEIVABLE_ORPHANS)).isEqualTo("f");
+
+    cluster.execute("head", "DELETE FROM customer WHERE id = 11");
+    Waits.waitUntilAsserted(
+        () ->
+            assertThat(cluster.runCommand("status").stdout())
+                .contains("receivable_customer_id_fkey"));
+    String query =
+        cluster.queryString("depot", HAS_RECEIVABLE_ORPHANS.replace("has_orphans", "orphan_query"));
+    assertThat(cluster.queryStrings("depot", query)).containsExactly("11");
+    cluster.execute("depot", "DELETE FROM receivable");
+    cluster.waitUntilValue("depot", HAS_RECEIVABLE_ORPHANS, "f");
+  }
+
+  @Test
+  void doctorNamesALocalTableThatTheAgentCannotRead() throws Exception {
+    cluster.executeAsAdmin("head", "CREATE TABLE secret (customer_id int REFERENCES customer)");
+    assertThat(cluster.runCommand("doctor").stdout())
+        .contains("not checked: public.secret.secret_customer_id_fkey");
   }
 }

@@ -354,8 +354,8 @@ class InternalWriteIT {
         INSERT INTO tour VALUES (1); INSERT INTO leg VALUES (1, NULL); INSERT INTO stop VALUES (1);
         UPDATE leg SET tour_id = 1
         """);
-    assertThatThrownBy(() -> cluster.execute("depot", "UPDATE leg SET day = 2"))
-        .hasMessageContaining("a move between partitions");
+    cluster.execute("depot", "UPDATE leg SET day = 2");
+    assertThat(cluster.queryStrings("depot", "TABLE stop")).containsExactly("2");
     cluster.waitUntilConverged();
     cluster.execute("head", "DELETE FROM tour");
     cluster.waitUntilValue("depot", "SELECT count(*) FROM stop", 0);

@@ -13,6 +13,7 @@ import org.rowship.operations.status.DatabaseProbes;
 import org.rowship.platform.database.ScriptDirectory;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.text.Units;
+import org.rowship.replication.constraint.LocalOrphans;
 import org.rowship.storage.catalog.SchemaScripts;
 import org.rowship.storage.catalog.StoredFormat;
 
@@ -40,6 +41,7 @@ final class SchemaChecks {
       checks.addAll(MergeChecks.checkFunctions(connection));
       checks.add(checkEventTriggers(connection));
       checks.add(checkUnadoptedRows(connection));
+      checks.add(checkLocalReferences(connection));
       checks.add(checkRetainedWal(connection));
     }
     return checks;
@@ -161,6 +163,16 @@ final class SchemaChecks {
         "none",
         hasRows ? "some, whose edits may exist at no other office" : "none",
         "run 'rowship office adopt'");
+  }
+
+  private static Check checkLocalReferences(Connection connection) throws SQLException {
+    List<String> names = LocalOrphans.findUnreadableKeys(connection);
+    return Check.recommend(
+        "foreign keys of local tables",
+        names.isEmpty(),
+        "checked for orphans",
+        names.isEmpty() ? "checked for orphans" : "not checked: " + String.join(", ", names),
+        "let the agent's role read all rows of those tables");
   }
 
   /** The triggers of a pending superuser script are left to {@link #checkUpgrade}. */

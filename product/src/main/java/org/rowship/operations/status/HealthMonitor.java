@@ -19,6 +19,7 @@ import org.rowship.platform.database.ConnectionPool;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
 import org.rowship.platform.pki.OfficeCredentials;
+import org.rowship.replication.constraint.LocalOrphans;
 import org.rowship.replication.progress.Replication;
 
 /**
@@ -44,6 +45,7 @@ final class HealthMonitor {
   private volatile @Nullable MergeStatus merge;
   private volatile Map<String, Stopwatch> waitsByCause = Map.of();
   private volatile boolean hasUnadoptedRows;
+  private volatile List<String> warnings = List.of();
   private Duration nextMergeReadTime = Duration.ZERO;
 
   HealthMonitor(Replication replication, Supplier<List<String>> waitObstacles) {
@@ -85,7 +87,8 @@ final class HealthMonitor {
                         ReportSampler.shortenText(wait.getKey())))
             .toList(),
         hasUnadoptedRows,
-        waitObstacles.get());
+        waitObstacles.get(),
+        warnings);
   }
 
   private void measureDatabase(ConnectionPool pool, List<String> taskFailures) throws SQLException {
@@ -94,6 +97,7 @@ final class HealthMonitor {
     tryQuery(pool, DatabaseProbes::findMigrationWaits).ifPresent(causes::addAll);
     tryQuery(pool, DatabaseProbes::findCaptureWaits).ifPresent(causes::addAll);
     hasUnadoptedRows = tryQuery(pool, DatabaseProbes::hasUnadoptedRows).orElse(hasUnadoptedRows);
+    warnings = tryQuery(pool, LocalOrphans::describeOrphans).orElse(warnings);
     waitsByCause =
         Maps.toMap(causes, cause -> waitsByCause.getOrDefault(cause, Stopwatch.createStarted()));
     retainedWalBytes =

@@ -14,6 +14,7 @@ import org.rowship.operations.merge.MergeStatus;
  * @param merge null except at the head office
  * @param hasUnadoptedRows whether rows are set aside and wait for {@code rowship office adopt}
  * @param waitObstacles why {@code rowship wait} cannot pass here, whatever has been delivered
+ * @param warnings sentences, which an office before format 4 omits
  */
 public record OfficeHealth(
     long sessionSeconds,
@@ -24,7 +25,8 @@ public record OfficeHealth(
     @Nullable MergeStatus merge,
     List<Wait> waits,
     boolean hasUnadoptedRows,
-    @Nullable List<String> waitObstacles) {
+    @Nullable List<String> waitObstacles,
+    @Nullable List<String> warnings) {
   /** A report of format 3 has no {@code waitObstacles}. */
   public List<String> listWaitObstacles() {
     return waitObstacles == null ? List.of() : waitObstacles;

@@ -131,6 +131,9 @@ final class ProblemFinder {
     if (health.hasUnadoptedRows()) {
       addWarning(DelayText.UNADOPTED_ROWS);
     }
+    if (health.warnings() != null) {
+      health.warnings().forEach(this::addWarning);
+    }
     checkCertificate("its certificate", health.certificateSecondsLeft());
     checkCertificate("its authority's certificate", health.authoritySecondsLeft());
     MergeStatus merge = health.merge();

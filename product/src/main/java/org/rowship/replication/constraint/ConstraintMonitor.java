@@ -40,6 +40,9 @@ public final class ConstraintMonitor {
   /** Limits the time spent on open violations to a fifth. */
   private static final int PAUSE_FACTOR = 4;
 
+  /** A local table with orphans is scanned whole, which may take a fiftieth of the time. */
+  private static final int LOCAL_SCAN_PAUSE_FACTOR = 50;
+
   /**
    * Like an apply transaction, it gives way to applications and probes an index for each key. A
    * table that was analyzed while its rows were uncommitted would be scanned as the outer relation.
@@ -66,6 +69,7 @@ public final class ConstraintMonitor {
   private Constraints.@Nullable Definitions checkedDefinitions;
   private long checkedAtNanos = System.nanoTime();
   private long refreshedAtNanos = System.nanoTime();
+  private long localScanAtNanos = System.nanoTime();
   private boolean hasWork;
 
   /** An evicted row that its table has refused is tried again with each refresh. */
@@ -150,6 +154,7 @@ public final class ConstraintMonitor {
               connection,
               "SELECT EXISTS (SELECT FROM rowship.violation WHERE is_head AND return_error IS NOT NULL)");
       hasWork |= Sql.queryBoolean(connection, HAS_ORPHAN_WITH_LOCAL_PARENT);
+      scanLocalTables(connection);
     }
     VersionVector applied = constraints.getApplied();
     Constraints.Definitions definitions = constraints.getDefinitions(connection, catalogs.get());
@@ -174,6 +179,17 @@ public final class ConstraintMonitor {
     checkedDefinitions = definitions;
     checkedAtNanos = System.nanoTime();
     return settleNanos + checkedAtNanos - startNanos;
+  }
+
+  private void scanLocalTables(Connection connection) throws SQLException {
+    long startNanos = System.nanoTime();
+    if (startNanos - localScanAtNanos >= 0) {
+      Sql.execute(connection, SETTINGS);
+      catalogs.getApplicationSettings().applyToTransaction(connection);
+      new LocalOrphans(connection, constraints.getDefinitions()).scanTables();
+      connection.commit();
+      localScanAtNanos = startNanos + LOCAL_SCAN_PAUSE_FACTOR * (System.nanoTime() - startNanos);
+    }
   }
 
   private void settleViolations(
@@ -215,6 +231,9 @@ public final class ConstraintMonitor {
         TableConstraints table = definitions.tables().get(group.get(0).tableId());
         if (table != null) {
           runGroup(connection, table, group, checkIds);
+        } else if (group.get(0).foreignKey() != null) {
+          new LocalOrphans(connection, definitions)
+              .checkRemovals(group.get(0).foreignKey(), checkIds);
         }
         checks.deleteChecks(checkIds);
         commitIfCurrent(connection, definitions);

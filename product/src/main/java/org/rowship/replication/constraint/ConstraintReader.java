@@ -52,15 +52,15 @@ final class ConstraintReader {
               COLLATION.replace("#", "i.indcollation[n - 1]"),
               OPERATOR.replace("#", "coalesce(k.conexclop[n], a.amopopr)"));
 
-  /** A local parent can belong to a role that gives the agent no privileges. */
+  /** A local table can belong to a role that gives the agent no privileges. */
   private static final String FOREIGN_KEYS =
       """
-      SELECT k.conrelid::regclass || '.' || k.conname, child.table_id, coalesce(parent.table_id, 0),
+      SELECT k.conrelid::regclass || '.' || k.conname, coalesce(child.table_id, 0), coalesce(parent.table_id, 0),
         CASE WHEN k.conrelid = child.relation THEN 'true'
-          ELSE format('t.tableoid IN (SELECT relid FROM pg_partition_tree(%%L))', k.conrelid::regclass) END,
+          ELSE format('t.tableoid IN (SELECT rowship.get_table_tree(%%L))', k.conrelid::regclass) END,
         k.confrelid::regclass::text, r.*, has_any_column_privilege(k.confrelid, 'UPDATE') AS is_lockable,
-        to_jsonb(k.*) ->> 'conperiod' = 'true' AS has_period
-      FROM pg_constraint k JOIN rowship.replicated_table child ON child.relation IN (k.conrelid, pg_partition_root(k.conrelid))
+        to_jsonb(k.*) ->> 'conperiod' = 'true' AS has_period, k.conrelid::regclass::text AS child_name
+      FROM pg_constraint k LEFT JOIN rowship.replicated_table child ON child.relation IN (k.conrelid, pg_partition_root(k.conrelid))
         LEFT JOIN rowship.replicated_table parent ON parent.relation IN (k.confrelid, pg_partition_root(k.confrelid)),
         LATERAL (SELECT array_agg(c.attname::text ORDER BY n), array_agg(p.attname::text ORDER BY n),
             array_agg(format_type(p.atttypid, -1) ORDER BY n), array_agg(%s ORDER BY n), array_agg(%s ORDER BY n),
@@ -70,8 +70,8 @@ final class ConstraintReader {
             JOIN pg_attribute c ON c.attrelid = k.conrelid AND c.attnum = k.conkey[n]
             JOIN pg_attribute p ON p.attrelid = k.confrelid AND p.attnum = k.confkey[n]) r
       WHERE k.contype = 'f' AND k.conparentid = 0 AND to_jsonb(k.*) ->> 'conenforced' IS DISTINCT FROM 'false'
-        AND has_table_privilege(k.confrelid, 'SELECT')
-        AND has_schema_privilege((SELECT relnamespace FROM pg_class WHERE oid = k.confrelid), 'USAGE')
+        AND coalesce(child.table_id, parent.table_id) IS NOT NULL AND rowship.can_read_table(k.confrelid)
+        AND (child.table_id IS NOT NULL OR rowship.can_read_table(k.conrelid) AND NOT row_security_active(k.conrelid))
       """
           .formatted(
               OPERATOR.replace("#", "k.conpfeqop[n]"), COLLATION.replace("#", "p.attcollation"));
@@ -102,9 +102,9 @@ final class ConstraintReader {
           TableConstraints parent = tables.get(row.getInt(3));
           if (child != null) {
             child.foreignKeys().add(key);
-            if (parent != null) {
-              parent.incomingKeys().add(key);
-            }
+          }
+          if (parent != null && (child != null || key.hasLocalChild())) {
+            parent.incomingKeys().add(key);
           }
         });
     return tables;
@@ -183,6 +183,7 @@ final class ConstraintReader {
     return new ForeignKey(
         row.getString(1),
         row.getInt(2),
+        row.getString("child_name"),
         row.getString(4),
         row.getString(5),
         row.getBoolean("is_lockable"),

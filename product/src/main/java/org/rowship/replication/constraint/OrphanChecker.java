@@ -178,29 +178,15 @@ final class OrphanChecker {
   private List<String> listViolationConditions(boolean locksParent) {
     List<String> alternatives = new ArrayList<>();
     for (ForeignKey key : table.foreignKeys()) {
-      String columns = key.joinChildColumns("t.%s", ", ");
-      String parents = key.getParentClause();
-      String hasParent =
-          locksParent && key.isParentLockable()
-              ? "CASE WHEN %s THEN true ELSE %s END"
-                  .formatted(
-                      matchParents(key, parents + " AND p.xmax = '0' OFFSET 0"),
-                      matchParents(key, parents + " FOR KEY SHARE SKIP LOCKED"))
-              : matchParents(key, parents + " OFFSET 0");
       alternatives.add(
-          "(%s AND num_nulls(%s) = 0 AND NOT %s)"
-              .formatted(key.childCondition(), columns, hasParent));
+          key.getViolationCondition(
+              locksParent && key.isParentLockable()
+                  ? "CASE WHEN %s THEN true ELSE %s END"
+                      .formatted(
+                          key.matchParents(" AND p.xmax = '0' OFFSET 0"),
+                          key.matchParents(" FOR KEY SHARE SKIP LOCKED"))
+                  : key.matchParents(" OFFSET 0")));
     }
     return alternatives;
-  }
-
-  /** Returns the condition that the rows of the FROM clause {@code parents} satisfy {@code key}. */
-  private static String matchParents(ForeignKey key, String parents) {
-    if (!key.hasPeriod()) {
-      return "EXISTS (SELECT FROM " + parents + ")";
-    }
-    TableConstraints.Reference period = key.references().get(key.references().size() - 1);
-    return "coalesce(t.%s <@ (SELECT range_agg(period) FROM (SELECT p.%s FROM %s) parent (period)), false)"
-        .formatted(period.childColumn(), period.parentColumn(), parents);
   }
 }

@@ -1,5 +1,6 @@
 package org.rowship.replication.constraint;
 
+import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -175,6 +176,27 @@ final class PendingChecks {
   void addReferencingRows(
       SchemaVersion child, ForeignKey key, long[] checkIds, DependencyVector dependencyVector)
       throws SQLException {
+    Sql.update(
+        connection,
+        """
+        INSERT INTO rowship.pending_check (table_id, frontier, item_count, keys) SELECT ?, ?, count(*), array_agg(key)
+        FROM (SELECT key, row_number() OVER () AS n FROM (%s) candidate (key)) referencing GROUP BY n / %s
+        """
+            .formatted(selectCandidates(key, child.getKeyImage("t"), checkIds), PAGE_KEY_COUNT),
+        child.tableId(),
+        DependencyVectorCodec.encode(dependencyVector));
+  }
+
+  /**
+   * Returns a query of the rows {@code t} that the removals of {@code checkIds} can have orphaned.
+   */
+  String selectCandidates(ForeignKey key, String selectList, long[] checkIds) throws SQLException {
+    if (Sql.queryBoolean(
+        connection,
+        "SELECT bool_or(removed_values IS NULL) FROM rowship.pending_check WHERE check_id = ANY (?)",
+        (Object) checkIds)) {
+      return key.selectOrphans(selectList);
+    }
     List<String> values = new ArrayList<>();
     List<String> comparisons = new ArrayList<>();
     for (Reference reference : key.references()) {
@@ -184,37 +206,17 @@ final class PendingChecks {
     }
     // Materialized, so that a column without an index costs one hash join and not a scan for each
     // value.
-    Sql.update(
-        connection,
-        """
-        WITH r AS MATERIALIZED (SELECT %s FROM rowship.pending_check, jsonb_array_elements(removed_values) removed WHERE check_id = ANY (?))
-        INSERT INTO rowship.pending_check (table_id, frontier, item_count, keys) SELECT ?, ?, count(*), array_agg(key)
-        FROM (SELECT %s AS key, row_number() OVER () AS n FROM %s t WHERE %s AND %s) referencing GROUP BY n / %s
-        """
-            .formatted(
-                String.join(", ", values),
-                child.getKeyImage("t"),
-                child.tableName(),
-                key.childCondition(),
-                Sql.queryBoolean(
-                        connection,
-                        "SELECT bool_or(removed_values IS NULL) FROM rowship.pending_check WHERE check_id = ANY (?)",
-                        (Object) checkIds)
-                    ? getOrphanCandidateCondition(key)
-                    : "EXISTS (SELECT FROM r WHERE " + String.join(" AND ", comparisons) + ")",
-                PAGE_KEY_COUNT),
-        checkIds,
-        child.tableId(),
-        DependencyVectorCodec.encode(dependencyVector));
-  }
-
-  /** An anti-join cannot tell whether several parents cover a period together. */
-  private static String getOrphanCandidateCondition(ForeignKey key) {
-    return key.hasPeriod()
-        ? "true"
-        : "%s AND NOT EXISTS (SELECT FROM %s)"
-            .formatted(
-                key.joinChildColumns("t.%s IS DISTINCT FROM NULL", " AND "), key.getParentClause());
+    return """
+        WITH r AS MATERIALIZED (SELECT %s FROM rowship.pending_check, jsonb_array_elements(removed_values) removed WHERE check_id = ANY ('{%s}'))
+        %s AND EXISTS (SELECT FROM r WHERE %s)"""
+        .formatted(
+            String.join(", ", values),
+            Longs.join(",", checkIds),
+            key.hasLocalChild()
+                ? key.selectOrphans(selectList)
+                : "SELECT %s FROM %s t WHERE %s"
+                    .formatted(selectList, key.childName(), key.childCondition()),
+            String.join(" AND ", comparisons));
   }
 
   /** Returns what the origins of all queued changes had applied. */

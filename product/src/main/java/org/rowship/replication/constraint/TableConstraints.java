@@ -15,7 +15,7 @@ import org.rowship.storage.catalog.SchemaVersion;
  *
  * @param indexes its unique and exclusion constraints, without the primary key
  * @param foreignKeys those of this table
- * @param incomingKeys the foreign keys of replicated tables that reference this one
+ * @param incomingKeys the foreign keys that reference this table
  * @param collations the {@code COLLATE} clause of each collatable column
  * @param generatedColumns select list items that compute the generated columns
  */
@@ -37,6 +37,7 @@ record TableConstraints(
   record Term(String expression, String operator) {}
 
   /**
+   * @param childTableId {@link #LOCAL_TABLE_ID} if the referencing table is not replicated
    * @param childCondition selects the rows of {@code t} that have the constraint, which can be
    *     those of one partition
    * @param hasPeriod whether the last reference is a range that the parents must cover together
@@ -44,11 +45,41 @@ record TableConstraints(
   record ForeignKey(
       String name,
       int childTableId,
+      String childName,
       String childCondition,
       String parentName,
       boolean isParentLockable,
       boolean hasPeriod,
       List<Reference> references) {
+    static final int LOCAL_TABLE_ID = 0;
+
+    boolean hasLocalChild() {
+      return childTableId == LOCAL_TABLE_ID;
+    }
+
+    /** Returns the condition that the row {@code t} needs a parent and fails {@code hasParent}. */
+    String getViolationCondition(String hasParent) {
+      return "(%s AND %s AND NOT %s)"
+          .formatted(
+              childCondition, joinChildColumns("t.%s IS DISTINCT FROM NULL", " AND "), hasParent);
+    }
+
+    /** Returns the condition that {@code t} has its parents, with a suffix for their query. */
+    String matchParents(String suffix) {
+      String parents = getParentClause() + suffix;
+      if (!hasPeriod) {
+        return "EXISTS (SELECT FROM " + parents + ")";
+      }
+      Reference period = references.get(references.size() - 1);
+      return "coalesce(t.%s <@ (SELECT range_agg(period) FROM (SELECT p.%s FROM %s) parent (period)), false)"
+          .formatted(period.childColumn(), period.parentColumn(), parents);
+    }
+
+    String selectOrphans(String selectList) {
+      return "SELECT %s FROM %s t WHERE %s"
+          .formatted(selectList, childName, getViolationCondition(matchParents("")));
+    }
+
     /** Joins {@code format} with each quoted child column. */
     String joinChildColumns(String format, String separator) {
       return references.stream()

@@ -243,7 +243,7 @@ class TreeAnalyzerTest {
     healthByOffice.put(
         officeId,
         new OfficeHealth(
-            100, queryWaitSeconds, 0L, null, null, merge, List.of(waits), false, null));
+            100, queryWaitSeconds, 0L, null, null, merge, List.of(waits), false, null, null));
   }
 
   private OfficeStatus analyzeOffice(int officeId) throws InterruptedException {

@@ -1,0 +1,2 @@
+-- Converts the cascade triggers of earlier releases.
+SELECT rowship.list_cascade_replacements()
