@@ -34,6 +34,14 @@ LANGUAGE sql STABLE AS $$
   SELECT chain.* FROM chain JOIN pg_type t ON t.oid = chain.base_oid AND t.typtype <> 'd';
 $$;
 
+-- Returns the NOT VALID checks of the table and its domains. conenforced exists from PostgreSQL 18.
+CREATE OR REPLACE FUNCTION rowship.get_unvalidated_constraints(relation regclass) RETURNS SETOF pg_constraint LANGUAGE sql STABLE ROWS 1 AS $$
+  SELECT k.* FROM (
+    SELECT k.* FROM rowship.get_table_tree(relation) member JOIN pg_constraint k ON conrelid = member
+    UNION ALL SELECT k.* FROM rowship.get_used_types(relation) used JOIN pg_constraint k ON contypid = used) k
+  WHERE contype IN ('c', 'n') AND NOT convalidated AND coninhcount = 0 AND NOT to_jsonb(k) @> '{"conenforced": false}';
+$$;
+
 -- Returns the columns of a unique index that draw their values from a sequence of this office.
 CREATE OR REPLACE FUNCTION rowship.get_unique_serial_columns(relation regclass) RETURNS SETOF pg_attribute LANGUAGE sql STABLE
 AS $$
@@ -187,7 +195,13 @@ BEGIN
   RETURN QUERY SELECT format('table %s %s', relation, problem) FROM rowship.find_table_problems(relation)
   UNION ALL
   SELECT format('table %s draws the unique column %I from a sequence, so offices would use the same values; use DEFAULT rowship.next_key()',
-    relation, attname) FROM rowship.get_unique_serial_columns(relation);
+    relation, attname) FROM rowship.get_unique_serial_columns(relation)
+  UNION ALL
+  -- A constraint from an earlier release stops no other DDL, and a migration can validate its own in a later statement.
+  SELECT format('table %s has the NOT VALID constraint %I, and a row that violates it could neither move its token nor reach a new office; '
+    'correct the rows, and add the constraint without NOT VALID', relation, conname)
+  FROM rowship.get_unvalidated_constraints(relation) k
+  WHERE rowship.is_own_xmin((SELECT xmin FROM pg_constraint WHERE oid = k.oid)) AND NOT EXISTS (TABLE rowship.migration_column);
 END $$;
 
 -- Returns the first problem, or null. The guard of format 1 calls it for all tables, so it ignores their owners.

@@ -76,12 +76,8 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT * FROM rowship.find_outdated_cascades()
   UNION ALL
   SELECT format('table %s may have rows that other offices would reject; run %s', relation, statement), statement || ';'
-  FROM (SELECT relation, k FROM member JOIN pg_constraint k ON conrelid = part
-      UNION ALL SELECT relation, k FROM unnest(tables) relation, rowship.get_used_types(relation) used JOIN pg_constraint k ON contypid = used) c,
-    format('ALTER %s VALIDATE CONSTRAINT %I',
-      CASE WHEN (k).contypid = 0 THEN 'TABLE ' || (k).conrelid::regclass ELSE 'DOMAIN ' || (k).contypid::regtype END, (k).conname) statement
-  -- conenforced exists from PostgreSQL 18.
-  WHERE (k).contype IN ('c', 'n') AND NOT (k).convalidated AND (k).coninhcount = 0 AND NOT to_jsonb(k) @> '{"conenforced": false}'
+  FROM unnest(tables) relation, rowship.get_unvalidated_constraints(relation), format('ALTER %s VALIDATE CONSTRAINT %I',
+    CASE WHEN contypid = 0 THEN 'TABLE ' || conrelid::regclass ELSE 'DOMAIN ' || contypid::regtype END, conname) statement
   UNION ALL
   SELECT format('table %s has the column %I, and Rowship adds one of that name; run %s', attrelid::regclass, attname, statement), statement || ';'
   FROM pg_attribute, format('ALTER TABLE %s RENAME %I TO %I', attrelid::regclass, attname, 'own' || attname) statement

@@ -1,6 +1,7 @@
 package org.rowship.coordination.token;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rowship.coordination.token.TokenClient.formatKeys;
 
 import org.junit.jupiter.api.MethodOrderer;
@@ -30,7 +31,7 @@ class FailedTransferIT {
   @Test
   @Order(1)
   void timeoutNamesTheFailureUntilTheHolderCorrectsTheRow() throws Exception {
-    head.execute("ALTER TABLE rate ADD CHECK (price > 0) NOT VALID");
+    addUnguardedCheck("ALTER TABLE rate ADD CHECK (price > 0) NOT VALID");
     waitUntilFailureIsReported(depot, "rate");
     depot.acquire("rate", formatKeys(2, 3));
     assertThat(cluster.readAgentLog("head"))
@@ -46,7 +47,7 @@ class FailedTransferIT {
   void violatingRowBlocksNoOtherRevocation() throws Exception {
     String heldKeysQuery = "SELECT ARRAY(SELECT id FROM zone WHERE _token_holder = 1 ORDER BY id)";
     depot.acquire("zone", formatKeys(1, 2, 3));
-    head.execute("ALTER TABLE zone ADD CONSTRAINT positive_price CHECK (price > 0) NOT VALID");
+    addUnguardedCheck("ALTER TABLE zone ADD CONSTRAINT positive_price CHECK (price > 0) NOT VALID");
     cluster.runCommand("office", "retire", "depot").assertSuccess();
     cluster.waitUntilValue("head", heldKeysQuery, "{2,3}");
     waitUntilFailureIsReported(head, "zone");
@@ -55,6 +56,13 @@ class FailedTransferIT {
         .applyMigration("ALTER TABLE zone DROP CONSTRAINT IF EXISTS positive_price")
         .assertSuccess();
     cluster.waitUntilValue("head", heldKeysQuery, "{1,2,3}");
+  }
+
+  /** The DDL guard refuses {@code statement}, but an office can have it from an earlier release. */
+  private void addUnguardedCheck(String statement) throws Exception {
+    assertThatThrownBy(() -> head.execute(statement))
+        .hasMessageContaining("add the constraint without NOT VALID");
+    cluster.executeAsAdmin("head", "SET LOCAL session_replication_role = replica; " + statement);
   }
 
   private static void waitUntilFailureIsReported(TokenClient client, String table) {

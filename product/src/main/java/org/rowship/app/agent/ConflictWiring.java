@@ -2,6 +2,7 @@ package org.rowship.app.agent;
 
 import java.time.Duration;
 import org.rowship.coordination.upgrade.Format1ReplacedRows;
+import org.rowship.operations.conflict.AutomaticSetAside;
 import org.rowship.operations.conflict.ConflictRetention;
 import org.rowship.operations.conflict.SetAsideService;
 import org.rowship.operations.merge.Merger;
@@ -24,10 +25,15 @@ final class ConflictWiring {
   }
 
   static void startSetAside(OfficeContext office, Engine engine, Rpc rpc, AdminServer admin) {
-    office.tasks.register(
+    SetAsideService service =
         new SetAsideService(
-                office.officeId, office.database, engine.getApplier(), engine::createDryRuns)
-            .registerEndpoints(rpc, admin));
+            office.officeId, office.database, engine.getApplier(), engine::createDryRuns);
+    office.tasks.register(service.registerEndpoints(rpc, admin));
+    office.tasks.startPeriodic(
+        "set-aside",
+        AutomaticSetAside.INTERVAL,
+        office.tasks.isolateFailures(
+            new AutomaticSetAside(service, engine, office.pool)::setDueRowsAside));
   }
 
   static Merger startMerger(OfficeContext office, Replication replication) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rowship.coordination.membership.LateEditSession;
@@ -221,15 +222,18 @@ final class Engine implements Replication {
     return session;
   }
 
-  /** Returns a search for rejected rows in each blocked channel, and in a failing snapshot. */
-  List<ApplyDryRun> createDryRuns() {
+  /** Returns a search for rejected rows in each selected blocked channel or failing snapshot. */
+  List<ApplyDryRun> createDryRuns(Predicate<ChannelStatus> isSelected) {
     Mark mark = office.marks.get(office.officeId);
     return Stream.concat(
             apply.applier.getBlockedChannels().stream()
+                .filter(isSelected)
                 .map(
                     blocked ->
                         new ChannelDryRun(office.log, blocked.officeId(), mark, office.applied)),
-            Stream.ofNullable(snapshots.receiver.createDryRun()))
+            snapshots.receiver.getFailures().stream().anyMatch(isSelected)
+                ? Stream.ofNullable(snapshots.receiver.createDryRun())
+                : Stream.empty())
         .toList();
   }
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rowship.platform.config.Json;
 import org.rowship.platform.database.Sql;
+import org.rowship.storage.catalog.LocalState;
 
 /** Statements on the migrations that an office has received. */
 public final class MigrationStore {
@@ -111,6 +112,11 @@ public final class MigrationStore {
 
   public static @Nullable String readFailure(Connection connection) throws SQLException {
     return Sql.queryString(connection, "SELECT max(cause) FROM rowship.migration_failure");
+  }
+
+  /** Returns whether the next migration, or a constraint that it has deferred, fails for rows. */
+  public static boolean hasViolatingRows(Connection connection) throws SQLException {
+    return needsBackfill(connection) && LocalState.hasRows(connection);
   }
 
   static boolean needsBackfill(Connection connection) throws SQLException {

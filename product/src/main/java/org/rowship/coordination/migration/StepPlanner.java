@@ -105,7 +105,7 @@ final class StepPlanner {
         throw createRefusal(
             "a row that an offline office has saved could violate "
                 + constraint.description()
-                + " and block that office's changes; pass --allow-constraints if no application writes such rows");
+                + " and would become a conflict; pass --allow-constraints if no application writes such rows");
       }
     }
   }

@@ -10,7 +10,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.rowship.coordination.migration.ViolatingRows;
 import org.rowship.core.change.Change;
 import org.rowship.platform.admin.AdminServer;
@@ -23,16 +24,21 @@ import org.rowship.platform.routing.Rpc;
 import org.rowship.replication.apply.Applier;
 import org.rowship.replication.apply.ApplyDryRun;
 import org.rowship.replication.apply.ApplyDryRun.Rejection;
+import org.rowship.replication.apply.ApplyFailure;
 import org.rowship.replication.apply.ApplyJob;
 import org.rowship.replication.apply.SetAsideJob;
 import org.rowship.storage.catalog.SchemaVersion;
 import org.rowship.storage.catalog.TableReader;
+import org.rowship.storage.log.ChannelStatus;
 import org.rowship.storage.store.ChangeRelation;
 import org.rowship.storage.store.SetAsideMarkers;
 
 /** Moves the rows that block a channel, a snapshot or the next migration to the conflict log. */
 public record SetAsideService(
-    int officeId, Database database, Applier applier, Supplier<List<ApplyDryRun>> dryRuns) {
+    int officeId,
+    Database database,
+    Applier applier,
+    Function<Predicate<ChannelStatus>, List<ApplyDryRun>> dryRuns) {
   public static final Endpoint<Request, Result> ENDPOINT =
       new Endpoint<>("conflict/set-aside", Request.class, Result.class);
   public static final Duration TIMEOUT = Duration.ofMinutes(30);
@@ -60,18 +66,39 @@ public record SetAsideService(
                 : rpc.call(request.officeId(), ENDPOINT, request, TIMEOUT));
   }
 
+  /** Sets aside the rows that block the next migration. */
+  synchronized Result setMigrationRowsAside() throws SQLException, InterruptedException {
+    return setRowsAside(findMigrationRows(), List.of(), false);
+  }
+
+  /** Sets aside the rows of the changes from {@code sourceId} that a constraint rejects. */
+  synchronized Result setInvalidRowsAside(int sourceId) throws SQLException, InterruptedException {
+    List<ApplyDryRun> selected =
+        dryRuns.apply(
+            status ->
+                status.officeId() == sourceId && ApplyFailure.describesRejection(status.cause()));
+    selected.forEach(ApplyDryRun::limitToConstraints);
+    return setRowsAside(List.of(), selected, false);
+  }
+
+  private List<Rejection> findMigrationRows() throws SQLException, InterruptedException {
+    try (Connection connection = database.connect()) {
+      return ViolatingRows.findRows(connection, officeId).stream()
+          .map(row -> new Rejection(row, "violates a constraint of the next migration"))
+          .toList();
+    }
+  }
+
   private synchronized Result setRowsAside(boolean dryRun)
       throws SQLException, InterruptedException {
-    List<Rejection> rejections = new ArrayList<>();
-    try (Connection connection = database.connect()) {
-      ViolatingRows.findRows(connection, officeId)
-          .forEach(
-              row ->
-                  rejections.add(
-                      new Rejection(row, "violates a constraint of the next migration")));
-    }
-    int storedCount = rejections.size();
-    for (ApplyDryRun applyDryRun : dryRuns.get()) {
+    return setRowsAside(findMigrationRows(), dryRuns.apply(status -> true), dryRun);
+  }
+
+  private Result setRowsAside(
+      List<Rejection> storedRows, List<ApplyDryRun> applyDryRuns, boolean dryRun)
+      throws SQLException, InterruptedException {
+    List<Rejection> rejections = new ArrayList<>(storedRows);
+    for (ApplyDryRun applyDryRun : applyDryRuns) {
       runJob(applyDryRun);
       rejections.addAll(applyDryRun.getRejections());
     }
@@ -80,7 +107,7 @@ public record SetAsideService(
       // Several channels can have a rejected change of one row. The replacement of the highest
       // outranks all, so no second one follows that other offices would apply as an ordinary edit.
       rejected
-          .subList(storedCount, rejected.size())
+          .subList(storedRows.size(), rejected.size())
           .sort(Comparator.comparing(Change::stamp).reversed());
       // The markers precede the replacements, so the head office has them before the losers.
       try (Connection connection = database.connect()) {

@@ -106,7 +106,7 @@ public final class Doctor {
         differences.isEmpty(),
         "the same at all offices",
         differences.isEmpty() ? "no difference found" : String.join("; ", differences),
-        "correct the office that differs; add a missing constraint as NOT VALID if rows violate it");
+        "correct the office that differs; add a missing foreign key as NOT VALID if rows violate it");
   }
 
   private static List<Check> checkAgent(OfficeDirectory directory)

@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.ServerErrorMessage;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.RowKey;
 import org.rowship.platform.database.RetryException;
 import org.rowship.platform.database.Sql;
 import org.rowship.platform.database.SqlStates;
+import org.rowship.storage.catalog.Table;
 
 /** Finds the changes that this office's tables reject, by applying them and rolling back. */
 public abstract class ApplyDryRun implements LocalJob {
@@ -50,8 +52,20 @@ public abstract class ApplyDryRun implements LocalJob {
   /** A change without its values, and the error that writing it raised. */
   public record Rejection(Change change, String cause) {}
 
+  /** Ends a dry run that {@link #limitToConstraints} has limited. */
+  private static final class OtherRejectionException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final Map<RowKey, Rejection> rejections = new LinkedHashMap<>();
   private final Set<RowKey> acceptedKeys = new HashSet<>();
+
+  private boolean isLimitedToConstraints;
+
+  /** Makes it end before the first change that fails for another cause, such as a trigger. */
+  public void limitToConstraints() {
+    isLimitedToConstraints = true;
+  }
 
   /** Returns the last rejected change of each row. */
   public List<Rejection> getRejections() {
@@ -72,6 +86,8 @@ public abstract class ApplyDryRun implements LocalJob {
     transaction.getChecks().beginDryRun();
     try {
       tryAllChanges(transaction);
+    } catch (OtherRejectionException e) {
+      // The rejections that precede it stand.
     } catch (SQLException e) {
       // The dry run ends before changes that need a migration that has not run here.
       if (!SqlStates.hasState(e, SqlStates.UNDEFINED_OBJECT)) {
@@ -118,7 +134,9 @@ public abstract class ApplyDryRun implements LocalJob {
       return;
     }
     Change change = changes.get(0);
-    if (!acceptedKeys.contains(change.key())) {
+    if (isLimitedToConstraints && !isRejectedByTable(transaction, change, failure)) {
+      throw new OtherRejectionException();
+    } else if (!acceptedKeys.contains(change.key())) {
       Change stampOnly =
           new Change(change.key(), change.schemaVersionId(), null, change.stamp(), change.base());
       String cause = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
@@ -128,6 +146,24 @@ public abstract class ApplyDryRun implements LocalJob {
       refused.add(change);
       acceptSplitTransaction(transaction, refused);
     }
+  }
+
+  /** A trigger's error has a context, and names no replicated table, which it cannot write. */
+  private static boolean isRejectedByTable(
+      ApplyTransaction transaction, Change change, SQLException failure) throws SQLException {
+    Table table = transaction.getCatalog().getTable(change.key().tableId());
+    ServerErrorMessage error = SqlStates.getServerError(failure);
+    return error != null
+        && SqlStates.isRowRejection(failure)
+        && !table.isInternal()
+        && (!table.observesEachChange()
+            || error.getWhere() == null
+            || Sql.queryBoolean(
+                transaction.getConnection(),
+                "SELECT EXISTS (SELECT FROM rowship.get_table_tree(?::regclass) member WHERE member::text = quote_ident(?) || '.' || quote_ident(?))",
+                table.name(),
+                error.getSchema(),
+                error.getTable()));
   }
 
   /**

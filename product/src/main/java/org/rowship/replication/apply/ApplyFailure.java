@@ -4,6 +4,9 @@ import org.rowship.platform.database.SqlStates;
 
 /** Why an apply transaction rolled back. */
 public record ApplyFailure(Kind kind, Exception cause) {
+  private static final String REJECTION_REMEDY =
+      "; correct what rejects the row, or run 'rowship conflict set-aside' there";
+
   /** What the next attempt does differently depends on the kind. */
   public enum Kind {
     LOCK_TIMEOUT,
@@ -25,9 +28,11 @@ public record ApplyFailure(Kind kind, Exception cause) {
 
   /** Returns the cause, and the command that ends it if the database has rejected a row. */
   public String describeCause() {
-    return cause.getMessage()
-        + (SqlStates.isRowRejection(cause)
-            ? "; correct what rejects the row, or run 'rowship conflict set-aside' there"
-            : "");
+    return cause.getMessage() + (SqlStates.isRowRejection(cause) ? REJECTION_REMEDY : "");
+  }
+
+  /** Returns whether {@code description} is {@link #describeCause} for a rejected row. */
+  public static boolean describesRejection(String description) {
+    return description.endsWith(REJECTION_REMEDY);
   }
 }

@@ -206,11 +206,8 @@ public final class TableInstaller {
             """
             SELECT format('ALTER %s VALIDATE CONSTRAINT %I',
               CASE WHEN contypid = 0 THEN 'TABLE ' || conrelid::regclass ELSE 'DOMAIN ' || contypid::regtype END, conname)
-            FROM pg_constraint k WHERE contype IN ('c', 'n') AND NOT convalidated AND NOT to_jsonb(k) @> '{"conenforced": false}'
-              AND (conrelid IN (SELECT rowship.get_table_tree(?::regclass)) OR contypid IN (SELECT rowship.get_used_types(?::regclass)))
-            ORDER BY coninhcount
+            FROM rowship.get_unvalidated_constraints(?::regclass)
             """,
-            name,
             name);
     if (!remedies.isEmpty()) {
       throw new IllegalArgumentException(

@@ -1,0 +1,86 @@
+package org.rowship.operations.conflict;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.rowship.coordination.migration.MigrationStore;
+import org.rowship.core.conflict.SetAsideSchedule;
+import org.rowship.platform.database.ConnectionPool;
+import org.rowship.platform.database.Sql;
+import org.rowship.replication.apply.ApplyFailure;
+import org.rowship.replication.progress.Replication;
+import org.rowship.storage.log.ChannelStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sets aside the rows that a constraint keeps rejecting, so that none blocks changes for good. A
+ * replica trigger's failure is left to an operator, because it can be a fault that affects each
+ * row.
+ */
+public final class AutomaticSetAside {
+  public static final Duration INTERVAL = Duration.ofSeconds(2);
+
+  private static final Logger LOG = LoggerFactory.getLogger(AutomaticSetAside.class);
+
+  /** The other sources are office IDs. */
+  private static final int MIGRATION_SOURCE_ID = -1;
+
+  private final SetAsideService service;
+  private final Replication replication;
+  private final ConnectionPool pool;
+  private final SetAsideSchedule schedule = new SetAsideSchedule();
+
+  public AutomaticSetAside(SetAsideService service, Replication replication, ConnectionPool pool) {
+    this.service = service;
+    this.replication = replication;
+    this.pool = pool;
+  }
+
+  public void setDueRowsAside() throws SQLException, InterruptedException {
+    Set<Integer> blockedIds = new HashSet<>();
+    for (ChannelStatus status : replication.getBlockedChannels()) {
+      if (ApplyFailure.describesRejection(status.cause())) {
+        blockedIds.add(status.officeId());
+      }
+    }
+    if (pool.call(MigrationStore::hasViolatingRows)) {
+      blockedIds.add(MIGRATION_SOURCE_ID);
+    }
+    Duration delay = blockedIds.isEmpty() ? Duration.ZERO : pool.call(AutomaticSetAside::readDelay);
+    for (int sourceId :
+        schedule.findDueSources(blockedIds, delay, replication.isHeadOffice(), System.nanoTime())) {
+      boolean hasFoundRows = trySetAside(sourceId);
+      schedule.recordSearch(sourceId, hasFoundRows, System.nanoTime());
+    }
+  }
+
+  private boolean trySetAside(int sourceId) throws InterruptedException {
+    try {
+      SetAsideService.Result result =
+          sourceId == MIGRATION_SOURCE_ID
+              ? service.setMigrationRowsAside()
+              : service.setInvalidRowsAside(sourceId);
+      if (result.rowCount() > 0) {
+        LOG.warn(
+            "set aside {} rejected rows, which 'rowship conflict list' shows; the first is in {}: {}",
+            result.rowCount(),
+            result.rows().get(0).tableName(),
+            result.rows().get(0).cause());
+      }
+      return result.rowCount() > 0;
+    } catch (SQLException | IllegalArgumentException e) {
+      LOG.warn("setting rejected rows aside failed, and will be repeated: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  private static Duration readDelay(Connection connection) throws SQLException {
+    return Duration.ofSeconds(
+        Sql.queryLong(
+            connection,
+            "SELECT extract(epoch FROM set_aside_delay)::bigint FROM rowship.rejection_policy"));
+  }
+}
