@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.rowship.cluster.process.Parallel;
 import org.rowship.testing.ReleasedVersion;
 import org.rowship.testing.TestCluster;
 
-/** The upgrade replaces the cascade triggers of release 0.2.0's fix script. */
+/** The upgrade replaces the cascade triggers of earlier releases' fix scripts. */
 class CascadeUpgradeIT {
   private static final String SCHEMA =
       """
@@ -47,11 +49,13 @@ class CascadeUpgradeIT {
     }
   }
 
-  @Test
-  void upgradedTriggersKeepTheirActionsAndSurviveEvictionsAndRenames() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"FORMAT_2", "FORMAT_3"})
+  void upgradedTriggersKeepTheirActionsAndSurviveEvictionsAndRenames(ReleasedVersion version)
+      throws Exception {
     try (TestCluster cluster =
         new TestCluster("head: {id: 1}\ndepot: {id: 2, parent: head}", "item: {}", SCHEMA)
-            .startReleased(ReleasedVersion.FORMAT_2)) {
+            .startReleased(version)) {
       Path script = cluster.getDirectory().resolve("fix.sql");
       cluster
           .runReleasedCommand("table", "add", "shipment", "--fix-script", script.toString())
@@ -86,6 +90,11 @@ class CascadeUpgradeIT {
       assertThat(cluster.queryStrings("depot", "TABLE memo ORDER BY 1")).containsExactly("1", "2");
       assertThat(cluster.queryStrings("depot", "SELECT l::text FROM \"Dock Label\" l ORDER BY id"))
           .containsExactly("(1,1)", "(2,7)", "(3,)");
+      assertThat(
+              cluster.queryStrings(
+                  "depot",
+                  "SELECT concat(confupdtype, confdeltype, confdelsetcols, convalidated) FROM pg_constraint WHERE confrelid = 'shipment'::regclass ORDER BY 1"))
+          .containsExactly("acf", "cn{2}f");
     }
   }
 }

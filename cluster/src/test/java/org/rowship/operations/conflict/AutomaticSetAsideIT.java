@@ -14,6 +14,14 @@ class AutomaticSetAsideIT {
   private static final String LOSER_IDS =
       "SELECT losing_row ->> 'id' FROM rowship.conflict WHERE table_name = '%s' AND state = 'open' ORDER BY 1";
 
+  private static final String NOTE_CASCADE =
+      """
+      CREATE FUNCTION delete_notes() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN DELETE FROM public.note WHERE item_id = OLD.id; RETURN NULL; END';
+      CREATE TRIGGER delete_notes AFTER DELETE ON item FOR EACH ROW EXECUTE FUNCTION delete_notes();
+      ALTER TABLE item ENABLE ALWAYS TRIGGER delete_notes
+      """;
+
   @RegisterExtension
   static final TestCluster cluster =
       new TestCluster(
@@ -47,11 +55,14 @@ class AutomaticSetAsideIT {
 
   @Test
   void setsAsideTheRowsThatTheHeadOfficeRejects() throws Exception {
+    cluster.execute("depot", "CREATE TABLE note (item_id int)");
+    cluster.executeAsAdmin("depot", NOTE_CASCADE);
     migrateBesideOfflineDepot(
-        "UPDATE item SET amount = -1; INSERT INTO item VALUES (2, NULL), (3, 3)",
+        "UPDATE item SET amount = -1; INSERT INTO item VALUES (2, NULL), (3, 3); INSERT INTO note VALUES (1), (2)",
         "ALTER TABLE item ADD CHECK (amount > 0), ALTER amount SET NOT NULL");
     assertEverywhere(cluster, "SELECT id || '=' || amount FROM item ORDER BY id", "1=1", "3=3");
-    assertEverywhere(cluster, LOSER_IDS.formatted("item"), "1", "2");
+    waitUntilAsserted(() -> assertEverywhere(cluster, LOSER_IDS.formatted("item"), "1", "2"));
+    assertThat(cluster.queryStrings("depot", "TABLE note ORDER BY 1")).containsExactly("1", "2");
   }
 
   @Test

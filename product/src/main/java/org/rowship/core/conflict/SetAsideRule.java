@@ -1,6 +1,7 @@
 package org.rowship.core.conflict;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rowship.core.change.Change;
 import org.rowship.core.change.Stamp;
@@ -8,8 +9,11 @@ import org.rowship.core.version.ChangeId;
 
 /** Creates the change that makes a rejected change a loser. */
 public final class SetAsideRule {
-  /** By how much the edit time of a replacement with values exceeds that of the rejected change. */
+  /** By how much a replacement that saves a stored change again is later than the rejected one. */
   private static final long ROW_OFFSET_MICROS = 2;
+
+  /** The same for a replacement that deletes the row for lack of another version. */
+  private static final long REMOVAL_OFFSET_MICROS = 1;
 
   private SetAsideRule() {}
 
@@ -25,6 +29,17 @@ public final class SetAsideRule {
         && winner.id().getOfficeId() != stored.id().getOfficeId()
         && !winner.isDelete()
         && Arrays.equals(winner.values(), stored.values());
+  }
+
+  /**
+   * Returns whether {@code winner} is a delete that has set one of {@code losers} aside. A
+   * resolution or another office's replacement can return that row, so the delete must not cascade.
+   */
+  public static boolean removesLoser(Change winner, List<Change> losers) {
+    return winner.isDelete()
+        && losers.stream()
+            .mapToLong(loser -> winner.stamp().editedAtMicros() - loser.stamp().editedAtMicros())
+            .anyMatch(offset -> offset == REMOVAL_OFFSET_MICROS || offset == ROW_OFFSET_MICROS);
   }
 
   /**
@@ -47,7 +62,7 @@ public final class SetAsideRule {
         new Stamp(
             id,
             version,
-            rank.editedAtMicros() + (values == null ? 1 : ROW_OFFSET_MICROS),
+            rank.editedAtMicros() + (base == null ? REMOVAL_OFFSET_MICROS : ROW_OFFSET_MICROS),
             rank.tokenHolder(),
             rank.tokenEpoch());
     return new Change(

@@ -36,7 +36,7 @@ public final class SetAsideSchedule {
 
   /**
    * Takes the sources that a row blocks now, and returns those to search. The other offices wait a
-   * third longer than the head office, whose replacement of a row unblocks them too.
+   * third longer than the head office, whose replacement can keep the row's earlier version.
    */
   public List<Integer> findDueSources(
       Set<Integer> blockedIds, Duration delay, boolean isHeadOffice, long nowNanos) {

@@ -41,7 +41,7 @@ record MergeQueue(Connection connection) {
       """
       SELECT e.conflict_id, e.key, %1$s,
         CASE WHEN e.row_values IS NULL THEN w._version IS NULL AND NOT EXISTS (
-            SELECT FROM rowship.violation v WHERE (v.cause, v.table_id, v.key) = ('eviction', e.table_id, e.key) AND v.is_head OFFSET 0)
+            SELECT FROM rowship.violation v WHERE (v.cause, v.table_id, v.key) = ('eviction', e.table_id, e.key) AND v.is_head OFFSET 0) OR %12$s
           ELSE w.is_equal_insert AND (%9$s OR %10$s AND %11$s OR e.version = 0 AND NOT o.is_retired) END,
         e.row_values IS NOT NULL AND w._version IS NOT NULL,
         e.version = 0 OR w._token_holder <> 0 OR w._edited_at = e.edited_at + interval '2 microseconds'
@@ -119,7 +119,8 @@ record MergeQueue(Connection connection) {
             SetAsideMarkers.getCondition("e.conflict_id"),
             table.schemaVersion().valueColumns().isEmpty(),
             TableInstaller.getAddedRowCondition("e.edited_at"),
-            TableInstaller.getAddedRowCondition("w._edited_at")),
+            TableInstaller.getAddedRowCondition("w._edited_at"),
+            SetAsideMarkers.getRemovalCondition()),
         row ->
             new Candidate(
                 row.getLong(1),

@@ -28,7 +28,7 @@ final class MergeWriter {
   private final ApplyTransaction transaction;
   private final List<Change> deletes = new ArrayList<>();
 
-  /** The deletes by an {@link EmptyToken}, whose rows return. */
+  /** The deletes by an {@link EmptyToken} or the {@link SetAsideRule}, whose rows can return. */
   private final List<Change> removals = new ArrayList<>();
 
   private final List<Change> updates = new ArrayList<>();
@@ -47,7 +47,7 @@ final class MergeWriter {
 
   void addRow(StoredRow stored, RowHeads merged) throws SQLException {
     Change winner = readValues(stored, merged.getWinner());
-    addWinner(stored.winner, stored.isInTable, winner);
+    addWinner(stored.winner, stored.isInTable, winner, merged);
     conflicts.addRow(stored.losers, stored.missingBases, merged);
   }
 
@@ -72,7 +72,7 @@ final class MergeWriter {
     return promoted;
   }
 
-  private void addWinner(@Nullable Change stored, boolean isInTable, Change winner)
+  private void addWinner(@Nullable Change stored, boolean isInTable, Change winner, RowHeads merged)
       throws RetryException {
     if (stored != null && stored.id().equals(winner.id())) {
       return;
@@ -87,7 +87,10 @@ final class MergeWriter {
     if (winner.isDelete()) {
       tombstones.add(winner);
     }
-    if (stored != null && isInTable && EmptyToken.hidesRow(winner, stored)) {
+    if (stored != null
+        && isInTable
+        && (EmptyToken.hidesRow(winner, stored)
+            || SetAsideRule.removesLoser(winner, merged.getLosers()))) {
       removals.add(winner.withBase(stored.id()));
     } else if (stored != null && isInTable) {
       (winner.isDelete() ? deletes : updates).add(winner.withBase(stored.id()));

@@ -22,6 +22,17 @@ public final class SetAsideMarkers {
         .formatted(conflictIdSql, ROW_INDEX);
   }
 
+  /**
+   * Returns the SQL condition that the losing delete {@code e} has only set another loser aside, at
+   * an office without an earlier version of the row. It is no application's edit.
+   */
+  public static String getRemovalCondition() {
+    return """
+        EXISTS (SELECT FROM rowship.conflict_entry s WHERE (s.table_id, s.key) = (e.table_id, e.key) AND s.is_head
+          AND s.edited_at = e.edited_at - interval '1 microsecond' AND %s OFFSET 0)"""
+        .formatted(getCondition("s.conflict_id"));
+  }
+
   /** Marks {@code rejected} by an ordinary write, which an office without its first copy omits. */
   public static void insertMarkers(Connection connection, List<Change> rejected)
       throws SQLException {
